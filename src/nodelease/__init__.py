@@ -1,0 +1,1 @@
+"""Node-by-node negotiation between a cluster scheduler and pilot workflow systems."""

@@ -1,0 +1,123 @@
+"""The site configuration: one TOML file that every daemon reads."""
+
+import math
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.errors import InvalidInputError
+
+Seconds = Annotated[float, Meta(gt=0)]
+SectionT = TypeVar("SectionT", bound=Struct)
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class StoreMember(Section, frozen=True):
+    name: str
+    address: str  # "host:port" for clients.
+    peer_address: str
+
+
+class SchedulerReplica(Section, frozen=True):
+    name: str
+    address: str  # "host:port" for agents and pilots.
+    http_address: str
+
+
+class Timeouts(Section, frozen=True, kw_only=True):
+    leader_timeout_s: Seconds = 1.0  # A follower takes over after this long without a leader's write.
+    heartbeat_interval_s: Seconds = 4.0
+    node_timeout_s: Seconds = 12.0  # A silent node is quarantined.
+    node_lease_s: Seconds = 30.0
+    lease_margin_s: Seconds = 5.0  # Added to an expired node lease before its attempts count as dead.
+    pilot_renewal_interval_s: Seconds = 1.0
+    pilot_lease_s: Seconds = 10.0
+    outage_limit_s: Seconds = 600.0
+    substitution_timeout_s: Seconds = 0.75  # Without progress, a handoff takes substitute nodes.
+    offer_timeout_s: Seconds = 2.0
+    return_margin_s: Seconds = 1.0  # A loan's processes are killed this long before its return time.
+    start_margin_s: Seconds = 2.0  # From the time that its nodes are due until a job's planned start.
+
+    @property
+    def authority_timeout_s(self) -> float:
+        """The longest time that a leader acts without a confirmed write."""
+        return 3 * self.leader_timeout_s
+
+    def __post_init__(self) -> None:
+        for name, factor, base_name in (
+            ("node_timeout_s", 2, "heartbeat_interval_s"),
+            ("node_lease_s", 3, "heartbeat_interval_s"),
+            ("pilot_lease_s", 3, "pilot_renewal_interval_s"),
+            ("outage_limit_s", 1, "pilot_lease_s"),
+            ("lease_margin_s", 4, "leader_timeout_s"),
+        ):
+            value, base = getattr(self, name), getattr(self, base_name)
+            if value < factor * base:
+                raise ValueError(
+                    f"{name}={value} is less than {factor} * {base_name} ({base}); "
+                    f"set {name} to at least {factor * base} or decrease {base_name}"
+                )
+
+
+class Policy(Section, frozen=True, kw_only=True):
+    urgent_headroom_nodes: Annotated[int, Meta(ge=0)] | None = None  # Default: 10% of the nodes.
+    headroom_limits_jobs: bool = False  # Apply the headroom to batch jobs and pilots' minimums too.
+    max_pilot_min_nodes: Annotated[int, Meta(ge=0)] | None = None
+    reclaim_grace_s: Annotated[float, Meta(ge=0)] = 30.0  # For every reclaim but an urgent request's.
+    idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
+    lends_nodes: bool = True
+    min_loan_s: Seconds = 3.0
+    history_record_count: Annotated[int, Meta(ge=1)] = 10_000  # Ended requests and jobs that are kept.
+    history_event_count: Annotated[int, Meta(ge=1)] = 100_000
+
+    def get_headroom(self, node_count: int) -> int:
+        if self.urgent_headroom_nodes is None:
+            return math.ceil(node_count / 10)
+        return self.urgent_headroom_nodes
+
+
+class SiteConfig(Section, frozen=True, kw_only=True):
+    """Paths are relative to the directory of the file."""
+
+    store: Annotated[list[StoreMember], Meta(min_length=1)]
+    scheduler: Annotated[list[SchedulerReplica], Meta(min_length=1)]
+    tls_directory: str
+    output_directory: str  # On a file system that all machines share.
+    archive_directory: str | None = None  # Must survive the loss of any one machine.
+    admin_token_sha256: str = ""
+    admin_user: str = "nobody"  # The Unix account of the admin token's commands.
+    store_quota_mb: Annotated[int, Meta(ge=16)] = 8192
+    timeouts: Timeouts = Timeouts()
+    policy: Policy = Policy()
+
+
+def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
+    """Read and validate a configuration file. A key that ends in `_s` also takes a duration such as "2m"."""
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
+    except (OSError, ValueError, msgspec.ValidationError, InvalidInputError) as error:
+        raise InvalidInputError(f"configuration file {path}: {error}") from None
+
+
+def load_site_config(path: Path) -> SiteConfig:
+    return load_toml(path, SiteConfig)
+
+
+def _resolve_values(table: dict[str, Any], base_directory: Path) -> dict[str, Any]:
+    resolved = dict(table)
+    for key, value in table.items():
+        if isinstance(value, dict):
+            resolved[key] = _resolve_values(value, base_directory)
+        elif isinstance(value, str) and key.endswith("_s"):
+            resolved[key] = parse_duration(key, value)
+        elif isinstance(value, str) and key.endswith(("_directory", "_file")):
+            resolved[key] = str(base_directory / Path(value).expanduser())
+    return resolved

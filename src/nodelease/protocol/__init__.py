@@ -1,0 +1,1 @@
+"""Messages, identifiers and errors that the processes of a cluster share."""

@@ -1,0 +1,130 @@
+"""Messages between the scheduler and a pilot. Every `*_time_s` is cluster time.
+
+A pilot repeats `Accept` until its `OfferOutcome` arrives, and `Release` until the node is gone from the
+`Allocation`. All of them are idempotent.
+"""
+
+from typing import Literal
+
+from nodelease.protocol.message import LeaderAnnouncement, Message, Part
+from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.resources import PilotSpec
+
+OfferKind = Literal["regrow", "grow", "loan", "extension"]
+
+# active:   the pilot waits in the queue or holds nodes.
+# stopping: its nodes are revoked; it records their outcomes, then sends `Renew(is_settled=True)`.
+# ended:    it only serves its task queue to clients.
+PilotPhase = Literal["active", "stopping", "ended"]
+
+
+class PilotHello(Message):
+    """The first message to every replica."""
+
+    name: str
+    incarnation: int
+    endpoint: str  # "https://host:port" of the task API; empty for an external pilot.
+
+
+class NodeCost(Part, frozen=True):
+    """What a reclaim of one node would lose."""
+
+    node: str
+    busy_slots: int
+    start_time_sum_s: float  # Over busy slots: a kill at time t loses `busy_slots * t - start_time_sum_s`.
+    penalty_s: float = 0.0  # Slot-seconds added for work that these tasks lost to earlier reclaims.
+    # (start time, expected end time, slots) of each attempt whose end can be estimated.
+    expected_ends: list[tuple[float, float, int]] = []
+
+
+class Renew(Message):
+    """Renews the pilot lease, every `pilot_renewal_interval_s` and when the demand changes."""
+
+    clock_s: float  # The pilot's own clock; `LeaseRenewed` returns it.
+    desired_node_count: int  # The nodes that its running and queued tasks could fill.
+    costs: list[NodeCost] = []  # Changed nodes only; all nodes after a `LeaderAnnouncement`.
+    task_counts: dict[str, int] = {}  # By task state.
+    is_settled: bool = False  # No attempt is unresolved, and every outcome is recorded.
+    is_idle: bool = False  # No client has called for a while, so an ended pilot's process may exit.
+    killed_slot_s: float = 0.0  # Totals over the life of the queue.
+    completed_slot_s: float = 0.0
+
+
+class Release(Message):
+    """Gives nodes up. What still runs on them is killed."""
+
+    nodes: dict[str, int]  # Node name to the epoch of its grant.
+    reason: Literal["drained", "idle", "unreachable"]
+
+
+class Propose(Message):
+    """Asks to give up other nodes than those named by a reclaim. The next `Allocation` is the answer."""
+
+    replacements: dict[str, str]  # Reclaimed node to the node that goes instead.
+
+
+class Accept(Message):
+    """Accepts `nodes` of an offer and declines the rest. Only the first answer to an offer counts."""
+
+    offer_id: str
+    nodes: list[str]
+
+
+class NodeGrant(Part, frozen=True):
+    node: str
+    epoch: int
+    boot_id: str
+    credential: bytes
+    description: NodeDescription
+    end_time_s: float  # The owner's processes are dead by this time.
+    is_loan: bool = False
+    # Set by a reclaim: start only tasks that end before this time, and release the node when it is empty.
+    # The scheduler takes a `Propose` until then.
+    reclaim_time_s: float | None = None
+    is_reachable: bool = True  # From the scheduler.
+
+
+class Offer(Part, frozen=True):
+    """Nodes of a `loan` or an `extension` are firm until `return_time_s`; all others can be reclaimed."""
+
+    id: str
+    kind: OfferKind
+    nodes: list[str]
+    expiry_time_s: float
+    return_time_s: float | None = None
+
+
+class Allocation(Message):
+    """The pilot's complete allocation. A node that is not listed is revoked: stop renewing its lease."""
+
+    version: tuple[int, int]  # (term, counter); a lower version is stale.
+    cluster_time_s: float
+    phase: PilotPhase
+    queue_id: str
+    user: str
+    spec: PilotSpec
+    nodes: list[NodeGrant]
+    offers: list[Offer]
+    is_contended: bool  # Others wait for nodes, so the pilot releases those that stay idle.
+    are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
+
+
+class OfferOutcome(Message):
+    """The single, committed outcome of each node of an answered offer: Confirm or Rescind."""
+
+    offer_id: str
+    confirmed: list[str]
+    rescinded: list[str]
+
+
+class LeaseRenewed(Message):
+    clock_s: float
+    cluster_time_s: float
+
+
+class PilotFenced(Message):
+    """This incarnation is replaced or no longer needed, and exits."""
+
+
+PilotToScheduler = PilotHello | Renew | Release | Propose | Accept
+SchedulerToPilot = LeaderAnnouncement | Allocation | OfferOutcome | LeaseRenewed | PilotFenced

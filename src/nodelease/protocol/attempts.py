@@ -1,0 +1,145 @@
+"""Messages between a pilot and a node's agent. Every `*_at_s` and `*_until_s` is on the agent's clock."""
+
+from typing import Literal
+
+from nodelease.protocol.message import Command, Message, Part
+
+RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended", "resources"]
+
+# exited:      it ended before we signalled it, or could not be executed (exit code 127).
+# reclaimed:   we signalled or killed it for a Revoke or the end of the grant, whatever its exit code.
+# cancelled:   we killed it for a `Cancel`.
+# timed_out:   we killed it at its time limit.
+# lost:        it died with the node lease, the containment or the agent.
+OutcomeKind = Literal["exited", "reclaimed", "cancelled", "timed_out", "lost"]
+
+
+class Authority(Part, frozen=True):
+    """Checked by the agent in the same step as the action that it guards."""
+
+    epoch: int
+    credential: bytes
+    incarnation: int
+    sequence: int  # Higher than that of every earlier command of this epoch and incarnation.
+
+
+class AttemptId(Part, frozen=True):
+    task_id: int
+    attempt: int  # From 1.
+
+
+class Attach(Message):
+    """Opens a session for one epoch, current or past, and is answered by `Attached`.
+
+    For the current epoch it raises the node's incarnation and sequence number, so that no earlier command
+    applies after it. For a future epoch, the answer waits until the node has reached that epoch. For a
+    past epoch, the credential is not checked, and the session only delivers outcomes.
+    """
+
+    queue_id: str
+    authority: Authority
+
+
+class Launch(Message):
+    authority: Authority
+    attempt_id: AttemptId
+    command: Command
+    array_index: int | None = None
+    slots: int = 1
+    memory_mb: int = 0
+    gpus: int = 0
+    time_limit_s: float | None = None
+
+
+class Cancel(Message):
+    authority: Authority
+    attempt_id: AttemptId
+
+
+class RenewLease(Message):
+    """Answered by `LeaseExtended` or `Rejected`."""
+
+    authority: Authority
+    lease_until_s: float
+
+
+class ConfirmOutcomes(Message):
+    """These outcomes are recorded, so the agent deletes them. It is also taken from a former owner."""
+
+    queue_id: str
+    attempt_ids: list[AttemptId]
+
+
+class ReadOutput(Message):
+    """Reads the output of a running attempt. Answered by `OutputChunk`."""
+
+    request_id: int
+    queue_id: str
+    attempt_id: AttemptId
+    stream: Literal["stdout", "stderr"]
+    offset: int
+
+
+class Output(Part, frozen=True):
+    """Small output is inline. Larger output is a synced file under the site's `output_directory`."""
+
+    inline: bytes = b""
+    path: str = ""
+
+
+class Outcome(Part, frozen=True):
+    """The end of an attempt. All of its processes are dead."""
+
+    attempt_id: AttemptId
+    epoch: int
+    kind: OutcomeKind
+    exit_code: int | None  # -N for signal N.
+    duration_s: float
+    stdout: Output | None = None
+    stderr: Output | None = None
+
+
+class Attached(Message):
+    """An attempt of this epoch that is in neither list never started, if `boot_id` is that of the grant."""
+
+    epoch: int
+    boot_id: str
+    clock_s: float
+    # active: launches are accepted. draining: they are not, and `OwnershipEnded` follows.
+    # ended: every process of the epoch is proven dead.
+    state: Literal["active", "draining", "ended"]
+    running: list[tuple[AttemptId, float]]  # With the start time of each.
+    outcomes: list[Outcome]  # All unconfirmed outcomes of the queue, of any epoch.
+
+
+class AttemptsEnded(Message):
+    outcomes: list[Outcome]
+
+
+class OwnershipEnded(Message):
+    """Every process of `epoch` is proven dead, and all their outcomes were sent before this message."""
+
+    epoch: int
+
+
+class LeaseExtended(Message):
+    epoch: int
+    clock_s: float
+
+
+class Rejected(Message):
+    """A command did nothing. `attempt_id` is set for a `Launch`."""
+
+    epoch: int
+    sequence: int
+    reason: RejectReason
+    attempt_id: AttemptId | None = None
+
+
+class OutputChunk(Message):
+    request_id: int
+    data: bytes | None  # None if the attempt is not running.
+
+
+PilotToAgent = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes | ReadOutput
+AgentToPilot = Attached | AttemptsEnded | OwnershipEnded | LeaseExtended | Rejected | OutputChunk

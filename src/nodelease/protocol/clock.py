@@ -1,0 +1,31 @@
+"""The local monotonic clock, and conversion of its readings to a peer's clock."""
+
+import math
+import time
+
+# The largest relative rate difference between two clocks for which conversions stay conservative.
+MAX_CLOCK_DRIFT = 2e-4
+
+
+def read_clock_s() -> float:
+    """Return the clock of all local deadlines. It counts suspended time and ignores wall-clock steps."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class PeerClock:
+    """A lower bound of a peer's clock, so that delay in transit can only shorten a converted deadline."""
+
+    __slots__ = ("_reading_s", "_received_at_s")
+
+    def __init__(self) -> None:
+        self._reading_s = -math.inf
+        self._received_at_s = 0.0
+
+    def record_reading(self, reading_s: float, now_s: float) -> None:
+        if reading_s > self.convert_time(now_s):
+            self._reading_s, self._received_at_s = reading_s, now_s
+
+    def convert_time(self, local_time_s: float) -> float:
+        """Return a time that the peer's clock reaches no later than ours reaches `local_time_s`."""
+        elapsed_s = local_time_s - self._received_at_s
+        return self._reading_s + elapsed_s - abs(elapsed_s) * MAX_CLOCK_DRIFT

@@ -1,0 +1,34 @@
+"""Names, owners, epochs and terms."""
+
+import re
+from typing import Literal
+
+from nodelease.protocol.errors import InvalidInputError
+
+OwnerKind = Literal["pilot", "urgent", "job"]
+
+# An epoch or a term is `generation << GENERATION_SHIFT | counter`. The generation rises when a backup
+# is restored. Both stay below 2**53, so every JSON parser reads them exactly.
+GENERATION_SHIFT = 42
+
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+def get_generation_base(epoch_or_term: int) -> int:
+    """Return the smallest epoch or term of the generation that `epoch_or_term` belongs to."""
+    return epoch_or_term >> GENERATION_SHIFT << GENERATION_SHIFT
+
+
+def format_owner(kind: OwnerKind, name: str) -> str:
+    """Return the value of `NODELEASE_OWNER`, such as `pilot:tomo` or `urgent:scan-17`."""
+    return f"{kind}:{name}"
+
+
+def validate_name(parameter: str, value: str) -> str:
+    """Return `value` if it is safe as a store key, a URL segment and a file name."""
+    if not _NAME_PATTERN.fullmatch(value):
+        raise InvalidInputError(
+            f"{parameter}={value!r} is not a valid name; use 1 to 64 letters, digits, '.', '_' or '-', "
+            "starting with a letter or a digit"
+        )
+    return value

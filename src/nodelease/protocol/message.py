@@ -1,0 +1,28 @@
+"""The base types of the wire protocol."""
+
+from msgspec import Struct
+
+# Peers with different versions refuse each other. Appending a field with a default keeps the version.
+PROTOCOL_VERSION = 1
+
+
+class Message(Struct, array_like=True, tag=True):
+    """A top-level message. Its class name is its tag on the wire."""
+
+
+class Part(Struct, array_like=True, frozen=True):
+    """A value inside a message."""
+
+
+class LeaderAnnouncement(Message):
+    """Leader to any peer: send all further messages here, starting with your complete state."""
+
+    term: int
+
+
+class Command(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """An argument vector and its context. It never passes through a shell."""
+
+    argv: tuple[str, ...]
+    working_directory: str = "/"
+    environment: dict[str, str] = {}

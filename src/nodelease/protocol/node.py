@@ -1,0 +1,109 @@
+"""Messages between the scheduler and a node's agent.
+
+Every `*_s` time is a reading of the agent's own clock. Each message states a complete desired or actual
+state, so a duplicate or a late message is harmless. The agent answers each `LeaderAnnouncement`, `Grant`,
+`Revoke` and `Probe` with one `NodeReport`. It also reports each change of state, and every
+`heartbeat_interval_s`.
+"""
+
+from typing import Literal
+
+from nodelease.protocol.message import Command, LeaderAnnouncement, Message, Part
+
+# clean:    no owner, and the node is proven empty.
+# owned:    the grant of `epoch` is in force.
+# ended:    the grant of `epoch` ended without a Revoke, and nothing more starts under it.
+# draining: revoked at `epoch`; processes of the former owner may remain.
+# faulty:   revoked at `epoch`, but the node could not be cleaned or a site hook failed.
+AgentState = Literal["clean", "owned", "ended", "draining", "faulty"]
+EndReason = Literal["lease_expired", "end_time", "start_missed", "containment_lost"]
+
+
+class NodeDescription(Part, frozen=True):
+    address: str  # "host:port", where pilots connect.
+    slots: int
+    memory_mb: int = 0
+    gpus: int = 0
+    labels: dict[str, str] = {}
+    has_kernel_timer: bool = True  # Without it the node takes no loans.
+    available_until_s: float | None = None  # When the node leaves the pool; no owner outlives it.
+    is_preemptible: bool = False  # An outer scheduler may take the node at any time; it takes no loans.
+
+
+class AgentHello(Message):
+    """The first message to every replica. The node's name is the one in its certificate."""
+
+    boot_id: str
+    description: NodeDescription
+
+
+class NodeReport(Message):
+    epoch: int  # The highest epoch of an applied Grant or Revoke; 0 after a start.
+    state: AgentState
+    clock_s: float
+    version: int = 0  # Of the applied Grant.
+    lease_until_s: float | None = None
+    is_started: bool = False  # The Grant's command was executed, or failed to execute with exit code 127.
+    exit_code: int | None = None  # Of that command if it ended before we signalled it; -N for signal N.
+    end_reason: EndReason | None = None
+    detail: str = ""
+    leaves_at_s: float | None = None  # The agent is shutting down, and kills its processes by this time.
+
+
+class RankCommand(Part, frozen=True):
+    """The command that a Grant starts once on the node."""
+
+    command: Command
+    start_by_s: float
+    output_path: str  # Receives standard output and standard error.
+    rank: int = 0
+    node_count: int = 1
+    node_list: str = ""
+
+
+class Grant(Message):
+    """Applied if `boot_id` matches, the node is clean and `epoch` is higher than the node's.
+
+    For the current epoch, a higher `version` only updates `incarnation` and `end_by_s`.
+    """
+
+    epoch: int
+    version: int
+    boot_id: str
+    owner: str
+    user: str  # The Unix account of the owner's processes under a root agent.
+    end_by_s: float  # The owner's processes are dead by this time: a walltime or a loan's return time.
+    is_loan: bool = False  # The kernel timer then fires `return_margin_s` before `end_by_s`.
+    lease_until_s: float | None = None  # None for urgent requests and batch jobs.
+    queue_id: str = ""  # The task queue whose pilot may attach.
+    credential: bytes = b""
+    incarnation: int = 0  # Pilot incarnations below it are rejected.
+    rank_command: RankCommand | None = None
+
+
+class Revoke(Message):
+    """Applied if `epoch` is higher than the node's: earlier epochs start nothing from now on.
+
+    For the current epoch, it can only move the two times earlier. The node is clean as soon as it is
+    empty, which may be before either time.
+    """
+
+    epoch: int
+    signal_at_s: float
+    kill_at_s: float
+    signal_number: int = 15  # Not sent if `signal_at_s >= kill_at_s`.
+
+
+class RenewNode(Message):
+    """Extends the node lease of `epoch`, unless it has expired. It has no answer."""
+
+    epoch: int
+    lease_until_s: float
+
+
+class Probe(Message):
+    """Requests a `NodeReport`."""
+
+
+AgentToScheduler = AgentHello | NodeReport
+SchedulerToAgent = LeaderAnnouncement | Grant | Revoke | RenewNode | Probe

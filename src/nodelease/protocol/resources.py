@@ -1,0 +1,212 @@
+"""Bodies of the scheduler's HTTP API. Every `*_time` is Unix time, and every `*_s` is a duration."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from nodelease.protocol.durations import MAX_DURATION_S
+from nodelease.protocol.message import Command
+
+MAX_NODE_COUNT = 1_000_000
+NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
+Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
+PositiveDuration = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
+Priority = Annotated[int, Meta(ge=-1_000_000, le=1_000_000)]  # Higher starts first.
+
+Role = Literal["viewer", "user", "urgent", "admin"]
+NodeState = Literal["free", "offered", "owned", "draining", "reserved", "quarantined", "drained"]
+RunState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled", "refused"]
+PilotState = Literal["queued", "starting", "running", "stopping", "ended"]
+RankState = Literal["starting", "running", "exited", "killed", "timed_out", "lost", "not_started"]
+
+
+class Spec(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A request body. An unknown field is an error."""
+
+
+class Principal(Struct, frozen=True):
+    """The authenticated caller. `user` is also the Unix account that runs the caller's commands."""
+
+    user: str
+    role: Role
+    urgent_node_quota: int | None = None  # Over all of the user's open urgent requests.
+
+
+class PilotSpec(Spec, frozen=True, kw_only=True):
+    name: str
+    nodes: NodeCount
+    min_nodes: Annotated[int, Meta(ge=0, le=MAX_NODE_COUNT)] = 0
+    max_nodes: NodeCount | None = None  # Default: `nodes`.
+    walltime_s: PositiveDuration = 12 * 3600.0
+    priority: Priority = 0
+    labels: dict[str, str] = {}
+    signal_number: Annotated[int, Meta(ge=1, le=64)] = 15  # Sent `notice_s` before SIGKILL.
+    notice_s: Duration = 2.0  # Shortened to the grace of the reclaim.
+    worker: Command | None = None  # Started once on each node, for another pilot system.
+    is_external: bool = False  # The caller holds the lease through the allocation API.
+
+    @property
+    def node_limit(self) -> int:
+        return self.max_nodes or self.nodes
+
+
+class PilotResize(Spec, frozen=True, kw_only=True):
+    nodes: NodeCount | None = None
+    min_nodes: Annotated[int, Meta(ge=0, le=MAX_NODE_COUNT)] | None = None
+    max_nodes: NodeCount | None = None
+
+
+class UrgentSpec(Spec, frozen=True, kw_only=True):
+    id: str
+    nodes: NodeCount
+    deadline_s: PositiveDuration  # From the client's first send; the same in every retry.
+    walltime_s: PositiveDuration
+    command: Command
+    grace_s: Duration | None = None  # Default: a quarter of the time from `start_after_s` to the deadline.
+    min_nodes: NodeCount | None = None
+    start_after_s: Duration = 0.0  # Advance notice: the command starts no earlier.
+    labels: dict[str, str] = {}
+    # The cluster time of the first send, from `GET /v1/clock`. Default: the time of arrival.
+    sent_cluster_time_s: float | None = None
+
+
+class JobSpec(Spec, frozen=True, kw_only=True):
+    id: str  # Chosen by the client, so that a retry is the same job.
+    nodes: NodeCount
+    walltime_s: PositiveDuration
+    command: Command
+    priority: Priority = 0
+    labels: dict[str, str] = {}
+
+
+class Extension(Spec, frozen=True, kw_only=True):
+    walltime_s: PositiveDuration  # The new total, counted from the start.
+
+
+class NodeSelection(Spec, frozen=True, kw_only=True):
+    nodes: list[str]
+    grace_s: Duration | None = None  # For a drain: the most time that a pilot's tasks get.
+    reason: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class ClockReading(Struct):
+    cluster_time_s: float
+
+
+class Rank(Struct):
+    rank: int
+    node: str
+    state: RankState
+    exit_code: int | None
+
+
+class Run(Struct, kw_only=True):
+    """What urgent requests and batch jobs have in common."""
+
+    id: str
+    user: str
+    state: RunState
+    requested_node_count: int
+    nodes: list[str]
+    argv: tuple[str, ...]
+    walltime_s: float
+    reason: str | None
+    submit_time: float
+    start_time: float | None
+    end_time: float | None  # While it runs: the end of the walltime.
+    ranks: list[Rank]  # Empty in lists.
+
+
+class UrgentRequest(Run, kw_only=True):
+    status: Literal["pending", "granted", "refused", "unavailable"]
+    secured_node_count: int
+    deadline_time: float
+    reclaimed_node_counts: dict[str, int] = {}  # By pilot.
+    estimated_waste_slot_s: float = 0.0
+    timeline: dict[str, float] = {}  # Seconds from the first send to each step.
+
+
+class UrgentEstimate(Struct):
+    """The answer to a dry run."""
+
+    is_feasible: bool
+    secured_node_count: int
+    start_delay_s: float
+    estimated_waste_slot_s: float
+    reclaimed_node_counts: dict[str, int]
+    reason: str | None
+
+
+class Job(Run, kw_only=True):
+    priority: int
+    planned_start_time: float | None
+    reserved_nodes: list[str]
+
+
+class Pilot(Struct, kw_only=True):
+    name: str
+    user: str
+    state: PilotState
+    spec: PilotSpec
+    node_count: int
+    nodes: list[str]
+    loaned_node_count: int
+    incarnation: int
+    service_host: str | None
+    endpoint: str | None  # Of the task API, while a pilot process serves it.
+    task_counts: dict[str, int]
+    killed_slot_s: float
+    completed_slot_s: float
+    planned_start_time: float | None
+    start_time: float | None
+    end_time: float | None
+    reason: str | None
+
+
+class Node(Struct):
+    name: str
+    state: NodeState
+    owner: str | None
+    epoch: int
+    return_time: float | None
+    slots: int
+    labels: dict[str, str]
+    reason: str | None
+
+
+class Loan(Struct):
+    id: str  # Of the accepted offer.
+    pilot: str
+    nodes: list[str]
+    return_time: float
+    waiting_owner: str | None
+
+
+class Event(Struct):
+    sequence: int
+    time: float
+    kind: str
+    owner: str | None
+    nodes: list[str]
+    epoch: int | None
+    detail: str
+
+
+class Status(Struct, kw_only=True):
+    leader: str
+    term: int
+    node_count: int
+    node_counts: dict[str, int]  # By node state.
+    urgent_available_node_count: int
+    urgent_headroom_nodes: int
+    loaned_node_count: int
+    service_host_count: int
+    pilot_counts: dict[str, int]  # By state, as are the next three.
+    urgent_counts: dict[str, int]
+    job_counts: dict[str, int]
+    task_counts: dict[str, int]
+
+
+class ErrorBody(Struct):
+    error: str  # A key of `ERROR_TYPES`.
+    message: str

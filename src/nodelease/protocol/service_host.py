@@ -1,0 +1,37 @@
+"""Messages between the scheduler and a service host, which runs pilot processes."""
+
+from nodelease.protocol.message import LeaderAnnouncement, Message, Part
+
+
+class PilotProcess(Part, frozen=True):
+    name: str
+    incarnation: int
+
+
+class ServiceHello(Message):
+    """The first message to every replica. No pilot process outlives the `boot_id` that started it."""
+
+    boot_id: str
+
+
+class RunPilots(Message):
+    """The incarnations that should run on the host with `boot_id`. It starts each at most once.
+
+    A running incarnation that is not listed exits by itself when it learns that it is fenced. The host
+    kills it after `outage_limit_s`, or at once if it is in `terminated`.
+    """
+
+    boot_id: str
+    pilots: list[PilotProcess]
+    terminated: list[PilotProcess] = []
+
+
+class ServiceReport(Message):
+    """Answers `LeaderAnnouncement` and `RunPilots`; also sent on each exit and as a heartbeat."""
+
+    running: list[PilotProcess]
+    exited: list[PilotProcess]  # Listed in the latest `RunPilots`, and proven dead.
+
+
+ServiceToScheduler = ServiceHello | ServiceReport
+SchedulerToService = LeaderAnnouncement | RunPilots

@@ -1,0 +1,83 @@
+"""Bodies of a pilot's task API. Every `*_time` is Unix time, and every `*_s` is a duration."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from nodelease.protocol.resources import PositiveDuration, Priority, Spec
+
+TaskState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
+Count = Annotated[int, Meta(ge=0, le=2**40)]
+
+
+class TaskSpec(Spec, frozen=True, kw_only=True):
+    """One task, or one task for each index of `array`."""
+
+    command: tuple[str, ...]
+    array: tuple[tuple[Count, Count, Count], ...] = ()  # Ranges of (first, last, step), inclusive.
+    key: str | None = None  # Idempotency key of this entry.
+    working_directory: str | None = None  # Default: the submission's.
+    environment: dict[str, str] = {}  # Added to the submission's.
+    estimate_s: PositiveDuration | None = None
+    time_limit_s: PositiveDuration | None = None
+    retries: Count = 0
+    priority: Priority = 0
+    slots: Annotated[int, Meta(ge=1, le=2**20)] = 1
+    memory_mb: Count = 0
+    gpus: Count = 0
+    after: tuple[int | str, ...] = ()  # Task ids or entry keys that must succeed first.
+
+
+class Submission(Spec, frozen=True, kw_only=True):
+    """Accepted completely or not at all. A retry with the same `key` and content is the same submission."""
+
+    key: str
+    tasks: list[TaskSpec]
+    working_directory: str = "/"
+    environment: dict[str, str] = {}
+
+
+class Receipt(Struct):
+    task_count: int
+    id_ranges: list[tuple[int, int]]  # (first, last), inclusive, in the order of the entries.
+    is_duplicate: bool
+
+
+class TaskSelection(Spec, frozen=True, kw_only=True):
+    id_ranges: list[tuple[int, int]] | None = None  # None selects every task.
+
+
+class Task(Struct):
+    id: int
+    state: TaskState
+    exit_code: int | None
+    attempt_count: int
+    node: str | None
+    array_index: int | None = None
+    duration_s: float | None = None
+    reason: str | None = None
+
+
+class TaskPage(Struct):
+    tasks: list[Task]
+    next_after: int | None  # The `after` parameter of the next page.
+
+
+class Attempt(Struct):
+    attempt: int
+    node: str
+    epoch: int
+    outcome: str  # "running" or an `OutcomeKind`.
+    exit_code: int | None
+    duration_s: float | None
+
+
+class TaskDetail(Task, kw_only=True):
+    spec: TaskSpec
+    attempts: list[Attempt]
+    explanation: str  # Why the task is in its state.
+
+
+class TaskSummary(Struct):
+    counts: dict[TaskState, int]
+    is_pilot_active: bool  # False: queued tasks wait until a pilot of this name is started.

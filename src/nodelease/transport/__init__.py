@@ -1,0 +1,1 @@
+"""Framed message connections over mutual TLS."""

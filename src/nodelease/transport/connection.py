@@ -1,0 +1,156 @@
+"""One framed connection with a bounded send queue.
+
+Each side first sends a preamble with its protocol version. A frame is a 4-byte length and a MessagePack
+array of messages. Messages that are sent in one iteration of the event loop share a frame.
+"""
+
+import asyncio
+import logging
+import socket
+import struct
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, cast
+
+import msgspec
+
+from nodelease.protocol.message import PROTOCOL_VERSION, Message
+from nodelease.transport.tls import Identity, get_identity
+
+MAX_FRAME_BYTES = 256 * 2**20
+MAX_QUEUED_MESSAGES = 100_000
+UNACKNOWLEDGED_TIMEOUT_S = 15  # The kernel closes a connection whose peer's machine is silent this long.
+
+_PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
+_LENGTH = struct.Struct("!I")
+_ENCODER = msgspec.msgpack.Encoder()
+_logger = logging.getLogger(__name__)
+
+
+@cache
+def _get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(list[message_type])
+
+
+@dataclass(frozen=True, slots=True)
+class Handler:
+    """What one side does with a connection. `on_close` follows every `on_open` exactly once."""
+
+    message_type: Any  # The union of the messages that the peer may send.
+    on_open: Callable[["Connection"], None]
+    on_message: Callable[["Connection", Any], None]
+    on_close: Callable[["Connection"], None]
+
+
+class Connection(asyncio.Protocol):
+    """Delivery is in order. A closed connection drops messages, so peers restate their state on open."""
+
+    def __init__(self, select_handler: Callable[[Identity], Handler | None]) -> None:
+        """`select_handler` authorizes the peer: it returns None to refuse the connection."""
+        self.peer = Identity("", "")
+        self.closed = asyncio.Event()
+        self._select_handler = select_handler
+        self._handler: Handler | None = None
+        self._transport: asyncio.Transport | None = None
+        self._loop = asyncio.get_running_loop()
+        self._buffer = bytearray()
+        self._has_preamble = False
+        self._queue: dict[Hashable, Message] = {}
+        self._message_count = 0
+        self._is_writing_paused = False
+
+    def send(self, message: Message, collapse_key: str | None = None) -> None:
+        """Queue `message` without blocking. It replaces a queued message with the same `collapse_key`."""
+        if self._transport is None:
+            return
+        if not self._queue:
+            self._loop.call_soon(self.flush)
+        elif len(self._queue) >= MAX_QUEUED_MESSAGES:
+            self._fail(f"the peer has not read {MAX_QUEUED_MESSAGES} queued messages")
+            return
+        if collapse_key is None:
+            self._message_count += 1
+            self._queue[self._message_count] = message
+        else:
+            self._queue.pop(collapse_key, None)
+            self._queue[collapse_key] = message
+
+    def flush(self) -> None:
+        """Write the queued messages now, unless the peer has stopped reading."""
+        if self._queue and self._transport is not None and not self._is_writing_paused:
+            payload = _ENCODER.encode(list(self._queue.values()))
+            self._queue.clear()
+            if not self._transport.is_closing():
+                self._transport.write(_LENGTH.pack(len(payload)) + payload)
+
+    def close(self) -> None:
+        """Close at once. Queued messages are dropped, and no further message is delivered."""
+        transport, self._transport = self._transport, None
+        if transport is not None:
+            transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.peer = get_identity(transport.get_extra_info("peercert"))
+        handler = self._select_handler(self.peer)
+        if handler is None:
+            self._fail("its certificate is not authorized here")
+            return
+        tcp_socket = transport.get_extra_info("socket")
+        try:
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, UNACKNOWLEDGED_TIMEOUT_S // 2)
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+        except OSError as error:
+            self._fail(str(error))
+            return
+        self._handler = handler
+        self._transport.write(_PREAMBLE)
+        handler.on_open(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._queue.clear()
+        self.closed.set()
+        if self._handler is not None:
+            self._handler.on_close(self)
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self.flush()
+
+    def data_received(self, data: bytes) -> None:
+        handler, buffer = self._handler, self._buffer
+        buffer += data
+        while handler is not None and self._transport is not None and len(buffer) >= _LENGTH.size:
+            if not self._has_preamble:
+                if buffer[: len(_PREAMBLE)] != _PREAMBLE:
+                    self._fail(f"preamble {bytes(buffer[:4])!r} is not that of {PROTOCOL_VERSION=}")
+                    return
+                self._has_preamble = True
+                del buffer[: len(_PREAMBLE)]
+                continue
+            frame_end = _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
+            if frame_end > MAX_FRAME_BYTES:
+                self._fail(f"a frame of {frame_end} bytes exceeds {MAX_FRAME_BYTES=}")
+                return
+            if len(buffer) < frame_end:
+                return
+            try:
+                messages = _get_decoder(handler.message_type).decode(buffer[_LENGTH.size : frame_end])
+            except (msgspec.DecodeError, ValueError, RecursionError) as error:
+                self._fail(f"invalid frame: {error}")
+                return
+            del buffer[:frame_end]
+            for message in messages:
+                if self._transport is not None:
+                    handler.on_message(self, message)
+
+    def _fail(self, cause: str) -> None:
+        _logger.warning("closing the connection to %s %s: %s", *self.peer, cause)
+        self.close()

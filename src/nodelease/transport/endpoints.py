@@ -1,0 +1,87 @@
+"""Listening for connections, and dialing with reconnection."""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+from collections.abc import Callable
+
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.tls import Identity
+
+CONNECT_TIMEOUT_S = 3.0
+HANDSHAKE_TIMEOUT_S = 120.0  # Long, so that a busy listener never repeats the work of a handshake.
+MIN_BACKOFF_S = 0.1
+MAX_BACKOFF_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise InvalidInputError(f"{address=} is not of the form HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+async def start_listener(
+    address: str, context: ssl.SSLContext, select_handler: Callable[[Identity], Handler | None]
+) -> asyncio.Server:
+    host, port = split_address(address)
+    try:
+        return await asyncio.get_running_loop().create_server(
+            lambda: Connection(select_handler),
+            host,
+            port,
+            ssl=context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+            backlog=65535,
+        )
+    except OSError as error:
+        raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
+
+
+async def maintain_connection(
+    address: str, context: ssl.SSLContext, expected_peer: Identity, handler: Handler
+) -> None:
+    """Keep one connection to `expected_peer` open until cancelled."""
+    loop = asyncio.get_running_loop()
+    backoff_s = MIN_BACKOFF_S
+    while True:
+        connection = Connection(lambda peer: handler if peer == expected_peer else None)
+        try:
+            await _connect(connection, address, context)
+            opened_at_s = loop.time()
+            await connection.closed.wait()
+            if loop.time() - opened_at_s > MAX_BACKOFF_S:
+                backoff_s = MIN_BACKOFF_S
+        except OSError as error:
+            level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
+            _logger.log(level, "cannot connect to %s %s at %s: %r", *expected_peer, address, error)
+        finally:
+            connection.close()
+        await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
+        backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+async def _connect(connection: Connection, address: str, context: ssl.SSLContext) -> None:
+    loop = asyncio.get_running_loop()
+    host, port = split_address(address)
+    tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    try:
+        tcp_socket.setblocking(False)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await loop.sock_connect(tcp_socket, (host, port))
+    except BaseException:
+        tcp_socket.close()
+        raise
+    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
+    await loop.create_connection(
+        lambda: connection,
+        sock=tcp_socket,
+        ssl=context,
+        server_hostname="",
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+    )
