@@ -1,0 +1,112 @@
+"""Creation of the certificate authorities and the daemons' certificates, in the layout of `transport.tls`."""
+
+import ipaddress
+import os
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from nodelease.protocol.identifiers import validate_name
+from nodelease.transport.tls import Identity
+
+STORE_ROLE = "store"
+BACKDATING = timedelta(days=30)  # A certificate stays valid when the wall clock steps back.
+VALIDITY = timedelta(days=3650)
+
+
+def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity, Sequence[str]]) -> None:
+    """Write `ca.pem`, `store-ca.pem` and `ROLE/NAME.pem`, with the certificate and key, for each identity.
+
+    The hosts of an identity are the IP addresses and DNS names in its certificate. The store's authority
+    signs the role "store", which store members, schedulers and service hosts need. The authorities' keys
+    are not saved.
+    """
+    authority = _Authority("nodelease")
+    store_authority = _Authority("nodelease store")
+    tls_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    write_private_file(tls_directory / "ca.pem", authority.certificate_pem)
+    write_private_file(tls_directory / "store-ca.pem", store_authority.certificate_pem)
+    for identity, hosts in hosts_by_identity.items():
+        role_directory = tls_directory / validate_name("role", identity.role)
+        role_directory.mkdir(mode=0o700, exist_ok=True)
+        issuer = store_authority if identity.role == STORE_ROLE else authority
+        path = role_directory / f"{validate_name('name', identity.name)}.pem"
+        write_private_file(path, issuer.issue_certificate(identity, hosts))
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Write a file that only its owner can read."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        os.fchmod(file.fileno(), 0o600)
+        file.write(content)
+
+
+class _Authority:
+    def __init__(self, common_name: str) -> None:
+        self._key = ec.generate_private_key(ec.SECP256R1())
+        self._subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        self.certificate_pem = self._sign(self._create_builder(self._subject, self._key, is_authority=True))
+
+    def issue_certificate(self, identity: Identity, hosts: Sequence[str]) -> bytes:
+        """Return a new certificate for both ends of a connection, followed by its key."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = x509.Name(
+            [
+                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role),
+                x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
+            ]
+        )
+        usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+        builder = self._create_builder(subject, key, is_authority=False).add_extension(usages, critical=False)
+        if hosts:
+            names = x509.SubjectAlternativeName([_parse_host(host) for host in hosts])
+            builder = builder.add_extension(names, critical=False)
+        return self._sign(builder) + key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+
+    def _create_builder(
+        self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+    ) -> x509.CertificateBuilder:
+        now = datetime.now(UTC)
+        key_usage = x509.KeyUsage(
+            digital_signature=True,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=is_authority,
+            crl_sign=is_authority,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
+        issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        return (
+            x509.CertificateBuilder()
+            .subject_name(subject)
+            .issuer_name(self._subject)
+            .public_key(key.public_key())
+            .serial_number(x509.random_serial_number())
+            .not_valid_before(now - BACKDATING)
+            .not_valid_after(now + VALIDITY)
+            .add_extension(constraints, critical=True)
+            .add_extension(key_usage, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+            .add_extension(issuer_identifier, critical=False)
+        )
+
+    def _sign(self, builder: x509.CertificateBuilder) -> bytes:
+        return builder.sign(self._key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
