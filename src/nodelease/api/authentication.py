@@ -1,0 +1,104 @@
+"""Maps bearer tokens to principals, and checks their roles."""
+
+import asyncio
+import hmac
+import time
+from typing import Protocol, get_args
+
+import msgspec
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import ForbiddenError, NotFoundError, UnauthenticatedError, UnavailableError
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.resources import Principal, Role
+from nodelease.protocol.tokens import TOKEN_ID_LENGTH, Token, TokenRecord, TokenSpec, hash_token
+
+TOKEN_PREFIX = "tokens/"
+CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time while the store answers.
+REVALIDATION_TIMEOUT_S = 0.25  # After it a cached token stays valid, so a store outage locks nobody out.
+
+_ROLE_ORDER = get_args(Role)
+
+
+class TokenStore(Protocol):
+    """The part of `StoreClient` that holds token records."""
+
+    async def get(self, key: str) -> bytes | None: ...
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]: ...
+    async def put(self, key: str, value: bytes) -> None: ...
+    async def delete(self, key: str) -> None: ...
+
+
+class Authenticator:
+    def __init__(self, config: SiteConfig, store_client: TokenStore) -> None:
+        self._admin_digest = config.admin_token_sha256.strip().lower().encode()
+        self._admin = Principal(config.admin_user, "admin")
+        self._store = store_client
+        self._cache: dict[str, tuple[Principal, float]] = {}  # By digest, with the time of expiry.
+
+    async def authenticate(self, secret: str) -> Principal:
+        digest = hash_token(secret)
+        if hmac.compare_digest(digest.encode(), self._admin_digest):
+            return self._admin
+        if digest not in self._cache:
+            return await self._load_principal(digest)
+        principal, expires_at_s = self._cache[digest]
+        if read_clock_s() < expires_at_s:
+            return principal
+        try:
+            async with asyncio.timeout(REVALIDATION_TIMEOUT_S):
+                return await self._load_principal(digest)
+        except (TimeoutError, UnavailableError):
+            if digest in self._cache:
+                self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
+            return principal
+
+    async def create_token(self, spec: TokenSpec) -> Token:
+        token = Token(
+            id=spec.sha256[:TOKEN_ID_LENGTH],
+            user=validate_name("user", spec.user),
+            role=spec.role,
+            urgent_node_quota=spec.urgent_node_quota,
+            create_time=time.time(),
+        )
+        await self._store.put(TOKEN_PREFIX + spec.sha256, msgspec.json.encode(TokenRecord(1, token)))
+        return token
+
+    async def list_tokens(self) -> list[Token]:
+        records = await self._store.get_prefix(TOKEN_PREFIX)
+        return sorted(map(_decode_token, records.values()), key=lambda token: token.create_time)
+
+    async def revoke_token(self, token_id: str) -> Token:
+        for key, record in (await self._store.get_prefix(TOKEN_PREFIX + token_id)).items():
+            if (token := _decode_token(record)).id == token_id:
+                await self._store.delete(key)
+                self._cache.pop(key.removeprefix(TOKEN_PREFIX), None)
+                return token
+        raise NotFoundError(f"no token has id={token_id!r}")
+
+    async def _load_principal(self, digest: str) -> Principal:
+        record = await self._store.get(TOKEN_PREFIX + digest)
+        if record is None:
+            self._cache.pop(digest, None)
+            raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
+        token = _decode_token(record)
+        principal = Principal(token.user, token.role, token.urgent_node_quota)
+        self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
+        return principal
+
+
+def require_role(principal: Principal, role: Role) -> None:
+    if _ROLE_ORDER.index(principal.role) < _ROLE_ORDER.index(role):
+        raise ForbiddenError(
+            f"the token of user={principal.user!r} has role={principal.role!r}; this request needs {role=}"
+        )
+
+
+def require_user(principal: Principal, user: str) -> None:
+    if principal.role != "admin" and principal.user != user:
+        raise ForbiddenError(f"this resource belongs to {user=}, and the token to user={principal.user!r}")
+
+
+def _decode_token(record: bytes) -> Token:
+    return msgspec.json.decode(record, type=TokenRecord).token

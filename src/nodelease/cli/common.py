@@ -1,0 +1,98 @@
+"""Options and output that all commands share.
+
+`main` removes `--json` from the command line, so commands do not declare it. They call `print_result`,
+and they raise `NodeleaseError` or `typer.Exit`.
+"""
+
+import sys
+from collections.abc import Callable, Iterable, Sequence
+from contextvars import ContextVar
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from nodelease.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from rich.console import Console
+
+JSON_OUTPUT = ContextVar("json_output", default=False)
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        metavar="FILE",
+        help="The client configuration. Default: $NODELEASE_CONFIG, then the default local cluster.",
+    ),
+]
+SiteConfigOption = Annotated[Path, typer.Option("--config", metavar="FILE", help="The site configuration.")]
+LabelOption = Annotated[
+    list[str] | None, typer.Option("--label", metavar="KEY=VALUE", help="A node label. Repeatable.")
+]
+
+_MAX_RICH_ROW_COUNT = 500  # Rich lays out about 2,000 rows a second.
+
+
+def is_json_output() -> bool:
+    return JSON_OUTPUT.get()
+
+
+def print_result(value: object, print_text: Callable[[], object] | str) -> None:
+    """Print `value` as JSON under `--json`. Otherwise call `print_text`, or print it if it is a string."""
+    if is_json_output():
+        sys.stdout.buffer.write(msgspec.json.encode(value, enc_hook=str) + b"\n")
+        sys.stdout.flush()
+    elif isinstance(print_text, str):
+        print(print_text)
+    else:
+        print_text()
+
+
+def create_console(*, is_stderr: bool = False) -> "Console":
+    """Return a console that prints users' text literally."""
+    from rich.console import Console  # Costs 90 ms, which JSON and piped output never pay.
+
+    return Console(stderr=is_stderr, markup=False, emoji=False, highlight=False)
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print a Rich table on a terminal. A pipe or a long table gets one unwrapped line for each row."""
+    cells = [[_format_cell(value) for value in row] for row in rows]
+    if sys.stdout.isatty() and len(cells) <= _MAX_RICH_ROW_COUNT:
+        from rich.table import Column, Table
+
+        columns = (Column(header, overflow="fold") for header in headers)
+        table = Table(*columns, box=None, pad_edge=False, show_header=any(headers))
+        for row in cells:
+            table.add_row(*row)
+        create_console().print(table)
+        return
+    if any(headers):
+        cells.insert(0, list(headers))
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    sys.stdout.writelines("  ".join(map(str.ljust, row, widths)).rstrip() + "\n" for row in cells)
+
+
+def print_fields(fields: dict[str, object]) -> None:
+    """Print one name and value to a line, omitting empty values."""
+    print_table(("", ""), ((f"{name}:", value) for name, value in fields.items() if value not in (None, "")))
+
+
+def parse_assignments(parameter: str, values: Iterable[str] | None) -> dict[str, str]:
+    """Return the dictionary of a repeated `KEY=VALUE` option."""
+    assignments: dict[str, str] = {}
+    for text in values or ():
+        key, separator, value = text.partition("=")
+        if not key or not separator:
+            raise InvalidInputError(f"{parameter}={text!r} is not of the form KEY=VALUE")
+        if assignments.setdefault(key, value) != value:
+            raise InvalidInputError(f"{parameter}={text!r} conflicts with {key}={assignments[key]}")
+    return assignments
+
+
+def _format_cell(value: object) -> str:
+    text = "-" if value is None or value == "" else str(value)
+    return text if text.isprintable() else repr(text)[1:-1]

@@ -1,0 +1,109 @@
+"""The `nodelease` command. It imports only the module of the noun that is called."""
+
+import importlib
+import sys
+
+import typer
+
+from nodelease.cli.common import JSON_OUTPUT, is_json_output, print_result
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.resources import ErrorBody
+
+NOUNS = {
+    "demo": "Run the main job on a temporary local cluster, and check the gate.",
+    "local": "Start and stop a cluster on this machine.",
+    "pilot": "Start, resize and stop pilots.",
+    "task": "Submit tasks to a pilot, and read their results.",
+    "urgent": "Take nodes by a deadline, and run a command on them.",
+    "job": "Queue batch jobs.",
+    "node": "List, drain and resume nodes.",
+    "loan": "List the nodes that are lent to pilots.",
+    "status": "Show the state of the cluster.",
+    "events": "Show the history of node ownership.",
+    "token": "Create and revoke users' tokens.",
+    "simulate": "Replay a workload trace on virtual time.",
+    "store": "Run a store member.",
+    "scheduler": "Run a scheduler replica.",
+    "agent": "Run the agent of a node or of a service host.",
+}
+_NOUNS_WITHOUT_VERBS = {"demo", "status", "events", "simulate"}
+_JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
+
+
+def main() -> None:
+    sys.exit(run_command(sys.argv[1:]))
+
+
+def run_command(arguments: list[str]) -> int:
+    """Run one command line, and return its exit code."""
+    separator_index = arguments.index("--") if "--" in arguments else len(arguments)
+    options = arguments[:separator_index]
+    JSON_OUTPUT.set("--json" in options)
+    options = _move_config_option([option for option in options if option != "--json"])
+    try:
+        _validate_encoding(arguments)
+        return _dispatch([*options, *arguments[separator_index:]])
+    except typer.TyperException as usage_error:
+        context = getattr(usage_error, "ctx", None)
+        hint = f" (see `{context.command_path} --help`)" if context else ""
+        return _report_error(InvalidInputError(usage_error.format_message() + hint))
+    except NodeleaseError as error:
+        return _report_error(error)
+
+
+def _move_config_option(options: list[str]) -> list[str]:
+    """Move `--config FILE` from before the noun or the verb to the end, where the command declares it."""
+    for index, option in enumerate(options[:2]):
+        if option.partition("=")[0] == "--config":
+            end_index = index + (1 if "=" in option else 2)
+            return [*options[:index], *options[end_index:], *options[index:end_index]]
+    return options
+
+
+def _validate_encoding(arguments: list[str]) -> None:
+    for argument in arguments:
+        try:
+            argument.encode()
+        except UnicodeEncodeError:
+            raise InvalidInputError(f"{argument=} is not valid UTF-8") from None
+
+
+def _dispatch(arguments: list[str]) -> int:
+    if arguments == ["--version"]:
+        from importlib.metadata import version
+
+        print_result({"version": version("nodelease")}, f"nodelease {version('nodelease')}")
+        return 0
+    noun = arguments[0] if arguments else ""
+    if noun in NOUNS:
+        app, name, arguments = (
+            importlib.import_module(f"nodelease.cli.{noun}").app,
+            f"nodelease {noun}",
+            arguments[1:],
+        )
+    else:
+        app, name = _create_overview(), "nodelease"
+    has_verbs = noun not in _NOUNS_WITHOUT_VERBS
+    command = typer.main.get_group(app) if has_verbs else typer.main.get_command(app)
+    command.params = [option for option in command.params if not str(option.name).endswith("_completion")]
+    command.help = command.help or NOUNS.get(noun)
+    for subcommand in (command, *getattr(command, "commands", {}).values()):
+        subcommand.epilog = subcommand.epilog or _JSON_HELP
+    if has_verbs and not arguments and not is_json_output():
+        command.main(["--help"], name, standalone_mode=False)
+        return InvalidInputError.exit_code
+    exit_code = command.main(arguments, name, standalone_mode=False, help_option_names=["--help", "-h"])
+    return exit_code if isinstance(exit_code, int) else 0
+
+
+def _create_overview() -> typer.Typer:
+    """Return an application that only lists the nouns, for `--help` and for an unknown noun."""
+    app = typer.Typer(help="Move nodes between pilots, urgent requests and batch jobs without losing tasks.")
+    for noun, description in NOUNS.items():
+        app.command(noun, help=description)(lambda: None)
+    return app
+
+
+def _report_error(error: NodeleaseError) -> int:
+    print_result(ErrorBody(error.code, str(error)), lambda: print(f"nodelease: {error}", file=sys.stderr))
+    return error.exit_code

@@ -1,0 +1,46 @@
+"""The client configuration, and where it is found."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+from msgspec import Meta
+
+from nodelease.config import Section, load_toml
+from nodelease.protocol.errors import InvalidInputError
+
+CONFIG_VARIABLE = "NODELEASE_CONFIG"
+
+
+class ClientConfig(Section, frozen=True, kw_only=True):
+    endpoints: Annotated[list[str], Meta(min_length=1)]  # "https://host:port" of each scheduler replica.
+    token: str
+    ca_file: str | None = None  # Default: the authorities of the operating system.
+
+    def __post_init__(self) -> None:
+        for endpoint in self.endpoints:
+            url = urlsplit(endpoint.strip())
+            if url.scheme != "https" or not url.hostname or url.port == 0 or url.path.strip("/"):
+                raise ValueError(f"endpoints contains {endpoint!r}; expected https://HOST:PORT")
+        if not (self.token.strip() and self.token.isascii() and self.token.strip().isprintable()):
+            raise ValueError("token is empty or has characters that are not printable ASCII")
+
+
+def get_default_state_directory() -> Path:
+    """Return the state directory of the default local cluster."""
+    state_home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state"
+    return Path(state_home, "nodelease", "local")
+
+
+def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
+    """Read `path`, else the file in `NODELEASE_CONFIG`, else that of the default local cluster."""
+    path = path or os.environ.get(CONFIG_VARIABLE)
+    if not path:
+        path = get_default_state_directory() / "client.toml"
+        if not path.exists():
+            raise InvalidInputError(
+                f"no cluster is configured: --config and {CONFIG_VARIABLE} are not set, and {path} does not "
+                "exist; set one of them, or run `nodelease local up`"
+            )
+    return load_toml(Path(path).expanduser(), ClientConfig)

@@ -1,0 +1,36 @@
+"""Bearer tokens. The client generates the secret, and only its SHA-256 digest is stored."""
+
+import hashlib
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from nodelease.protocol.resources import NodeCount, Role, Spec
+
+TOKEN_ID_LENGTH = 16  # A token's id is this prefix of its digest.
+
+
+class TokenSpec(Spec, frozen=True, kw_only=True):
+    sha256: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    user: str
+    role: Role
+    urgent_node_quota: NodeCount | None = None
+
+
+class Token(Struct, frozen=True, kw_only=True):
+    id: str
+    user: str
+    role: Role
+    urgent_node_quota: int | None
+    create_time: float
+
+
+class TokenRecord(Struct, frozen=True):
+    """The stored form of a token."""
+
+    version: Literal[1]
+    token: Token
+
+
+def hash_token(secret: str) -> str:
+    return hashlib.sha256(secret.encode(errors="surrogateescape")).hexdigest()
