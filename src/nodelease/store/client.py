@@ -1,0 +1,241 @@
+"""The etcd client: mutual TLS, hedged calls that rotate through the members, and the revision check."""
+
+import asyncio
+import logging
+import math
+import os
+import uuid
+from collections.abc import Sequence
+from typing import Any, NoReturn
+
+import grpc
+from aetcd import rpc
+
+from nodelease.config import SiteConfig, StoreMember
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
+from nodelease.store.credentials import Credentials, find_credentials
+
+CALL_TIMEOUT_S = 10.0
+HEDGE_DELAY_S = 0.2  # A call without a response after this long is also sent to the next member.
+ATTEMPT_TIMEOUT_FACTOR = 15  # An attempt is abandoned after this many hedge delays.
+RETRY_DELAY_S = 0.03
+PAGE_BYTES = 2 << 20
+MAX_PAGE_KEY_COUNT = 10_000
+HALT_EXIT_CODE = 70
+
+# Keys under "store/" belong to this package.
+_WRITE_GUARD_KEY = b"store/write-guard"
+
+_CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 250),
+    ("grpc.min_reconnect_backoff_ms", 5000),  # Despite its name, the timeout of a connection attempt.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+)
+_REQUIRE_LEADER = (("hasleader", "true"),)  # A member without a Raft leader fails the call immediately.
+
+_logger = logging.getLogger(__name__)
+
+
+class CompactedError(UnavailableError):
+    """The requested revision has been compacted."""
+
+
+class MemberChannel:
+    """The gRPC services of one member."""
+
+    def __init__(self, member: StoreMember, credentials: Credentials) -> None:
+        certificate = credentials.certificate_path.read_bytes()
+        tls = grpc.ssl_channel_credentials(credentials.authority_path.read_bytes(), certificate, certificate)
+        self.member = member
+        self.channel = grpc.aio.secure_channel(member.address, tls, _CHANNEL_OPTIONS)
+        self.kv = rpc.KVStub(self.channel)
+        self.cluster = rpc.ClusterStub(self.channel)
+        self.maintenance = rpc.MaintenanceStub(self.channel)
+
+    async def get_status(self, timeout_s: float = 1.0) -> Any | None:
+        """Return the member's StatusResponse, which needs no quorum, or None if it does not respond."""
+        try:
+            return await self.maintenance.Status(rpc.StatusRequest(), timeout=timeout_s)
+        except grpc.RpcError:
+            return None
+
+
+class StoreClient:
+    """Create it inside the event loop that uses it. `name` selects the client certificate."""
+
+    def __init__(self, config: SiteConfig, name: str, members: Sequence[StoreMember] | None = None) -> None:
+        credentials = find_credentials(config, name)
+        self.channels = [MemberChannel(member, credentials) for member in members or config.store]
+        self.revision = 0  # The highest revision in a linearizable response.
+        self._quota_bytes = config.store_quota_mb << 20
+        self._preferred_index = 0
+        for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
+            member_channel.channel.get_state(try_to_connect=True)
+
+    async def __aenter__(self) -> "StoreClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        for member_channel in self.channels:
+            await member_channel.channel.close()
+
+    async def get(self, key: str) -> bytes | None:
+        entry = await self.get_entry(key.encode())
+        return None if entry is None else bytes(entry.value)
+
+    async def get_entry(self, key: bytes, timeout_s: float = CALL_TIMEOUT_S) -> Any | None:
+        """Return the KeyValue message of `key`, which includes its `mod_revision`."""
+        return get_first_entry(await self.call("kv", "Range", rpc.RangeRequest(key=key), timeout_s))
+
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]:
+        """Return all keys that start with `prefix`, sorted, as of one revision."""
+        start = prefix.encode()
+        # UTF-8 contains no byte 0xff, so the increment cannot overflow.
+        end = start[:-1] + bytes([start[-1] + 1]) if start else b"\0"
+        request = rpc.RangeRequest(key=start or b"\0", range_end=end, limit=32)
+        values: dict[str, bytes] = {}
+        while True:
+            page = await self.call("kv", "Range", request, hedge_delay_s=2 * HEDGE_DELAY_S)
+            values.update((entry.key.decode(), entry.value) for entry in page.kvs)
+            if not page.more:
+                return values
+            fitting_key_count = request.limit * PAGE_BYTES // page.ByteSize()
+            request = rpc.RangeRequest(
+                key=page.kvs[-1].key + b"\0",
+                range_end=end,
+                limit=max(1, min(fitting_key_count, 8 * request.limit, MAX_PAGE_KEY_COUNT)),
+                revision=request.revision or page.header.revision,
+            )
+
+    async def put(self, key: str, value: bytes) -> None:
+        await self._write(create_put(key.encode(), value))
+
+    async def delete(self, key: str) -> None:
+        await self._write(create_delete(key.encode()))
+
+    async def get_usage_fraction(self) -> float:
+        """Return the size of the data and its uncompacted history, divided by `store_quota_mb`."""
+        status = await self.call("maintenance", "Status", rpc.StatusRequest())
+        return float(status.dbSizeInUse / self._quota_bytes)
+
+    async def _write(self, operation: Any) -> None:
+        """Apply `operation` under a shared guard, so that a delayed copy cannot undo a later write."""
+        write_id = uuid.uuid4().bytes
+        guard = await self.get_entry(_WRITE_GUARD_KEY)
+        while guard is None or guard.value != write_id:
+            request = rpc.TxnRequest(
+                compare=[compare_revision(_WRITE_GUARD_KEY, guard.mod_revision if guard else 0)],
+                success=[create_put(_WRITE_GUARD_KEY, write_id), operation],
+                failure=[create_get(_WRITE_GUARD_KEY)],
+            )
+            response = await self.call("kv", "Txn", request)
+            if response.succeeded:
+                return
+            guard = get_first_entry(response.responses[0].response_range)
+
+    async def call(
+        self,
+        service: str,
+        method: str,
+        request: Any,
+        timeout_s: float | None = CALL_TIMEOUT_S,
+        hedge_delay_s: float = HEDGE_DELAY_S,
+    ) -> Any:
+        """Return the first response of any member. `request` must be idempotent, even if it is delayed.
+
+        Earlier attempts stay in flight while later ones start, so a frozen member costs one hedge delay,
+        and a store that is merely slow still makes progress.
+        """
+        loop = asyncio.get_running_loop()
+        deadline_s = math.inf if timeout_s is None else loop.time() + timeout_s
+        minimum_revision = self.revision
+        attempts: dict[asyncio.Task[Any], int] = {}
+        index = self._preferred_index
+        next_attempt_at_s = loop.time()
+        last_error = "no response"
+        try:
+            while (now_s := loop.time()) < deadline_s:
+                if now_s >= next_attempt_at_s:
+                    stub_method = getattr(getattr(self.channels[index], service), method)
+                    attempt = _send_request(stub_method, request, ATTEMPT_TIMEOUT_FACTOR * hedge_delay_s)
+                    attempts[asyncio.create_task(attempt)] = index
+                    index = (index + 1) % len(self.channels)
+                    next_attempt_at_s = now_s + hedge_delay_s
+                delay_s = min(next_attempt_at_s, deadline_s) - now_s
+                if not attempts:
+                    await asyncio.sleep(delay_s)
+                    continue
+                done, _ = await asyncio.wait(attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    member_index, result = attempts.pop(task), task.result()
+                    if not isinstance(result, grpc.RpcError):
+                        self._preferred_index = member_index
+                        if method in ("Range", "Txn"):
+                            self._check_revision(result.header.revision, minimum_revision)
+                        return result
+                    _raise_if_permanent(method, result)
+                    last_error = f"{self.channels[member_index].member.name}: {result.details()}"
+                    if result.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
+                        next_attempt_at_s = min(next_attempt_at_s, loop.time() + RETRY_DELAY_S)
+        finally:
+            for task in attempts:
+                task.cancel()
+        raise UnavailableError(f"the store did not complete {method} within {timeout_s=} ({last_error})")
+
+    def _check_revision(self, revision: int, minimum_revision: int) -> None:
+        if revision < minimum_revision:
+            halt_process(
+                f"the store's revision decreased from {minimum_revision} to {revision}: a backup was "
+                "restored, or a member started without `nodelease store run` and writes were lost"
+            )
+        self.revision = max(self.revision, revision)
+
+
+def halt_process(reason: str) -> NoReturn:
+    """Exit without cleanup, so that no exception handler acts on state that the store no longer has."""
+    _logger.critical("halting: %s", reason)
+    os._exit(HALT_EXIT_CODE)
+
+
+async def _send_request(stub_method: Any, request: Any, timeout_s: float) -> Any:
+    try:
+        return await stub_method(request, timeout=timeout_s, metadata=_REQUIRE_LEADER)
+    except grpc.RpcError as error:
+        return error
+
+
+def _raise_if_permanent(method: str, error: Any) -> None:
+    details = error.details() or ""
+    if error.code() == grpc.StatusCode.OUT_OF_RANGE and "compacted" in details:
+        raise CompactedError(f"the store rejected {method}: {details}")
+    if error.code() == grpc.StatusCode.INVALID_ARGUMENT or "larger than max" in details:
+        raise NodeleaseError(f"the store rejected {method}: {details}")
+
+
+def get_first_entry(range_response: Any) -> Any | None:
+    return range_response.kvs[0] if range_response.kvs else None
+
+
+def compare_revision(key: bytes, mod_revision: int) -> Any:
+    """Return the condition that `key` was last written at `mod_revision`; 0 means that it is absent."""
+    return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=mod_revision)
+
+
+def create_get(key: bytes) -> Any:
+    return rpc.RequestOp(request_range=rpc.RangeRequest(key=key))
+
+
+def create_put(key: bytes, value: bytes) -> Any:
+    return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+def create_delete(key: bytes, range_end: bytes = b"") -> Any:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key, range_end=range_end))

@@ -1,0 +1,73 @@
+"""Compaction of the store's history, and recovery from a full quota."""
+
+import asyncio
+import contextlib
+import logging
+from collections import deque
+
+import grpc
+from aetcd import rpc
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.store.client import CompactedError, StoreClient
+
+MAINTENANCE_INTERVAL_S = 5.0
+RETAINED_INTERVAL_COUNT = 12  # A paged read must complete within this many intervals.
+HIGH_USAGE_FRACTION = 0.5  # Above it, only the history of one interval is retained.
+DEFRAGMENT_TIMEOUT_S = 300.0
+
+_logger = logging.getLogger(__name__)
+
+
+def get_backend_quota_bytes(config: SiteConfig) -> int:
+    """Return etcd's own limit, at which all writes fail. The excess is a reserve for the ledger."""
+    return (config.store_quota_mb * 5 // 4 + 64) << 20
+
+
+async def run_maintenance(client: StoreClient, config: SiteConfig) -> None:
+    """Compact the history and clear space alarms until cancelled."""
+    revisions: deque[int] = deque(maxlen=RETAINED_INTERVAL_COUNT)
+    while True:
+        revisions.append(client.revision)
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+        try:
+            await clear_space_alarms(client)
+            usage_fraction = await client.get_usage_fraction()
+            if usage_fraction > HIGH_USAGE_FRACTION:
+                await compact_history(client, revisions[-1])
+            elif len(revisions) == RETAINED_INTERVAL_COUNT:
+                await compact_history(client, revisions[0])
+            if usage_fraction > 1:
+                _logger.warning("the store exceeds store_quota_mb=%d", config.store_quota_mb)
+        except UnavailableError as error:
+            _logger.warning("store maintenance failed: %s", error)
+
+
+async def compact_history(client: StoreClient, revision: int, *, is_physical: bool = False) -> None:
+    """Discard the history before `revision`. With `is_physical`, wait until its pages are free."""
+    request = rpc.CompactionRequest(revision=revision, physical=is_physical)
+    with contextlib.suppress(CompactedError):
+        await client.call("kv", "Compact", request, timeout_s=60.0, hedge_delay_s=4.0)
+
+
+async def clear_space_alarms(client: StoreClient) -> None:
+    """If etcd has stopped writes for lack of space, free the history and let it accept writes again."""
+    response = await client.call("maintenance", "Alarm", rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
+    alarms = [alarm for alarm in response.alarms if alarm.alarm == rpc.NOSPACE]
+    if not alarms:
+        return
+    _logger.error("the store is full; compacting and defragmenting it")
+    await compact_history(client, response.header.revision, is_physical=True)
+    for channel in client.channels:  # One at a time, because a member serves nothing meanwhile.
+        if await channel.get_status() is None:
+            continue
+        try:
+            await channel.maintenance.Defragment(rpc.DefragmentRequest(), timeout=DEFRAGMENT_TIMEOUT_S)
+        except grpc.RpcError as error:
+            _logger.warning("cannot defragment %s: %s", channel.member.name, error.details())
+    for alarm in alarms:
+        request = rpc.AlarmRequest(
+            action=rpc.AlarmRequest.DEACTIVATE, memberID=alarm.memberID, alarm=rpc.NOSPACE
+        )
+        await client.call("maintenance", "Alarm", request)

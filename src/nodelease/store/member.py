@@ -1,0 +1,238 @@
+"""`nodelease store run`: pass the start gate, then replace this process with etcd."""
+
+import asyncio
+import logging
+import os
+import time
+from pathlib import Path
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from nodelease.config import SiteConfig, StoreMember
+from nodelease.daemon import run_daemon
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.store.client import MemberChannel, StoreClient
+from nodelease.store.credentials import find_credentials
+from nodelease.store.gate import PeerState, find_start_obstacle
+from nodelease.store.process import (
+    create_etcd_command,
+    create_etcd_environment,
+    find_member,
+    get_peer_url,
+    get_peer_urls,
+    lock_data_directory,
+    run_child_etcd,
+)
+from nodelease.store.survey import publish_disk_state, survey_members
+from nodelease.store.wal import DiskState, read_disk_state
+
+POLL_INTERVAL_S = 0.2
+CALL_TIMEOUT_S = 3.0
+OVERRIDE_FILE_NAME = "gate-override"
+
+_logger = logging.getLogger(__name__)
+
+
+def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cluster: bool) -> None:
+    """Become etcd, with the same pid. Return only if SIGTERM or SIGINT arrives in the gate."""
+    member = find_member(config, name)
+    command: list[str] = []
+
+    async def pass_gate() -> None:
+        command.extend(await StartGate(config, member, data_directory, is_new_cluster).wait_for_command())
+
+    with lock_data_directory(data_directory) as lock_descriptor:
+        run_daemon(pass_gate)
+        if command:
+            os.set_inheritable(lock_descriptor, True)
+            os.execve(command[0], command, create_etcd_environment())
+
+
+def override_gate(data_directory: Path) -> DiskState:
+    """Record the operator's statement that the data is current. It holds for one start at this position."""
+    disk = read_disk_state(data_directory)
+    if disk.is_empty:
+        raise InvalidInputError(
+            f"data_directory={data_directory} contains no store data; use `nodelease store restore`"
+        )
+    (data_directory / OVERRIDE_FILE_NAME).write_text(repr(disk.position))
+    return disk
+
+
+class StartGate:
+    def __init__(
+        self, config: SiteConfig, member: StoreMember, data_directory: Path, is_new_cluster: bool
+    ) -> None:
+        self._config = config
+        self._member = member
+        self._data_directory = data_directory
+        self._is_new_cluster = is_new_cluster
+        self._credentials = find_credentials(config, member.name)
+        self._last_obstacle = ""
+
+    async def wait_for_command(self) -> list[str]:
+        """Return etcd's command line once it is safe to run."""
+        peers = [member for member in self._config.store if member != self._member]
+        disk = read_disk_state(self._data_directory)
+        if not peers:
+            if disk.is_empty and not self._is_new_cluster:
+                raise InvalidInputError(
+                    f"data_directory={self._data_directory} is empty and the store has no other member; "
+                    "pass --new-cluster, or use `nodelease store restore`"
+                )
+            return self._create_command(is_new_cluster=disk.is_empty)
+        async with StoreClient(self._config, self._member.name, peers) as client:
+            if self._is_new_cluster and disk.is_empty and not await self._has_cluster_history(client):
+                return self._create_command(is_new_cluster=True)
+            while True:
+                try:
+                    async with publish_disk_state(self._member, self._credentials, disk):
+                        leader = await self._wait_for_peers(client, disk)
+                    if leader is None or await self._prepare_rejoin(client, leader, disk):
+                        return self._create_command()
+                except grpc.RpcError as error:
+                    self._report_obstacle(f"the other members rejected a request: {error.details()}")
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                disk = read_disk_state(self._data_directory)
+
+    def _create_command(self, **options: Any) -> list[str]:
+        return create_etcd_command(self._config, self._member, self._data_directory, **options)
+
+    async def _has_cluster_history(self, client: StoreClient) -> bool:
+        """Detect `is_new_cluster` on a member that has run before and has lost its data."""
+        states = await survey_members(client, self._credentials)
+        for channel in client.channels:
+            state = states[channel.member.name]
+            if isinstance(state, DiskState):
+                if not state.is_empty:
+                    return True
+            elif state != "unreachable":
+                try:
+                    response = await channel.cluster.MemberList(rpc.MemberListRequest(), timeout=0.5)
+                except grpc.RpcError:
+                    continue  # It has not been part of a quorum since its start.
+                entry = self._find_own_entry(response.members)
+                if entry is None or entry.clientURLs or entry.isLearner:
+                    return True
+        return False
+
+    async def _wait_for_peers(self, client: StoreClient, disk: DiskState) -> MemberChannel | None:
+        """Return the leader that committed a write without this member, or None to start without one."""
+        while True:
+            states = await survey_members(client, self._credentials)
+            obstacle = find_start_obstacle(self._member.name, disk, states)
+            is_overridden = self._consume_override(disk)
+            if leader := await self._commit_through_peers(client, states):
+                return leader
+            if obstacle is None or is_overridden:
+                _logger.info("starting without a quorum, at log position %s", disk.position)
+                return None
+            if "unreachable" in states.values() and not disk.is_empty:
+                obstacle += (
+                    "; if a member is permanently lost and this data directory is current, run "
+                    f"`nodelease store recover --data-dir {self._data_directory}`"
+                )
+            self._report_obstacle(obstacle)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _commit_through_peers(
+        self, client: StoreClient, states: dict[str, PeerState]
+    ) -> MemberChannel | None:
+        for channel in client.channels:
+            if states[channel.member.name] != "with_leader":
+                continue
+            status = await channel.get_status()
+            if status is not None and status.leader == status.header.member_id:
+                # A deletion passes through the Raft log like any write, but also when the quota is full.
+                request = rpc.DeleteRangeRequest(key=b"store/gate")
+                await channel.kv.DeleteRange(request, timeout=CALL_TIMEOUT_S)
+                return channel
+        return None
+
+    def _consume_override(self, disk: DiskState) -> bool:
+        path = self._data_directory / OVERRIDE_FILE_NAME
+        if not path.exists() or not (position := path.read_text()):
+            return False
+        path.unlink()
+        return position == repr(disk.position)
+
+    async def _prepare_rejoin(self, client: StoreClient, leader: MemberChannel, disk: DiskState) -> bool:
+        """Return whether etcd may start on `disk`. If not, take one step toward a valid membership."""
+        response = await leader.cluster.MemberList(rpc.MemberListRequest(), timeout=CALL_TIMEOUT_S)
+        entry = self._find_own_entry(response.members)
+        if not disk.is_empty and disk.cluster_id != response.header.cluster_id:
+            raise InvalidInputError(
+                f"data_directory={self._data_directory} is from another cluster, backup or generation "
+                "than the running members; move it away to join them with an empty directory"
+            )
+        if entry is not None and disk.member_id == entry.ID and not entry.isLearner:
+            await _transfer_leadership(client, leader)
+            return True
+        if entry is None:
+            entry = self._find_retired_entry(response.members)
+        if entry is not None:
+            await leader.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=entry.ID), timeout=CALL_TIMEOUT_S)
+        await self._join_as_learner(client, leader)
+        return False
+
+    def _find_own_entry(self, entries: Any) -> Any | None:
+        return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)
+
+    def _find_retired_entry(self, entries: Any) -> Any | None:
+        """Return the member that this one replaces: the only one that the configuration does not list."""
+        peer_urls = get_peer_urls(self._config).values()
+        retired_entries = [entry for entry in entries if entry.peerURLs[0] not in peer_urls]
+        if len(retired_entries) > 1:
+            names = ", ".join(entry.name for entry in retired_entries)
+            raise InvalidInputError(f"the configuration omits the members {names}; replace one at a time")
+        return retired_entries[0] if retired_entries else None
+
+    async def _join_as_learner(self, client: StoreClient, leader: MemberChannel) -> None:
+        """Copy the data as a non-voting member with a new id, and get a vote once it has caught up."""
+        request = rpc.MemberAddRequest(peerURLs=[get_peer_url(self._member)], isLearner=True)
+        response = await leader.cluster.MemberAdd(request, timeout=CALL_TIMEOUT_S)
+        if (old_directory := self._data_directory / "member").exists():
+            new_path = old_directory.rename(self._data_directory / f"replaced-{time.time_ns()}")
+            _logger.warning("moved the data of a former membership to %s", new_path)
+        names = {url: name for name, url in get_peer_urls(self._config).items()}
+        peer_urls = {
+            names.get(entry.peerURLs[0], entry.name): entry.peerURLs[0] for entry in response.members
+        }
+        _logger.info("copying the store from the other members")
+        promotion = rpc.MemberPromoteRequest(ID=response.member.ID)
+        with run_child_etcd(self._create_command(peer_urls=peer_urls)) as process:
+            async with StoreClient(self._config, self._member.name, [self._member]) as own_client:
+                while process.poll() is None:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                    if await own_client.channels[0].get_status() is None:
+                        continue
+                    try:
+                        members = (
+                            await client.call("cluster", "MemberList", rpc.MemberListRequest())
+                        ).members
+                        if (entry := self._find_own_entry(members)) is not None and not entry.isLearner:
+                            return
+                        await client.call("cluster", "MemberPromote", promotion, timeout_s=POLL_INTERVAL_S)
+                    except UnavailableError as error:
+                        _logger.debug("the learner is not promoted yet: %s", error)
+        raise NodeleaseError(f"etcd exited with code {process.returncode} while it copied the store")
+
+    def _report_obstacle(self, obstacle: str) -> None:
+        if obstacle != self._last_obstacle:
+            self._last_obstacle = obstacle
+            _logger.warning("store member %s waits: %s", self._member.name, obstacle)
+
+
+async def _transfer_leadership(client: StoreClient, leader: MemberChannel) -> None:
+    """Make the cluster forget how much of the log this member had.
+
+    A leader assumes that a follower keeps what it acknowledged, and a follower with an old disk panics at
+    that leader's first heartbeat. A new leader probes each follower's log instead.
+    """
+    for channel in client.channels:
+        if channel is not leader and (status := await channel.get_status()) and not status.isLearner:
+            request = rpc.MoveLeaderRequest(targetID=status.header.member_id)
+            await leader.maintenance.MoveLeader(request, timeout=CALL_TIMEOUT_S)
+            return

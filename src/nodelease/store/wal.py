@@ -1,0 +1,61 @@
+"""Reading the identity and the last log position of a stopped member from etcd's write-ahead log."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from google.protobuf.empty_pb2 import Empty  # type: ignore[import-untyped]
+from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
+from google.protobuf.unknown_fields import UnknownFieldSet  # type: ignore[import-untyped]
+from msgspec import Struct
+
+_METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
+
+
+class DiskState(Struct, frozen=True):
+    """All zeros for an empty data directory."""
+
+    cluster_id: int = 0
+    member_id: int = 0
+    position: tuple[int, int] = (0, 0)  # The Raft term and index of the last entry.
+
+    @property
+    def is_empty(self) -> bool:
+        return self.member_id == 0
+
+
+def read_disk_state(data_directory: Path) -> DiskState:
+    metadata: dict[int, Any] = {}
+    entry_position = snapshot_position = (0, 0)
+    for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+        for record_type, fields in _read_records(path):
+            if record_type == _METADATA_RECORD:
+                metadata = fields
+            elif record_type == _ENTRY_RECORD:  # A later record replaces entries, so the last one counts.
+                entry_position = (fields.get(2, 0), fields.get(3, 0))
+            elif record_type == _SNAPSHOT_RECORD:
+                snapshot_position = max(snapshot_position, (fields.get(2, 0), fields.get(1, 0)))
+        if entry_position != (0, 0):
+            break
+    return DiskState(metadata.get(2, 0), metadata.get(1, 0), max(entry_position, snapshot_position))
+
+
+def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
+    """Yield the type and fields of each record, up to the preallocated zeros or a torn write."""
+    file_size = path.stat().st_size
+    with path.open("rb") as file:
+        while header := int.from_bytes(file.read(8), "little"):
+            length, padding = header & (1 << 56) - 1, header >> 56 & 7
+            if file.tell() + length > file_size:
+                return
+            try:
+                record = _decode_fields(file.read(length))
+                fields = _decode_fields(record.get(3, b""))
+            except DecodeError:
+                return
+            yield record.get(1, 0), fields
+            file.seek(padding, 1)
+
+
+def _decode_fields(message: bytes) -> dict[int, Any]:
+    return {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(message))}

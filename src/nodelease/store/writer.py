@@ -1,0 +1,171 @@
+"""Fenced, exactly-once transactions.
+
+Every transaction compares the `mod_revision` of one guard key and rewrites that key. So at most one copy
+of a transaction applies, and a copy that fails reads from the guard whether another copy has applied.
+"""
+
+import asyncio
+import struct
+import uuid
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from aetcd import rpc
+
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store.client import (
+    CALL_TIMEOUT_S,
+    HEDGE_DELAY_S,
+    StoreClient,
+    compare_revision,
+    create_delete,
+    create_get,
+    create_put,
+    get_first_entry,
+)
+
+GENERATION_KEY = b"store/generation"  # Decimal. Absent until the first restore.
+GUARD_VERSION = 1
+
+# Conservative rates, which keep a large transaction from being hedged while it makes progress.
+_BYTES_PER_SECOND = 10e6
+_OPERATIONS_PER_SECOND = 25e3
+
+# Big-endian, so that etcd's comparison of values orders guards by incarnation.
+_GUARD_HEADER = struct.Struct(">BQ16sQH")
+
+
+class FencedError(UnavailableError):
+    """Another writer holds the guard. The failed commit applied before that writer's claim, or never."""
+
+
+class Guard(NamedTuple):
+    incarnation: int
+    holder_id: bytes = b""  # Random for each claim.
+    sequence: int = 0
+    holder_name: str = ""
+    payload: bytes = b""
+
+
+def encode_guard(guard: Guard) -> bytes:
+    name = guard.holder_name.encode()
+    header = _GUARD_HEADER.pack(GUARD_VERSION, guard.incarnation, guard.holder_id, guard.sequence, len(name))
+    return header + name + guard.payload
+
+
+def decode_guard(value: bytes) -> Guard:
+    if len(value) < _GUARD_HEADER.size or value[0] != GUARD_VERSION:
+        raise NodeleaseError(f"the guard value {value[:16]!r} does not have format version {GUARD_VERSION}")
+    _, incarnation, holder_id, sequence, name_length = _GUARD_HEADER.unpack_from(value)
+    body = value[_GUARD_HEADER.size :]
+    return Guard(incarnation, holder_id, sequence, body[:name_length].decode(), body[name_length:])
+
+
+def decode_generation(entry: Any | None) -> int:
+    return 0 if entry is None else int(entry.value)
+
+
+class FencedWriter:
+    """The holder of a guard key. `term` is greater than that of every earlier holder."""
+
+    def __init__(
+        self, client: StoreClient, key: bytes, guard: Guard, revision: int, generation_entry: Any | None
+    ) -> None:
+        self.term: int = decode_generation(generation_entry) << GENERATION_SHIFT | revision
+        self._client = client
+        self._key = key
+        self._guard = guard
+        self._revision = revision
+        self._generation_revision = generation_entry.mod_revision if generation_entry else 0
+        self._lock = asyncio.Lock()
+        self._is_usable = True
+
+    async def commit(
+        self,
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str] = (),
+        delete_ranges: Sequence[tuple[str, str]] = (),
+        payload: bytes = b"",
+        timeout_s: float | None = None,
+    ) -> None:
+        """Apply the changes atomically and once. After any exception, cancellation too, it is unusable.
+
+        A key in both `puts` and `deletes` is put. `delete_ranges` are half-open, and contain no key of
+        `puts`. `payload` replaces the guard's payload.
+        """
+        async with self._lock:
+            if not self._is_usable:
+                raise FencedError(f"an earlier commit of term={self.term} under {self._key!r} failed")
+            self._is_usable = False
+            guard = self._guard._replace(sequence=self._guard.sequence + 1, payload=payload)
+            operations = [create_delete(key.encode()) for key in deletes if key not in puts]
+            operations += [create_delete(start.encode(), end.encode()) for start, end in delete_ranges]
+            operations += [create_put(key.encode(), value) for key, value in puts.items()]
+            conditions = [
+                compare_revision(self._key, self._revision),
+                compare_revision(GENERATION_KEY, self._generation_revision),  # A restore reuses revisions.
+            ]
+            self._revision, _ = await _write_guard(
+                self._client, self._key, guard, conditions, operations, timeout_s
+            )
+            self._guard = guard
+            self._is_usable = True
+
+
+async def _write_guard(
+    client: StoreClient,
+    key: bytes,
+    guard: Guard,
+    conditions: list[Any],
+    operations: list[Any],
+    timeout_s: float | None,
+) -> tuple[int, Any | None]:
+    """Return the revision at which `guard` was written, and the entry of the generation."""
+    value = encode_guard(guard)
+    request = rpc.TxnRequest(
+        compare=conditions,
+        success=[create_get(GENERATION_KEY), create_put(key, value), *operations],
+        failure=[create_get(GENERATION_KEY), create_get(key)],
+    )
+    transfer_s = request.ByteSize() / _BYTES_PER_SECOND + len(operations) / _OPERATIONS_PER_SECOND
+    response = await client.call("kv", "Txn", request, timeout_s, HEDGE_DELAY_S + transfer_s)
+    generation_entry = get_first_entry(response.responses[0].response_range)
+    if response.succeeded:
+        return response.header.revision, generation_entry
+    entry = get_first_entry(response.responses[1].response_range)
+    if entry is None or entry.value != value:
+        raise FencedError(f"another writer has taken the guard key {key.decode()!r}")
+    return entry.mod_revision, generation_entry
+
+
+async def claim_guard(
+    client: StoreClient,
+    key: bytes,
+    guard: Guard,
+    condition: Any,
+    timeout_s: float = CALL_TIMEOUT_S,
+) -> FencedWriter:
+    """Become the holder of `key` if `condition` holds, which the claim itself must make false."""
+    guard = guard._replace(holder_id=uuid.uuid4().bytes, sequence=0)
+    revision, generation_entry = await _write_guard(client, key, guard, [condition], [], timeout_s)
+    return FencedWriter(client, key, guard, revision, generation_entry)
+
+
+async def acquire_writer(client: StoreClient, key: str, incarnation: int) -> FencedWriter:
+    """Fence lower incarnations. Raise FencedError if an equal or a higher one has acquired `key`."""
+    guard_key, guard = key.encode(), Guard(incarnation)
+    while True:
+        entry = await client.get_entry(guard_key)
+        if entry is None:
+            condition = compare_revision(guard_key, 0)
+        elif (current_incarnation := decode_guard(entry.value).incarnation) >= incarnation:
+            raise FencedError(f"{incarnation=} cannot acquire {key=}, which has {current_incarnation=}")
+        else:  # A comparison of revisions could lose every race against a holder that commits continuously.
+            condition = rpc.Compare(
+                key=guard_key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=encode_guard(guard)
+            )
+        try:
+            return await claim_guard(client, guard_key, guard, condition)
+        except FencedError:
+            continue
