@@ -1,1 +1,52 @@
-"""Node-by-node negotiation between a cluster scheduler and pilot workflow systems."""
+"""Node-by-node negotiation between a cluster scheduler and pilot workflow systems.
+
+The public names load on first use, because every agent imports this package.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from nodelease.client.client import Client
+    from nodelease.client.task_file import read_task_file
+    from nodelease.client.waiting import WaitTimeoutError
+    from nodelease.protocol.errors import (
+        ConflictError,
+        ForbiddenError,
+        InvalidInputError,
+        NodeleaseError,
+        NotFoundError,
+        RefusedError,
+        UnauthenticatedError,
+        UnavailableError,
+    )
+    from nodelease.protocol.tasks import TaskSpec
+
+__all__ = [
+    "Client",
+    "ConflictError",
+    "ForbiddenError",
+    "InvalidInputError",
+    "NodeleaseError",
+    "NotFoundError",
+    "RefusedError",
+    "TaskSpec",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "WaitTimeoutError",
+    "read_task_file",
+]
+
+_MODULES = {
+    "Client": "client.client",
+    "TaskSpec": "protocol.tasks",
+    "WaitTimeoutError": "client.waiting",
+    "read_task_file": "client.task_file",
+}
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> object:
+        if name not in __all__:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module(f"{__name__}.{_MODULES.get(name, 'protocol.errors')}"), name)

@@ -1,5 +1,6 @@
 """The HTTPS server of schedulers and pilots: TLS, bearer tokens, JSON bodies and error responses."""
 
+import codecs
 import logging
 import math
 import ssl
@@ -20,6 +21,7 @@ from nodelease.protocol.errors import (
 )
 from nodelease.protocol.resources import ErrorBody, Principal
 from nodelease.protocol.tokens import TokenSpec
+from nodelease.protocol.validation import describe_validation_error
 from nodelease.transport.endpoints import split_address
 from nodelease.transport.tls import Identity, create_context
 
@@ -74,7 +76,11 @@ def get_principal(request: web.Request) -> Principal:
 async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
     """Decode the JSON body. An empty body is an empty object."""
     try:
-        return msgspec.json.decode(await request.read() or b"{}", type=body_type)
+        body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+        try:
+            return msgspec.json.decode(body, type=body_type)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(describe_validation_error(error, msgspec.json.decode(body))) from None
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"request body: {error}") from None
     except web.HTTPRequestEntityTooLarge:

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta
 
-from nodelease.config import Section, load_toml
+from nodelease.config import Seconds, Section, load_toml
 from nodelease.protocol.errors import InvalidInputError
 
 CONFIG_VARIABLE = "NODELEASE_CONFIG"
@@ -17,6 +17,7 @@ class ClientConfig(Section, frozen=True, kw_only=True):
     endpoints: Annotated[list[str], Meta(min_length=1)]  # "https://host:port" of each scheduler replica.
     token: str
     ca_file: str | None = None  # Default: the authorities of the operating system.
+    timeout_s: Seconds = 30.0  # A call is retried for this long; it outlasts a pilot's failover.
 
     def __post_init__(self) -> None:
         for endpoint in self.endpoints:

@@ -1,0 +1,26 @@
+"""Host lists such as `node[0001-0300]`."""
+
+from collections.abc import Iterable
+
+from ClusterShell.NodeSet import RESOLVER_NOGROUP, NodeSet, NodeSetException
+from ClusterShell.RangeSet import RangeSetException
+
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.resources import MAX_NODE_COUNT
+
+
+def expand_host_list(parameter: str, host_list: str) -> list[str]:
+    try:
+        node_set = NodeSet(",".join(host_list.replace(", ", ",").split()), resolver=RESOLVER_NOGROUP)
+    except (NodeSetException, RangeSetException) as error:
+        raise InvalidInputError(
+            f"{parameter}={host_list!r} is not a host list such as node[0001-0300]: {error}"
+        ) from None
+    if not 1 <= len(node_set) <= MAX_NODE_COUNT:
+        raise InvalidInputError(f"{parameter}={host_list!r} does not name 1 to {MAX_NODE_COUNT} nodes")
+    return [validate_name(parameter, name) for name in node_set]
+
+
+def format_host_list(names: Iterable[str]) -> str:
+    return str(NodeSet.fromlist(names, resolver=RESOLVER_NOGROUP))

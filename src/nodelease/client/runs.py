@@ -1,0 +1,227 @@
+"""The methods of `Client` for urgent requests and batch jobs."""
+
+import os
+import time
+from collections.abc import Mapping, Sequence
+from typing import Literal, TypeVar
+
+import msgspec
+
+from nodelease.client.session import Session
+from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
+from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
+from nodelease.protocol.clock import PeerClock, read_clock_s
+from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.resources import (
+    ClockReading,
+    Extension,
+    Job,
+    JobSpec,
+    Run,
+    UrgentEstimate,
+    UrgentRequest,
+    UrgentSpec,
+)
+
+ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
+URGENT_LONG_POLL_S = 0.5
+CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
+ANSWER_MARGIN_S = 0.02  # `unavailable` is returned this long before the deadline, to allow for timer slack.
+
+RunT = TypeVar("RunT", bound=Run)
+Collection = Literal["urgent", "jobs"]
+
+
+class RunMethods:
+    _session: Session
+
+    def request_urgent(
+        self,
+        command: Sequence[str],
+        *,
+        nodes: int,
+        deadline_s: DurationLike,
+        walltime_s: DurationLike,
+        grace_s: DurationLike | None = None,
+        min_nodes: int | None = None,
+        id: str | None = None,
+        start_after_s: DurationLike | None = None,
+        labels: Mapping[str, str] | None = None,
+        working_directory: PathLike | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> UrgentRequest:
+        """Take `nodes` nodes and start `command` on each. Returns by the deadline.
+
+        The result's `status` is "granted", "refused" or "unavailable". The last means that the outcome is
+        unknown; `get_urgent` tells it later.
+        """
+        spec = create_spec(
+            UrgentSpec,
+            id=_select_id("urgent", id),
+            nodes=nodes,
+            deadline_s=deadline_s,
+            walltime_s=walltime_s,
+            command=create_command(command, working_directory, environment),
+            grace_s=grace_s,
+            min_nodes=min_nodes,
+            start_after_s=start_after_s,
+            labels=labels,
+        )
+        submit_time = time.time()
+        try:
+            return self._send_urgent(spec)
+        except UnavailableError as error:
+            return _create_unavailable_answer(spec, submit_time, str(error))
+
+    def estimate_urgent(
+        self,
+        *,
+        nodes: int,
+        deadline_s: DurationLike,
+        walltime_s: DurationLike,
+        grace_s: DurationLike | None = None,
+        min_nodes: int | None = None,
+        start_after_s: DurationLike | None = None,
+        labels: Mapping[str, str] | None = None,
+    ) -> UrgentEstimate:
+        """Return what `request_urgent` would get and cost now. Nothing changes."""
+        spec = create_spec(
+            UrgentSpec,
+            id=_select_id("estimate", None),
+            nodes=nodes,
+            deadline_s=deadline_s,
+            walltime_s=walltime_s,
+            command={"argv": ["true"]},
+            grace_s=grace_s,
+            min_nodes=min_nodes,
+            start_after_s=start_after_s,
+            labels=labels,
+        )
+        return self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec)
+
+    def get_urgent(self, id: str) -> UrgentRequest:
+        return self._session.request("GET", _format_path("urgent", id), UrgentRequest)
+
+    def list_urgent(self) -> list[UrgentRequest]:
+        return self._session.request("GET", "/v1/urgent", list[UrgentRequest])
+
+    def wait_for_urgent(self, id: str, *, timeout_s: DurationLike | None = None) -> UrgentRequest:
+        """Wait until the request is refused or its command has ended on every node."""
+        return self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s)
+
+    def release_urgent(self, id: str) -> UrgentRequest:
+        """Kill the command, and give the nodes back."""
+        return self._session.request("POST", f"{_format_path('urgent', id)}/release", UrgentRequest)
+
+    def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
+        """Set a new total walltime, counted from the start of the command."""
+        extension = create_spec(Extension, walltime_s=walltime_s)
+        return self._session.request("POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension)
+
+    def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+        """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
+        return self._read_run_logs(_format_path("urgent", id), rank, offset)
+
+    def submit_job(
+        self,
+        command: Sequence[str],
+        *,
+        nodes: int,
+        walltime_s: DurationLike,
+        priority: int = 0,
+        id: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        working_directory: PathLike | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> Job:
+        """Queue a batch job that runs `command` once on each of its nodes."""
+        spec = create_spec(
+            JobSpec,
+            id=_select_id("job", id),
+            nodes=nodes,
+            walltime_s=walltime_s,
+            command=create_command(command, working_directory, environment),
+            priority=priority,
+            labels=labels,
+        )
+        return self._session.request("POST", "/v1/jobs", Job, spec)
+
+    def get_job(self, id: str) -> Job:
+        return self._session.request("GET", _format_path("jobs", id), Job)
+
+    def list_jobs(self) -> list[Job]:
+        return self._session.request("GET", "/v1/jobs", list[Job])
+
+    def wait_for_job(self, id: str, *, timeout_s: DurationLike | None = None) -> Job:
+        return self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
+
+    def cancel_job(self, id: str) -> Job:
+        return self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job)
+
+    def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+        """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
+        return self._read_run_logs(_format_path("jobs", id), rank, offset)
+
+    def _send_urgent(self, spec: UrgentSpec) -> UrgentRequest:
+        sent_at_s = read_clock_s()
+        deadline_s = sent_at_s + spec.deadline_s - min(ANSWER_MARGIN_S, spec.deadline_s / 10)
+        reading = self._session.request(
+            "GET",
+            "/v1/clock",
+            ClockReading,
+            deadline_s=deadline_s,
+            response_timeout_s=CLOCK_RESPONSE_TIMEOUT_S,
+        )
+        cluster_clock = PeerClock()
+        cluster_clock.record_reading(reading.cluster_time_s, read_clock_s())
+        spec = msgspec.structs.replace(spec, sent_cluster_time_s=cluster_clock.convert_time(sent_at_s))
+        while True:
+            polled_at_s = read_clock_s()
+            answer = self._session.request(
+                "POST", "/v1/urgent", UrgentRequest, spec, wait_s=URGENT_LONG_POLL_S, deadline_s=deadline_s
+            )
+            if answer.status != "pending":
+                return answer
+            time.sleep(max(0.0, min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s) - read_clock_s()))
+
+    def _wait_for_run(self, path: str, run_type: type[RunT], timeout_s: DurationLike | None) -> RunT:
+        return wait_until(
+            lambda wait_s, deadline_s: self._session.request(
+                "GET", path, run_type, wait_s=wait_s, deadline_s=deadline_s
+            ),
+            lambda run: run.state in ENDED_STATES,
+            lambda run: f"{run.id} is {run.state}",
+            timeout_s,
+        )
+
+    def _read_run_logs(self, path: str, rank: int, offset: int) -> bytes:
+        return self._session.request("GET", f"{path}/logs", bytes, query={"rank": rank, "offset": offset})
+
+
+def _format_path(collection: Collection, id: str) -> str:
+    return f"/v1/{collection}/{validate_name('id', id)}"
+
+
+def _select_id(prefix: str, id: str | None) -> str:
+    return f"{prefix}-{os.urandom(6).hex()}" if id is None else validate_name("id", id)
+
+
+def _create_unavailable_answer(spec: UrgentSpec, submit_time: float, cause: str) -> UrgentRequest:
+    return UrgentRequest(
+        id=spec.id,
+        user="",
+        state="queued",
+        status="unavailable",
+        requested_node_count=spec.nodes,
+        secured_node_count=0,
+        nodes=[],
+        argv=spec.command.argv,
+        walltime_s=spec.walltime_s,
+        reason=f"the outcome is unknown, and `nodelease urgent show {spec.id}` tells it later: {cause}",
+        submit_time=submit_time,
+        deadline_time=submit_time + spec.deadline_s,
+        start_time=None,
+        end_time=None,
+        ranks=[],
+    )

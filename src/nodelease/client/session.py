@@ -1,0 +1,197 @@
+"""Calls that survive failovers: redirects, rotation over replicas, timeouts and retries.
+
+Every request of the API is idempotent, so any attempt without an answer is sent again.
+"""
+
+import http.client
+import math
+import random
+import ssl
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar, cast
+from urllib.parse import urlencode
+
+import msgspec
+
+from nodelease.client.config import ClientConfig
+from nodelease.client.connections import ConnectionPool, Response, get_address
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import ERROR_TYPES, NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.resources import ErrorBody, Pilot
+
+RESPONSE_TIMEOUT_S = 0.75  # Beyond the long poll. It doubles for a server each time that it expires.
+TIMEOUT_PER_BYTE_S = 1e-6  # The allowance for sending and committing a large submission.
+TIMEOUT_COOLDOWN_S = 0.5  # After a timeout the other replicas are asked first: they may be electing.
+NO_SERVER_TIMEOUT_S = 3.0  # Replaces `timeout_s` while no connection has ever been accepted.
+PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tried again.
+MIN_BACKOFF_S = 0.01
+MAX_BACKOFF_S = 0.2
+MAX_REDIRECT_COUNT = 4
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass
+class _Call:
+    method: str
+    target: str
+    body: bytes | None
+    wait_s: float
+    response_timeout_s: float
+    deadline_s: float
+    timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
+    failures: dict[str, str] = field(default_factory=dict)  # By address.
+
+
+class Session:
+    def __init__(self, config: ClientConfig, timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        self._pool = ConnectionPool(config)
+        self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
+        self._leader = self._replicas[0]
+        self._pilot_addresses: dict[str, str] = {}
+        self._has_reached_server = False
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        result_type: type[ResultT],
+        body: object = None,
+        *,
+        query: Mapping[str, object] = {},
+        pilot: str | None = None,
+        wait_s: float = 0.0,
+        deadline_s: float | None = None,
+        response_timeout_s: float = RESPONSE_TIMEOUT_S,
+    ) -> ResultT:
+        """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`."""
+        if pilot is not None:
+            path = f"/v1/pilots/{validate_name('pilot', pilot)}/tasks{path}"
+        parameters = {name: value for name, value in query.items() if value is not None}
+        if wait_s:
+            parameters["wait"] = f"{wait_s:.3f}"
+        content = None if body is None else msgspec.json.encode(body)
+        started_at_s = read_clock_s()
+        transfer_s = len(content or b"") * TIMEOUT_PER_BYTE_S
+        call = _Call(
+            method,
+            f"{path}?{urlencode(parameters)}" if parameters else path,
+            content,
+            wait_s,
+            response_timeout_s + transfer_s,
+            started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
+        )
+        give_up_at_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
+        if pilot is None:
+            first_address = self._leader
+            self._leader, response = self._retry(
+                call, lambda index: self._get_replica(first_address, index), give_up_at_s
+            )
+        else:
+            _, response = self._retry(
+                call, lambda index: self._locate_pilot(pilot, index, deadline_s), math.inf
+            )
+        return _decode_response(response, result_type)
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def _get_replica(self, first_address: str, attempt_index: int) -> str:
+        addresses = list(dict.fromkeys([first_address, *self._replicas]))
+        return addresses[attempt_index % len(addresses)]
+
+    def _locate_pilot(self, pilot: str, attempt_index: int, deadline_s: float | None) -> str:
+        """Return the address of the pilot's process. A known one keeps working while no leader answers."""
+        address = self._pilot_addresses.get(pilot)
+        if address is not None and attempt_index == 0:
+            return address
+        if address is not None:
+            deadline_s = min(deadline_s or math.inf, read_clock_s() + PILOT_LOOKUP_TIMEOUT_S)
+        try:
+            endpoint = self.request("POST", f"/v1/pilots/{pilot}/open", Pilot, deadline_s=deadline_s).endpoint
+            if endpoint is None:
+                raise UnavailableError(f"{pilot=} has no endpoint")
+        except UnavailableError:
+            if address is None:
+                raise
+            return address
+        address = self._pilot_addresses[pilot] = get_address(endpoint)
+        return address
+
+    def _retry(
+        self, call: _Call, select_address: Callable[[int], str], give_up_at_s: float
+    ) -> tuple[str, Response]:
+        """Return the first final response, and the address that sent it."""
+        attempt_index = 0
+        while (answer := self._follow_redirects(call, select_address(attempt_index))) is None:
+            attempt_index += 1
+            backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
+            resume_at_s = read_clock_s() + backoff_s
+            if resume_at_s >= call.deadline_s or (
+                resume_at_s >= give_up_at_s and not self._has_reached_server
+            ):
+                failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())
+                raise UnavailableError(
+                    f"no answer to {call.method} {call.target.partition('?')[0]} ({failures})"
+                )
+            time.sleep(backoff_s)
+        return answer
+
+    def _follow_redirects(self, call: _Call, address: str) -> tuple[str, Response] | None:
+        for _ in range(MAX_REDIRECT_COUNT):
+            response = self._send_once(call, address)
+            if response is None:
+                return None
+            if response.status == http.HTTPStatus.TEMPORARY_REDIRECT and response.location:
+                call.failures[address] = f"redirected to {get_address(response.location)}"
+                address = get_address(response.location)
+            elif response.status in (502, 503, 504):
+                call.failures[address] = str(_decode_error(response))
+                return None
+            else:
+                return address, response
+        return None
+
+    def _send_once(self, call: _Call, address: str) -> Response | None:
+        timeout_count, timed_out_at_s = call.timeouts.get(address, (0, -math.inf))
+        now_s = read_clock_s()
+        if now_s < timed_out_at_s + TIMEOUT_COOLDOWN_S:
+            return None
+        deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
+        try:
+            response = self._pool.send_request(address, call.method, call.target, call.body, deadline_s)
+        except (OSError, http.client.HTTPException) as error:
+            if isinstance(error, TimeoutError):
+                call.timeouts[address] = (timeout_count + 1, read_clock_s())
+                call.failures.setdefault(address, "timed out")
+                self._has_reached_server = True  # It may only be busy.
+            elif isinstance(error, ssl.SSLCertVerificationError):
+                call.failures[address] = f"its certificate is rejected, check ca_file: {error.verify_message}"
+            else:
+                call.failures[address] = getattr(error, "strerror", None) or repr(error)
+            return None
+        self._has_reached_server = True
+        return response
+
+
+def _decode_response(response: Response, result_type: type[ResultT]) -> ResultT:
+    if response.status >= http.HTTPStatus.MULTIPLE_CHOICES:
+        raise _decode_error(response)
+    if result_type is bytes:
+        return cast(ResultT, response.body)
+    try:
+        return msgspec.json.decode(response.body, type=result_type)
+    except msgspec.DecodeError as error:
+        raise NodeleaseError(f"cannot decode the response {response.body[:200]!r}: {error}") from None
+
+
+def _decode_error(response: Response) -> NodeleaseError:
+    try:
+        body = msgspec.json.decode(response.body, type=ErrorBody)
+    except msgspec.DecodeError:
+        return NodeleaseError(f"HTTP status {response.status}: {response.body[:200]!r}")
+    return ERROR_TYPES.get(body.error, NodeleaseError)(body.message)

@@ -1,0 +1,83 @@
+"""Builds validated request bodies from arguments as users write them."""
+
+import os
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.message import Command
+from nodelease.protocol.validation import describe_validation_error
+
+DurationLike = float | str  # Seconds, or text such as "2m".
+PathLike = str | os.PathLike[str]
+SpecT = TypeVar("SpecT", bound=msgspec.Struct)
+
+_RANGE_PATTERN = re.compile(r"\s*(\d{1,13})\s*(?:-\s*(\d{1,13})\s*(?::\s*(\d{1,13})\s*)?)?")
+
+
+def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
+    """Validate `fields`. None selects a field's default, and a field that ends in `_s` takes a duration."""
+    document = {
+        name: parse_duration(name, value) if name.endswith("_s") and isinstance(value, str) else value
+        for name, value in fields.items()
+        if value is not None
+    }
+    try:
+        return msgspec.convert(document, spec_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(describe_validation_error(error, document)) from None
+
+
+def create_command(
+    command: Sequence[str], working_directory: PathLike | None, environment: Mapping[str, str] | None
+) -> Command:
+    validate_command(command)
+    return create_spec(
+        Command,
+        argv=[os.fspath(argument) if isinstance(argument, os.PathLike) else argument for argument in command],
+        working_directory=resolve_directory(working_directory),
+        environment=create_environment(environment),
+    )
+
+
+def validate_command(command: object) -> None:
+    if isinstance(command, str):
+        raise InvalidInputError(
+            f"{command=} is a string, and commands never pass through a shell; "
+            'write a list of arguments such as ["echo", "hello"] or ["sh", "-c", "..."]'
+        )
+    if not isinstance(command, Sequence) or not command or command[0] == "":
+        raise InvalidInputError(f"{command=} is not a list of arguments that starts with a program")
+
+
+def create_environment(environment: Mapping[str, str] | None) -> dict[str, str]:
+    """Return the submitter's PATH and `environment`. No other variable is sent: it could hold a secret."""
+    return {"PATH": os.environ.get("PATH", os.defpath), **(environment or {})}
+
+
+def resolve_directory(working_directory: PathLike | None) -> str:
+    """Return an absolute path. The default is the submitter's working directory."""
+    try:
+        return os.path.abspath(os.path.expanduser(working_directory or "."))
+    except FileNotFoundError:
+        raise InvalidInputError("the current working directory no longer exists") from None
+
+
+def parse_ranges(parameter: str, text: str) -> tuple[tuple[int, int, int], ...]:
+    """Return the inclusive (first, last, step) ranges of `1-1000`, `0-99:2` or `1,5,7-9`."""
+    ranges = []
+    for item in text.split(","):
+        match = _RANGE_PATTERN.fullmatch(item)
+        if match is None:
+            raise InvalidInputError(
+                f"{parameter}={text!r} is not a range; write 7, 1-1000, 0-99:2 or 1,5,7-9"
+            )
+        first, last, step = int(match[1]), int(match[2] or match[1]), int(match[3] or 1)
+        if last < first or step < 1:
+            raise InvalidInputError(f"{parameter}={text!r} has the empty range {item.strip()!r}")
+        ranges.append((first, last, step))
+    return tuple(ranges)

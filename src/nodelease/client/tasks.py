@@ -1,0 +1,147 @@
+"""The task methods of `Client`."""
+
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Literal
+
+import msgspec
+
+from nodelease.client.pilots import PilotMethods
+from nodelease.client.specs import (
+    DurationLike,
+    PathLike,
+    create_environment,
+    create_spec,
+    resolve_directory,
+    validate_command,
+)
+from nodelease.client.waiting import wait_until
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.tasks import (
+    Receipt,
+    Submission,
+    Task,
+    TaskDetail,
+    TaskPage,
+    TaskSelection,
+    TaskSpec,
+    TaskState,
+    TaskSummary,
+)
+
+PAGE_SIZE = 10_000
+
+OutputStream = Literal["stdout", "stderr"]
+
+
+def count_unfinished_tasks(summary: TaskSummary) -> int:
+    return summary.counts.get("queued", 0) + summary.counts.get("running", 0)
+
+
+class TaskMethods(PilotMethods):
+    def submit_tasks(
+        self,
+        pilot: str,
+        tasks: Iterable[TaskSpec | Sequence[str]],
+        *,
+        key: str | None = None,
+        working_directory: PathLike | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> Receipt:
+        """Accept all of `tasks` durably, or none. Each is a `TaskSpec` or a list of arguments.
+
+        The same `key` and content again is the same submission, also from another process.
+        """
+        base_directory = resolve_directory(working_directory)
+        submission = create_spec(
+            Submission,
+            key=os.urandom(16).hex() if key is None else key,
+            tasks=[_resolve_task(task, base_directory) for task in tasks],
+            working_directory=base_directory,
+            environment=create_environment(environment),
+        )
+        return self._session.request("POST", "", Receipt, submission, pilot=pilot)
+
+    def iterate_tasks(
+        self,
+        pilot: str,
+        *,
+        state: TaskState | None = None,
+        after: int | None = None,
+        page_size: int = PAGE_SIZE,
+    ) -> Iterator[Task]:
+        """Yield the tasks with an id above `after` in order, holding one page in memory."""
+        while True:
+            query = {"after": after, "limit": page_size, "state": state}
+            page = self._session.request("GET", "", TaskPage, query=query, pilot=pilot)
+            yield from page.tasks
+            if (after := page.next_after) is None:
+                return
+
+    def list_tasks(self, pilot: str, *, state: TaskState | None = None) -> list[Task]:
+        return list(self.iterate_tasks(pilot, state=state))
+
+    def get_task(self, pilot: str, task_id: int) -> TaskDetail:
+        return self._session.request("GET", f"/{task_id:d}", TaskDetail, pilot=pilot)
+
+    def get_task_summary(self, pilot: str) -> TaskSummary:
+        return self._session.request("GET", "/summary", TaskSummary, pilot=pilot)
+
+    def wait_for_tasks(
+        self,
+        pilot: str,
+        *,
+        timeout_s: DurationLike | None = None,
+        on_progress: Callable[[TaskSummary], object] | None = None,
+    ) -> TaskSummary:
+        """Wait until no task is queued or running, or until the pilot has ended and left some queued."""
+
+        def is_done(summary: TaskSummary) -> bool:
+            if count_unfinished_tasks(summary) == 0:
+                return True
+            return not summary.is_pilot_active and self.get_pilot(pilot).state == "ended"
+
+        return wait_until(
+            lambda wait_s, deadline_s: self._session.request(
+                "GET", "/summary", TaskSummary, pilot=pilot, wait_s=wait_s, deadline_s=deadline_s
+            ),
+            is_done,
+            lambda summary: f"{count_unfinished_tasks(summary)} tasks of pilot {pilot} are unfinished",
+            timeout_s,
+            on_progress,
+        )
+
+    def cancel_tasks(
+        self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None = None
+    ) -> TaskSummary:
+        """Cancel tasks by id or by inclusive (first, last) range. None cancels every unfinished task."""
+        ranges = (
+            None if task_ids is None else [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
+        )
+        selection = create_spec(TaskSelection, id_ranges=ranges)
+        return self._session.request("POST", "/cancel", TaskSummary, selection, pilot=pilot)
+
+    def read_task_logs(
+        self,
+        pilot: str,
+        task_id: int,
+        *,
+        stream: OutputStream = "stdout",
+        attempt: int | None = None,
+        offset: int = 0,
+    ) -> bytes:
+        """Return the next chunk of an attempt's output from `offset`, or no bytes at its end."""
+        query = {"stream": stream, "attempt": attempt, "offset": offset}
+        return self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
+
+
+def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSpec:
+    if not isinstance(task, TaskSpec):
+        if isinstance(task, str):
+            raise InvalidInputError(f"tasks contains the string {task!r}; each task is a list of arguments")
+        validate_command(task)
+        return create_spec(TaskSpec, command=task)
+    if task.working_directory is None:
+        return task
+    directory = os.path.join(base_directory, os.path.expanduser(task.working_directory))
+    return msgspec.structs.replace(task, working_directory=directory)
