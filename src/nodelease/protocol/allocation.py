@@ -23,7 +23,7 @@ class PilotHello(Message):
 
     name: str
     incarnation: int
-    endpoint: str  # "https://host:port" of the task API; empty for an external pilot.
+    endpoint: str  # "https://host:port" of the task API.
 
 
 class NodeCost(Part, frozen=True):

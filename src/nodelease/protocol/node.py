@@ -26,8 +26,6 @@ class NodeDescription(Part, frozen=True):
     gpus: int = 0
     labels: dict[str, str] = {}
     has_kernel_timer: bool = True  # Without it the node takes no loans.
-    available_until_s: float | None = None  # When the node leaves the pool; no owner outlives it.
-    is_preemptible: bool = False  # An outer scheduler may take the node at any time; it takes no loans.
 
 
 class AgentHello(Message):
@@ -47,7 +45,6 @@ class NodeReport(Message):
     exit_code: int | None = None  # Of that command if it ended before we signalled it; -N for signal N.
     end_reason: EndReason | None = None
     detail: str = ""
-    leaves_at_s: float | None = None  # The agent is shutting down, and kills its processes by this time.
 
 
 class RankCommand(Part, frozen=True):

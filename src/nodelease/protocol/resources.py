@@ -42,8 +42,6 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     labels: dict[str, str] = {}
     signal_number: Annotated[int, Meta(ge=1, le=64)] = 15  # Sent `notice_s` before SIGKILL.
     notice_s: Duration = 2.0  # Shortened to the grace of the reclaim.
-    worker: Command | None = None  # Started once on each node, for another pilot system.
-    is_external: bool = False  # The caller holds the lease through the allocation API.
 
     @property
     def node_limit(self) -> int:
