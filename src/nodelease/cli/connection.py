@@ -1,0 +1,78 @@
+"""What the client commands share: the connection, and options that become API fields."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Any, overload
+
+import typer
+
+from nodelease.client.client import Client
+from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.resources import MAX_NODE_COUNT
+
+# An error of the SDK or of a server says `field=value`. On the command line it names the option instead.
+_OPTIONS_BY_FIELD = {
+    field: "--" + field.removesuffix("_s").replace("_", "-")
+    for field in (
+        *(
+            "nodes",
+            "min_nodes",
+            "max_nodes",
+            "walltime_s",
+            "deadline_s",
+            "grace_s",
+            "start_after_s",
+            "notice_s",
+        ),
+        *("priority", "pilot", "key", "estimate_s", "time_limit_s", "retries", "slots", "memory_mb", "gpus"),
+        *("array", "after", "rank", "attempt", "timeout_s", "reason"),
+    )
+} | {"labels": "--label", "signal_number": "--signal"}
+_FIELD_PATTERN = re.compile(rf"(?<![\w.'\"/-])({'|'.join(_OPTIONS_BY_FIELD)})(?==)")
+
+
+def create_node_count_option(help_text: str, minimum: int = 1) -> Any:
+    return typer.Option(min=minimum, max=MAX_NODE_COUNT, metavar="N", help=help_text)
+
+
+def create_duration_option(help_text: str) -> Any:
+    return typer.Option(metavar="DURATION", help=help_text)
+
+
+CommandArgument = Annotated[
+    list[str], typer.Argument(metavar="-- COMMAND...", help="A program and its arguments. No shell runs it.")
+]
+TimeoutOption = Annotated[
+    str | None, create_duration_option("Stop waiting after this time, with exit code 4.")
+]
+PriorityOption = Annotated[int, typer.Option(metavar="N", help="Higher starts first.")]
+EnvironmentOption = Annotated[
+    list[str] | None,
+    typer.Option("--env", metavar="NAME=VALUE", help="A variable for the command, besides PATH. Repeatable."),
+]
+DirectoryOption = Annotated[
+    Path | None, typer.Option(metavar="DIR", help="Where the command starts. Default: the current directory.")
+]
+FollowOption = Annotated[bool, typer.Option("--follow", "-f", help="Keep printing until the command ends.")]
+
+
+@contextmanager
+def open_client(config_path: Path | None) -> Iterator[Client]:
+    with Client(config_path) as client:
+        try:
+            yield client
+        except NodeleaseError as error:
+            raise type(error)(
+                _FIELD_PATTERN.sub(lambda match: _OPTIONS_BY_FIELD[match[1]], str(error))
+            ) from None
+
+
+@overload
+def parse_duration_option(option: str, value: str) -> float: ...
+@overload
+def parse_duration_option(option: str, value: str | None) -> float | None: ...
+def parse_duration_option(option: str, value: str | None) -> float | None:
+    return None if value is None else parse_duration(option, value)

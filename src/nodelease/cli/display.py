@@ -1,0 +1,82 @@
+"""Values as people read them, progress bars, and the output of commands."""
+
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+from nodelease.cli.common import create_console, is_json_output, print_result
+
+FOLLOW_INTERVAL_S = 0.5
+
+
+def format_time(unix_time: float | None) -> str | None:
+    return None if unix_time is None else time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+
+
+def format_duration(duration_s: float | None) -> str | None:
+    """Return a duration in a form that the options accept."""
+    if duration_s is None:
+        return None
+    if duration_s < 60:
+        return f"{round(duration_s, 3):g}s"
+    minutes, seconds = divmod(round(duration_s), 60)
+    hours, minutes = divmod(minutes, 60)
+    return "".join(
+        f"{count}{unit}" for count, unit in ((hours, "h"), (minutes, "m"), (seconds, "s")) if count
+    )
+
+
+def format_counts(counts: Mapping[Any, int]) -> str:
+    return ", ".join(f"{count} {state}" for state, count in counts.items() if count)
+
+
+def format_assignments(assignments: Mapping[str, object]) -> str:
+    return ", ".join(f"{key}={value}" for key, value in assignments.items())
+
+
+def format_nodes(names: Sequence[str]) -> str:
+    if len(names) <= 1:
+        return "".join(names)
+    from nodelease.client.host_lists import format_host_list  # Imports ClusterShell, which costs 30 ms.
+
+    return format_host_list(names)
+
+
+@contextmanager
+def show_progress() -> Iterator[Callable[[str, int, int], None]]:
+    """Yield `update(description, completed, total)`, which draws a bar if standard error is a terminal."""
+    if is_json_output() or not sys.stderr.isatty():
+        yield lambda description, completed, total: None
+        return
+    from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
+
+    columns = (BarColumn(), MofNCompleteColumn(), TimeElapsedColumn(), TextColumn("{task.description}"))
+    with Progress(*columns, console=create_console(is_stderr=True), transient=True) as progress:
+        bar = progress.add_task("", total=None)
+        yield lambda description, completed, total: progress.update(
+            bar, description=description, completed=completed, total=total
+        )
+
+
+def read_chunks(read_chunk: Callable[[int], bytes], is_finished: Callable[[], bool]) -> Iterator[bytes]:
+    """Yield `read_chunk(offset)` until it is empty and the writer has finished."""
+    offset = 0
+    while True:
+        was_finished = is_finished()  # Before the read, so that the last bytes are not missed.
+        while chunk := read_chunk(offset):
+            offset += len(chunk)
+            yield chunk
+        if was_finished:
+            return
+        time.sleep(FOLLOW_INTERVAL_S)
+
+
+def print_chunks(chunks: Iterator[bytes]) -> None:
+    if is_json_output():
+        print_result({"output": b"".join(chunks).decode(errors="replace")}, "")
+        return
+    for chunk in chunks:
+        sys.stdout.buffer.write(chunk)
+        sys.stdout.buffer.flush()

@@ -1,0 +1,83 @@
+"""`nodelease node`."""
+
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import ConfigOption, print_result, print_table
+from nodelease.cli.connection import create_duration_option, open_client, parse_duration_option
+from nodelease.cli.display import format_assignments, format_time
+from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.resources import Node, NodeState
+
+app = typer.Typer()
+
+NodesArgument = Annotated[list[str], typer.Argument(metavar="NODES...", help="Host lists.")]
+
+
+@app.command("list")
+def list_nodes(
+    host_lists: Annotated[list[str] | None, typer.Argument(metavar="NODES...", help="Default: all.")] = None,
+    state: Annotated[NodeState | None, typer.Option(case_sensitive=False, help="Only this state.")] = None,
+    owner: Annotated[str | None, typer.Option(help="Only this owner, such as pilot:tomo or tomo.")] = None,
+    config: ConfigOption = None,
+) -> None:
+    """List nodes with their owners and epochs."""
+    names = set(_expand_host_lists(host_lists)) if host_lists else None
+    with open_client(config) as client:
+        nodes = client.list_nodes()
+    if names is not None:
+        if unknown_names := names - {node.name for node in nodes}:
+            raise NotFoundError(
+                f"NODES names {len(unknown_names)} unknown nodes, such as {min(unknown_names)!r}"
+            )
+        nodes = [node for node in nodes if node.name in names]
+    if state is not None:
+        nodes = [node for node in nodes if node.state == state]
+    if owner is not None:
+        nodes = [node for node in nodes if node.owner and owner in (node.owner, node.owner.partition(":")[2])]
+    _print_nodes(nodes)
+
+
+@app.command("drain")
+def drain_nodes(
+    host_lists: NodesArgument,
+    grace: Annotated[str | None, create_duration_option("The most time that pilots' tasks get.")] = None,
+    reason: Annotated[str, typer.Option(help="Shown by `node list`.")] = "",
+    config: ConfigOption = None,
+) -> None:
+    """Take nodes out of service. Pilots requeue the tasks that do not finish in time."""
+    with open_client(config) as client:
+        grace_s = parse_duration_option("--grace", grace)
+        _print_nodes(client.drain_nodes(_expand_host_lists(host_lists), grace_s=grace_s, reason=reason))
+
+
+@app.command("resume")
+def resume_nodes(host_lists: NodesArgument, config: ConfigOption = None) -> None:
+    """Return drained nodes to service."""
+    with open_client(config) as client:
+        _print_nodes(client.resume_nodes(_expand_host_lists(host_lists)))
+
+
+def _expand_host_lists(host_lists: list[str]) -> list[str]:
+    from nodelease.client.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
+
+    return expand_host_list("NODES", " ".join(host_lists))
+
+
+def _print_nodes(nodes: list[Node]) -> None:
+    headers = ("NAME", "STATE", "OWNER", "EPOCH", "RETURN", "SLOTS", "LABELS", "REASON")
+    rows = (
+        (
+            node.name,
+            node.state,
+            node.owner,
+            node.epoch,
+            format_time(node.return_time),
+            node.slots,
+            format_assignments(node.labels),
+            node.reason,
+        )
+        for node in nodes
+    )
+    print_result(nodes, lambda: print_table(headers, rows))

@@ -1,0 +1,190 @@
+"""`nodelease pilot`."""
+
+import signal
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import (
+    ConfigOption,
+    LabelOption,
+    parse_assignments,
+    print_fields,
+    print_result,
+    print_table,
+)
+from nodelease.cli.connection import (
+    PriorityOption,
+    TimeoutOption,
+    create_duration_option,
+    create_node_count_option,
+    open_client,
+    parse_duration_option,
+)
+from nodelease.cli.display import (
+    format_assignments,
+    format_counts,
+    format_duration,
+    format_nodes,
+    format_time,
+    show_progress,
+)
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.resources import Pilot
+
+app = typer.Typer()
+
+NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The name of the pilot.")]
+MinNodesOption = Annotated[
+    int | None, create_node_count_option("Urgent requests leave it this many nodes.", 0)
+]
+MaxNodesOption = Annotated[
+    int | None, create_node_count_option("With a backlog it grows to this many nodes.")
+]
+
+
+@app.command("start")
+def start_pilot(
+    name: NameArgument,
+    nodes: Annotated[int, create_node_count_option("The number of nodes.")],
+    min_nodes: MinNodesOption = None,
+    max_nodes: MaxNodesOption = None,
+    walltime: Annotated[str | None, create_duration_option("It ends after this time. Default: 12h.")] = None,
+    priority: PriorityOption = 0,
+    label: LabelOption = None,
+    signal_name: Annotated[
+        str, typer.Option("--signal", metavar="SIGNAL", help="Sent to tasks before a reclaim kills them.")
+    ] = "TERM",
+    notice: Annotated[
+        str | None, create_duration_option("From that signal until SIGKILL. Default: 2s.")
+    ] = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Return when the pilot runs.")] = False,
+    timeout: TimeoutOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Start a pilot. The unfinished tasks of an ended pilot of this name resume."""
+    timeout_s = parse_duration_option("--timeout", timeout)
+    with open_client(config) as client:
+        pilot = client.start_pilot(
+            name,
+            nodes,
+            min_nodes=min_nodes,
+            max_nodes=max_nodes,
+            walltime_s=parse_duration_option("--walltime", walltime),
+            priority=priority,
+            labels=parse_assignments("--label", label),
+            signal_number=_parse_signal(signal_name),
+            notice_s=parse_duration_option("--notice", notice),
+        )
+        if wait or timeout is not None:
+            with show_progress() as update:
+                pilot = client.wait_for_pilot(
+                    name,
+                    timeout_s=timeout_s,
+                    on_progress=lambda current: update(f"nodes, {current.state}", current.node_count, nodes),
+                )
+    _print_summary(pilot)
+    if pilot.state == "ended":
+        raise typer.Exit(1)
+
+
+@app.command("list")
+def list_pilots(config: ConfigOption = None) -> None:
+    """List the pilots."""
+    with open_client(config) as client:
+        pilots = client.list_pilots()
+    rows = (
+        (
+            pilot.name,
+            pilot.user,
+            pilot.state,
+            f"{pilot.node_count}/{pilot.spec.nodes}",
+            pilot.loaned_node_count,
+            format_counts(pilot.task_counts),
+            format_time(pilot.end_time),
+        )
+        for pilot in pilots
+    )
+    print_result(
+        pilots, lambda: print_table(("NAME", "USER", "STATE", "NODES", "LOANED", "TASKS", "END"), rows)
+    )
+
+
+@app.command("show")
+def show_pilot(name: NameArgument, config: ConfigOption = None) -> None:
+    """Show a pilot's nodes, limits and task counts."""
+    with open_client(config) as client:
+        pilot = client.get_pilot(name)
+    print_result(pilot, lambda: _print_details(pilot))
+
+
+@app.command("resize")
+def resize_pilot(
+    name: NameArgument,
+    nodes: Annotated[int | None, create_node_count_option("The number of nodes.")] = None,
+    min_nodes: MinNodesOption = None,
+    max_nodes: MaxNodesOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Change a pilot's size or limits."""
+    if nodes is None and min_nodes is None and max_nodes is None:
+        raise InvalidInputError("at least one of --nodes, --min-nodes and --max-nodes is required")
+    with open_client(config) as client:
+        _print_summary(client.resize_pilot(name, nodes, min_nodes=min_nodes, max_nodes=max_nodes))
+
+
+@app.command("stop")
+def stop_pilot(
+    name: NameArgument,
+    wait: Annotated[bool, typer.Option("--wait", help="Return when the pilot has ended.")] = False,
+    timeout: TimeoutOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Stop a pilot. Its unfinished tasks stay queued, and its results stay readable."""
+    timeout_s = parse_duration_option("--timeout", timeout)
+    with open_client(config) as client:
+        pilot = client.stop_pilot(name)
+        if wait or timeout is not None:
+            pilot = client.wait_for_pilot_end(name, timeout_s=timeout_s)
+    _print_summary(pilot)
+
+
+def _parse_signal(text: str) -> int:
+    if text.isdecimal():
+        return int(text)
+    try:
+        return signal.Signals["SIG" + text.strip().upper().removeprefix("SIG")].value
+    except KeyError:
+        raise InvalidInputError(f"--signal={text!r} is not a signal; write TERM, SIGUSR1 or 10") from None
+
+
+def _print_summary(pilot: Pilot) -> None:
+    details = "".join(f"; {text}" for text in (pilot.reason, format_counts(pilot.task_counts)) if text)
+    print_result(
+        pilot,
+        f"pilot {pilot.name} is {pilot.state} with {pilot.node_count} of {pilot.spec.nodes} nodes{details}",
+    )
+
+
+def _print_details(pilot: Pilot) -> None:
+    spec = pilot.spec
+    print_fields(
+        {
+            "name": pilot.name,
+            "user": pilot.user,
+            "state": pilot.state,
+            "reason": pilot.reason,
+            "size": f"{pilot.node_count} of {spec.nodes} nodes (min {spec.min_nodes}, max {spec.node_limit})",
+            "nodes": format_nodes(pilot.nodes),
+            "loaned nodes": pilot.loaned_node_count,
+            "labels": format_assignments(spec.labels),
+            "tasks": format_counts(pilot.task_counts),
+            "slot-seconds": f"{pilot.completed_slot_s:.0f} completed, {pilot.killed_slot_s:.0f} killed",
+            "walltime": format_duration(spec.walltime_s),
+            "planned start": format_time(pilot.planned_start_time),
+            "start": format_time(pilot.start_time),
+            "end": format_time(pilot.end_time),
+            "service host": pilot.service_host,
+            "incarnation": pilot.incarnation,
+        }
+    )

@@ -1,0 +1,81 @@
+"""What `nodelease urgent` and `nodelease job` share."""
+
+import shlex
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import print_fields, print_result, print_table
+from nodelease.cli.connection import create_duration_option
+from nodelease.cli.display import format_duration, format_nodes, format_time
+from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.resources import Run
+
+IdArgument = Annotated[str, typer.Argument(metavar="ID")]
+IdOption = Annotated[
+    str | None, typer.Option("--id", help="Sending this id again starts nothing new. Default: a random one.")
+]
+WalltimeOption = Annotated[str, create_duration_option("The command is killed this long after its start.")]
+RankOption = Annotated[int, typer.Option(min=0, metavar="N", help="The rank whose output is printed.")]
+
+
+def print_runs(runs: Iterable[Run]) -> None:
+    print_table(
+        ("ID", "USER", "STATE", "NODES", "SUBMITTED", "END", "COMMAND"),
+        (
+            (
+                run.id,
+                run.user,
+                run.state,
+                len(run.nodes) or run.requested_node_count,
+                format_time(run.submit_time),
+                format_time(run.end_time),
+                shlex.join(run.argv)[:60],
+            )
+            for run in runs
+        ),
+    )
+
+
+def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
+    print_fields(
+        {
+            "id": run.id,
+            "user": run.user,
+            "state": run.state,
+            "reason": run.reason,
+            "command": shlex.join(run.argv),
+            "requested nodes": run.requested_node_count,
+            "nodes": format_nodes(run.nodes),
+            "walltime": format_duration(run.walltime_s),
+            "submitted": format_time(run.submit_time),
+            "start": format_time(run.start_time),
+            "end": format_time(run.end_time),
+            **extra_fields,
+            "ranks": _describe_ranks(run),
+        }
+    )
+
+
+def print_run_state(run: Run) -> None:
+    def print_text() -> None:
+        details = "; ".join(filter(None, (run.reason, _describe_ranks(run))))
+        print(f"{run.id}: {run.state}" + (f" ({details})" if details else ""))
+
+    print_result(run, print_text)
+
+
+def report_ended_run(run: Run) -> None:
+    print_run_state(run)
+    if run.state != "succeeded":
+        raise typer.Exit(RefusedError.exit_code if run.state == "refused" else 1)
+
+
+def _describe_ranks(run: Run) -> str:
+    nodes_by_outcome = defaultdict(list)
+    for rank in run.ranks:
+        outcome = f"exit code {rank.exit_code}" if rank.state == "exited" else rank.state
+        nodes_by_outcome[outcome].append(rank.node)
+    return ", ".join(f"{outcome} on {format_nodes(nodes)}" for outcome, nodes in nodes_by_outcome.items())

@@ -1,0 +1,303 @@
+"""`nodelease task`."""
+
+import itertools
+import re
+import shlex
+import time
+from collections.abc import Iterator
+from typing import Annotated, Any
+
+import typer
+
+from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, print_result, print_table
+from nodelease.cli.connection import (
+    DirectoryOption,
+    EnvironmentOption,
+    FollowOption,
+    PriorityOption,
+    TimeoutOption,
+    create_duration_option,
+    open_client,
+    parse_duration_option,
+)
+from nodelease.cli.display import (
+    FOLLOW_INTERVAL_S,
+    format_counts,
+    format_duration,
+    print_chunks,
+    read_chunks,
+    show_progress,
+)
+from nodelease.client.client import Client
+from nodelease.client.specs import create_spec, parse_ranges, validate_command
+from nodelease.client.task_file import read_task_lines
+from nodelease.client.tasks import PAGE_SIZE, OutputStream, count_unfinished_tasks
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSpec, TaskState, TaskSummary
+
+app = typer.Typer()
+
+PilotOption = Annotated[str, typer.Option(metavar="NAME", help="The pilot that holds the tasks.")]
+IdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of the task.")]
+
+
+@app.command("submit")
+def submit_tasks(
+    pilot: PilotOption,
+    command: Annotated[
+        list[str] | None, typer.Argument(metavar="-- COMMAND...", help="A program and its arguments.")
+    ] = None,
+    file: Annotated[
+        str | None, typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin.")
+    ] = None,
+    array: Annotated[
+        str | None, typer.Option(metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9.")
+    ] = None,
+    key: Annotated[str | None, typer.Option(help="Submitting again with this key adds no tasks.")] = None,
+    estimate: Annotated[str | None, create_duration_option("The expected duration of a task.")] = None,
+    time_limit: Annotated[str | None, create_duration_option("An attempt is killed after this time.")] = None,
+    retries: Annotated[int, typer.Option(min=0, metavar="N", help="Further attempts after a failure.")] = 0,
+    priority: PriorityOption = 0,
+    slots: Annotated[int, typer.Option(min=1, metavar="N", help="Slots of one node for each task.")] = 1,
+    memory_mb: Annotated[int, typer.Option(min=0, metavar="MB", help="Memory for each task.")] = 0,
+    gpus: Annotated[int, typer.Option(min=0, metavar="N", help="GPUs for each task.")] = 0,
+    after: Annotated[
+        list[str] | None, typer.Option(metavar="ID", help="A task id or row key that must succeed first.")
+    ] = None,
+    environment: EnvironmentOption = None,
+    working_directory: DirectoryOption = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Then wait like `task wait`.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
+    if bool(command) == (file is not None):
+        raise InvalidInputError(
+            f"expected either --file or a command after --; got --file={file!r}, COMMAND={command or None}"
+        )
+    dependencies = [item.strip() for text in after or () for item in text.split(",")]
+    fields: dict[str, Any] = {
+        "array": None if array is None else parse_ranges("--array", array),
+        "estimate_s": parse_duration_option("--estimate", estimate),
+        "time_limit_s": parse_duration_option("--time-limit", time_limit),
+        "retries": retries,
+        "priority": priority,
+        "slots": slots,
+        "memory_mb": memory_mb,
+        "gpus": gpus,
+        "after": [int(item) if item.isdecimal() else item for item in dependencies],
+    }
+    lines = {} if file is None else read_task_lines(file, fields)
+    with open_client(config) as client:
+        if command:
+            validate_command(command)
+        try:
+            receipt = client.submit_tasks(
+                pilot,
+                lines.values() or [create_spec(TaskSpec, command=command, **fields)],
+                key=key,
+                working_directory=working_directory,
+                environment=parse_assignments("--env", environment),
+            )
+        except InvalidInputError as error:
+            raise type(error)(_locate_entry(str(error), file, list(lines))) from None
+        if wait:
+            _wait_and_report(client, pilot, None)
+        else:
+            print_result(receipt, _describe_receipt(receipt))
+
+
+@app.command("list")
+def list_tasks(
+    pilot: PilotOption,
+    state: Annotated[TaskState | None, typer.Option(case_sensitive=False, help="Only this state.")] = None,
+    after: Annotated[
+        int | None, typer.Option(min=0, metavar="ID", help="Only tasks with a higher id.")
+    ] = None,
+    limit: Annotated[int | None, typer.Option(min=1, metavar="N", help="At most this many tasks.")] = None,
+    config: ConfigOption = None,
+) -> None:
+    """List a pilot's tasks."""
+    with open_client(config) as client:
+        page_size = min(limit or PAGE_SIZE, PAGE_SIZE)
+        tasks = list(
+            itertools.islice(
+                client.iterate_tasks(pilot, state=state, after=after, page_size=page_size), limit
+            )
+        )
+    headers = ("ID", "INDEX", "STATE", "EXIT", "ATTEMPTS", "NODE", "DURATION", "REASON")
+    rows = (
+        (
+            task.id,
+            task.array_index,
+            task.state,
+            task.exit_code,
+            task.attempt_count,
+            task.node,
+            format_duration(task.duration_s),
+            task.reason,
+        )
+        for task in tasks
+    )
+    print_result(tasks, lambda: print_table(headers, rows))
+
+
+@app.command("wait")
+def wait_for_tasks(pilot: PilotOption, timeout: TimeoutOption = None, config: ConfigOption = None) -> None:
+    """Wait for all of a pilot's tasks. The exit code is 0 only if every task succeeded."""
+    with open_client(config) as client:
+        _wait_and_report(client, pilot, parse_duration_option("--timeout", timeout))
+
+
+@app.command("show")
+def show_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
+    """Show a task, its attempts, and why it is in its state."""
+    with open_client(config) as client:
+        task = client.get_task(pilot, task_id)
+    print_result(task, lambda: _print_details(task))
+
+
+@app.command("logs")
+def print_logs(
+    task_id: IdArgument,
+    pilot: PilotOption,
+    stderr: Annotated[bool, typer.Option("--stderr", help="Print standard error instead.")] = False,
+    attempt: Annotated[int | None, typer.Option(min=1, metavar="N", help="Default: the latest.")] = None,
+    follow: FollowOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Print a task's standard output."""
+    stream: OutputStream = "stderr" if stderr else "stdout"
+    with open_client(config) as client:
+        if follow and attempt is None:
+            print_chunks(_follow_task(client, pilot, task_id, stream))
+        else:
+            attempt = attempt or client.get_task(pilot, task_id).attempt_count
+            print_chunks(
+                _read_attempt(client, pilot, task_id, stream, attempt, follow) if attempt else iter(())
+            )
+
+
+@app.command("cancel")
+def cancel_tasks(
+    pilot: PilotOption,
+    task_ids: Annotated[
+        list[str] | None, typer.Argument(metavar="ID...", help="Such as 7 or 1-100,205.")
+    ] = None,
+    is_all: Annotated[bool, typer.Option("--all", help="Cancel every unfinished task.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Cancel queued and running tasks."""
+    if bool(task_ids) == is_all:
+        raise InvalidInputError(
+            f"expected either task ids or --all, and got ID={task_ids or None} and --all={is_all}"
+        )
+    id_ranges = []
+    for text in task_ids or ():
+        for first, last, step in parse_ranges("ID", text):
+            if step != 1:
+                raise InvalidInputError(
+                    f"ID={text!r} has a step; write ids and ranges such as 7 or 1-100,205"
+                )
+            id_ranges.append((first, last))
+    with open_client(config) as client:
+        summary = client.cancel_tasks(pilot, None if is_all else id_ranges)
+    print_result(summary, _describe_summary(pilot, summary))
+
+
+def _locate_entry(message: str, file: str | None, line_numbers: list[int]) -> str:
+    """Replace the server's `tasks[INDEX]` with the line of the file, or remove it for a single command."""
+    return re.sub(
+        r"\btasks\[(\d+)\](?:\.|: )?",
+        lambda match: "" if file is None else f"{file}, line {line_numbers[int(match[1])]}: ",
+        message,
+        count=1,
+    )
+
+
+def _describe_receipt(receipt: Receipt) -> str:
+    ranges: list[tuple[int, int]] = []
+    for first, last in receipt.id_ranges:
+        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] + 1 == first else first, last))
+    ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+    verb = "already accepted" if receipt.is_duplicate else "accepted"
+    return f"{verb} task {ids}" if receipt.task_count == 1 else f"{verb} {receipt.task_count} tasks: {ids}"
+
+
+def _describe_summary(pilot: str, summary: TaskSummary) -> str:
+    text = format_counts(summary.counts) or "no tasks"
+    if count_unfinished_tasks(summary) and not summary.is_pilot_active:
+        text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
+    return text
+
+
+def _wait_and_report(client: Client, pilot: str, timeout_s: float | None) -> None:
+    with show_progress() as update:
+
+        def report_progress(summary: TaskSummary) -> None:
+            total = sum(summary.counts.values())
+            update(format_counts(summary.counts), total - count_unfinished_tasks(summary), total)
+
+        summary = client.wait_for_tasks(pilot, timeout_s=timeout_s, on_progress=report_progress)
+    print_result(summary, _describe_summary(pilot, summary))
+    if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
+        raise typer.Exit(1)
+
+
+def _read_attempt(
+    client: Client, pilot: str, task_id: int, stream: OutputStream, attempt: int, follow: bool
+) -> Iterator[bytes]:
+    def is_finished() -> bool:
+        task = client.get_task(pilot, task_id)
+        return task.state != "running" or task.attempt_count != attempt
+
+    return read_chunks(
+        lambda offset: client.read_task_logs(pilot, task_id, stream=stream, attempt=attempt, offset=offset),
+        is_finished if follow else lambda: True,
+    )
+
+
+def _follow_task(client: Client, pilot: str, task_id: int, stream: OutputStream) -> Iterator[bytes]:
+    """Yield the output of the latest attempt and of each later one, until the task has a result."""
+    printed_attempt = 0
+    while True:
+        task = client.get_task(pilot, task_id)
+        if task.attempt_count > printed_attempt:
+            printed_attempt = task.attempt_count
+            yield from _read_attempt(client, pilot, task_id, stream, printed_attempt, follow=True)
+        elif task.state in ("queued", "running"):
+            time.sleep(FOLLOW_INTERVAL_S)
+        else:
+            return
+
+
+def _print_details(task: TaskDetail) -> None:
+    print_fields(
+        {
+            "id": task.id,
+            "array index": task.array_index,
+            "key": task.spec.key,
+            "state": task.state,
+            "explanation": task.explanation,
+            "exit code": task.exit_code,
+            "command": shlex.join(task.spec.command),
+            "working directory": task.spec.working_directory,
+            "estimate": format_duration(task.spec.estimate_s),
+            "time limit": format_duration(task.spec.time_limit_s),
+        }
+    )
+    if task.attempts:
+        print()
+        print_table(
+            ("ATTEMPT", "NODE", "EPOCH", "OUTCOME", "EXIT", "DURATION"),
+            (
+                (
+                    row.attempt,
+                    row.node,
+                    row.epoch,
+                    row.outcome,
+                    row.exit_code,
+                    format_duration(row.duration_s),
+                )
+                for row in task.attempts
+            ),
+        )

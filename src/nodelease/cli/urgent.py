@@ -1,0 +1,182 @@
+"""`nodelease urgent`."""
+
+from typing import Annotated, Any
+
+import typer
+
+from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_fields, print_result
+from nodelease.cli.connection import (
+    DirectoryOption,
+    EnvironmentOption,
+    FollowOption,
+    TimeoutOption,
+    create_duration_option,
+    create_node_count_option,
+    open_client,
+    parse_duration_option,
+)
+from nodelease.cli.display import (
+    format_assignments,
+    format_duration,
+    format_nodes,
+    format_time,
+    print_chunks,
+    read_chunks,
+)
+from nodelease.cli.runs import (
+    IdArgument,
+    IdOption,
+    RankOption,
+    WalltimeOption,
+    print_run_details,
+    print_run_state,
+    print_runs,
+    report_ended_run,
+)
+from nodelease.client.runs import ENDED_STATES
+from nodelease.protocol.errors import InvalidInputError, RefusedError, UnavailableError
+from nodelease.protocol.resources import UrgentEstimate, UrgentRequest
+
+app = typer.Typer()
+
+
+@app.command("request")
+def request_nodes(
+    nodes: Annotated[int, create_node_count_option("The number of nodes.")],
+    deadline: Annotated[str, create_duration_option("The command starts by this time from now, or never.")],
+    walltime: WalltimeOption,
+    command: Annotated[
+        list[str] | None, typer.Argument(metavar="-- COMMAND...", help="Runs once on each node.")
+    ] = None,
+    grace: Annotated[
+        str | None,
+        create_duration_option("The most time that victims get. Default: a quarter of the deadline."),
+    ] = None,
+    min_nodes: Annotated[int | None, create_node_count_option("Accept this many nodes or more.")] = None,
+    request_id: IdOption = None,
+    start_after: Annotated[str | None, create_duration_option("Advance notice: start no earlier.")] = None,
+    label: LabelOption = None,
+    environment: EnvironmentOption = None,
+    working_directory: DirectoryOption = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what it would get and cost.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Start a command on N nodes by a deadline. Exit codes: 0 granted, 3 refused, 4 unavailable."""
+    demand: dict[str, Any] = {
+        "nodes": nodes,
+        "deadline_s": parse_duration_option("--deadline", deadline),
+        "walltime_s": parse_duration_option("--walltime", walltime),
+        "grace_s": parse_duration_option("--grace", grace),
+        "min_nodes": min_nodes,
+        "start_after_s": parse_duration_option("--start-after", start_after),
+        "labels": parse_assignments("--label", label),
+    }
+    if not command and not dry_run:
+        raise InvalidInputError("COMMAND is missing; write the program and its arguments after --")
+    with open_client(config) as client:
+        if dry_run:
+            _report_estimate(client.estimate_urgent(**demand))
+            return
+        answer = client.request_urgent(
+            command or (),
+            id=request_id,
+            working_directory=working_directory,
+            environment=parse_assignments("--env", environment),
+            **demand,
+        )
+    print_result(answer, lambda: print(_describe_answer(answer)))
+    if answer.status != "granted":
+        raise typer.Exit(RefusedError.exit_code if answer.status == "refused" else UnavailableError.exit_code)
+
+
+@app.command("list")
+def list_requests(config: ConfigOption = None) -> None:
+    """List the urgent requests."""
+    with open_client(config) as client:
+        requests = client.list_urgent()
+    print_result(requests, lambda: print_runs(requests))
+
+
+@app.command("show")
+def show_request(request_id: IdArgument, config: ConfigOption = None) -> None:
+    """Show a request's answer, nodes, ranks and timeline."""
+    with open_client(config) as client:
+        request = client.get_urgent(request_id)
+    fields: dict[str, object] = {
+        "status": request.status,
+        "secured nodes": request.secured_node_count,
+        "deadline": format_time(request.deadline_time),
+        "reclaimed nodes": format_assignments(request.reclaimed_node_counts),
+        "estimated waste": f"{request.estimated_waste_slot_s:.1f} slot-seconds",
+        "timeline": format_assignments(
+            {step: format_duration(at_s) for step, at_s in request.timeline.items()}
+        ),
+    }
+    print_result(request, lambda: print_run_details(request, fields))
+
+
+@app.command("wait")
+def wait_for_request(
+    request_id: IdArgument, timeout: TimeoutOption = None, config: ConfigOption = None
+) -> None:
+    """Wait until the command has ended. The exit code is 0 only if every rank succeeded."""
+    with open_client(config) as client:
+        report_ended_run(
+            client.wait_for_urgent(request_id, timeout_s=parse_duration_option("--timeout", timeout))
+        )
+
+
+@app.command("release")
+def release_request(request_id: IdArgument, config: ConfigOption = None) -> None:
+    """Kill the command, and give the nodes back."""
+    with open_client(config) as client:
+        print_run_state(client.release_urgent(request_id))
+
+
+@app.command("extend")
+def extend_request(
+    request_id: IdArgument,
+    walltime: Annotated[str, create_duration_option("The new total, counted from the start of the command.")],
+    config: ConfigOption = None,
+) -> None:
+    """Give a running command a longer walltime."""
+    with open_client(config) as client:
+        request = client.extend_urgent(request_id, parse_duration_option("--walltime", walltime))
+    print_result(request, f"{request.id}: the walltime is {format_duration(request.walltime_s)}")
+
+
+@app.command("logs")
+def print_logs(
+    request_id: IdArgument, rank: RankOption = 0, follow: FollowOption = False, config: ConfigOption = None
+) -> None:
+    """Print the output of one rank."""
+    with open_client(config) as client:
+        print_chunks(
+            read_chunks(
+                lambda offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
+                lambda: not follow or client.get_urgent(request_id).state in ENDED_STATES,
+            )
+        )
+
+
+def _describe_answer(answer: UrgentRequest) -> str:
+    if answer.status == "granted":
+        return f"{answer.id}: granted {len(answer.nodes)} nodes: {format_nodes(answer.nodes)}"
+    if answer.status == "refused":
+        secured = f"{answer.secured_node_count} of {answer.requested_node_count} nodes could be secured"
+        return f"{answer.id}: refused, {secured}: {answer.reason}"
+    return f"{answer.id}: unavailable: {answer.reason}"
+
+
+def _report_estimate(estimate: UrgentEstimate) -> None:
+    fields: dict[str, object] = {
+        "feasible": "yes" if estimate.is_feasible else "no",
+        "reason": estimate.reason,
+        "secured nodes": estimate.secured_node_count,
+        "start delay": format_duration(estimate.start_delay_s),
+        "reclaimed nodes": format_assignments(estimate.reclaimed_node_counts),
+        "estimated waste": f"{estimate.estimated_waste_slot_s:.1f} slot-seconds",
+    }
+    print_result(estimate, lambda: print_fields(fields))
+    if not estimate.is_feasible:
+        raise typer.Exit(RefusedError.exit_code)
