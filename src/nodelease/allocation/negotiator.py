@@ -1,0 +1,245 @@
+"""A pilot's decisions toward the scheduler: renewals, offers, releases and counter-proposals."""
+
+import math
+from collections import defaultdict
+from typing import Literal, assert_never
+
+from nodelease.allocation.workload import Progress, Workload, compute_loss_slot_s
+from nodelease.config import Policy, Timeouts
+from nodelease.protocol.allocation import (
+    Accept,
+    Allocation,
+    LeaseRenewed,
+    NodeGrant,
+    Offer,
+    OfferOutcome,
+    PilotFenced,
+    PilotToScheduler,
+    Propose,
+    Release,
+    Renew,
+    SchedulerToPilot,
+)
+from nodelease.protocol.clock import PeerClock
+from nodelease.protocol.message import LeaderAnnouncement
+from nodelease.protocol.resources import MAX_NODE_COUNT
+
+ReleaseReason = Literal["drained", "idle", "unreachable"]
+
+# A replacement is proposed if it loses less than this fraction of the reclaimed node's loss.
+PROPOSAL_LOSS_FRACTION = 0.8
+MIN_PROPOSAL_GAIN_SLOT_S = 0.1
+
+
+class Negotiator:
+    """Every `now_s` is the local clock. `take_messages` returns what to send to the leader.
+
+    `workload` is None while the pilot recovers. The lease is renewed meanwhile, and no node is released.
+    """
+
+    def __init__(self, timeouts: Timeouts, policy: Policy) -> None:
+        self.workload: Workload | None = None
+        self.allocation: Allocation | None = None
+        self.grants: dict[str, NodeGrant] = {}  # Without the nodes that are being released.
+        self.grants_version = 0  # Rises with each change of `grants`.
+        self.clock_offset_s = 0.0  # Cluster time minus the local clock.
+        self.lease_renewed_at_s = -math.inf  # When the latest confirmed `Renew` was sent.
+        self.is_fenced = False
+        self.is_idle = False
+        self._timeouts = timeouts
+        self._policy = policy
+        self._cluster_clock = PeerClock()
+        self._messages: list[PilotToScheduler] = []
+        self._reclaimed_nodes: set[str] = set()
+        self._evaluated_reclaims: set[str] = set()
+        self._releases: dict[str, tuple[int, ReleaseReason]] = {}
+        self._pending_accepts: dict[str, Accept] = {}
+        self._answered_offer_ids: set[str] = set()
+        self._next_renewal_s = -math.inf
+        self._reported_demand = (0, False)  # (desired_node_count, is_settled)
+        self._needs_all_costs = True
+
+    def take_messages(self) -> list[PilotToScheduler]:
+        messages, self._messages = self._messages, []
+        return messages
+
+    def handle_message(self, message: SchedulerToPilot, now_s: float) -> None:
+        match message:
+            case LeaderAnnouncement():
+                self._cluster_clock = PeerClock()
+                self._needs_all_costs = True
+                self._restate(now_s)
+            case Allocation():
+                if self.allocation is None or message.version >= self.allocation.version:
+                    self._record_cluster_time(message.cluster_time_s, now_s)
+                    self._apply_allocation(message)
+            case OfferOutcome():
+                self._pending_accepts.pop(message.offer_id, None)
+            case LeaseRenewed():
+                self._record_cluster_time(message.cluster_time_s, now_s)
+                self.lease_renewed_at_s = max(self.lease_renewed_at_s, message.clock_s)
+            case PilotFenced():
+                self.is_fenced = True
+            case _:
+                assert_never(message)
+
+    def negotiate(self, now_s: float) -> None:
+        """Answer offers and reclaims. Call it after the workload has seen `grants`, and after outcomes."""
+        allocation, workload = self.allocation, self.workload
+        if allocation is None or workload is None or allocation.phase != "active":
+            return
+        if allocation.spec.worker is None and self._reclaimed_nodes:
+            drained = [node for node in self._reclaimed_nodes if workload.get_idle_time_s(node) is not None]
+            self._release_nodes(drained, "drained")
+            self._propose_replacements(workload, now_s)
+        for offer in allocation.offers:
+            if offer.id not in self._answered_offer_ids:
+                accept = Accept(offer.id, self._select_offered_nodes(allocation, workload, offer, now_s))
+                self._answered_offer_ids.add(offer.id)
+                self._pending_accepts[offer.id] = accept
+                self._messages.append(accept)
+
+    def handle_tick(self, now_s: float) -> None:
+        if now_s >= self._next_renewal_s:
+            self._restate(now_s)
+            self._release_unused_nodes()
+        elif (self._get_desired_node_count(), self._get_progress().is_settled) != self._reported_demand:
+            self._renew_lease(now_s)
+
+    def _record_cluster_time(self, cluster_time_s: float, now_s: float) -> None:
+        self._cluster_clock.record_reading(cluster_time_s, now_s)
+        self.clock_offset_s = self._cluster_clock.convert_time(now_s) - now_s
+
+    def _apply_allocation(self, allocation: Allocation) -> None:
+        self.allocation = allocation
+        grants = {grant.node: grant for grant in allocation.nodes}
+        self._releases = {
+            node: (epoch, reason)
+            for node, (epoch, reason) in self._releases.items()
+            if node in grants and grants[node].epoch == epoch
+        }
+        self.grants = {node: grant for node, grant in grants.items() if node not in self._releases}
+        self.grants_version += 1
+        self._reclaimed_nodes = {
+            node for node, grant in self.grants.items() if grant.reclaim_time_s is not None
+        }
+        self._evaluated_reclaims &= self._reclaimed_nodes
+        self._answered_offer_ids &= {offer.id for offer in allocation.offers}
+
+    def _restate(self, now_s: float) -> None:
+        """Renew the lease and repeat every unanswered message."""
+        self._next_renewal_s = now_s + self._timeouts.pilot_renewal_interval_s
+        self._renew_lease(now_s)
+        self._messages += self._pending_accepts.values()
+        nodes_by_reason: dict[ReleaseReason, dict[str, int]] = defaultdict(dict)
+        for node, (epoch, reason) in self._releases.items():
+            nodes_by_reason[reason][node] = epoch
+        self._messages += [Release(nodes, reason) for reason, nodes in nodes_by_reason.items()]
+
+    def _renew_lease(self, now_s: float) -> None:
+        desired_node_count, progress = self._get_desired_node_count(), self._get_progress()
+        self._reported_demand = (desired_node_count, progress.is_settled)
+        renew = Renew(now_s, desired_node_count, is_idle=self.is_idle, **progress._asdict())
+        if self.workload is not None:
+            nodes = self.workload.take_changed_nodes()
+            if self._needs_all_costs:
+                nodes, self._needs_all_costs = set(self.grants), False
+            renew.costs = [
+                self.workload.get_cost(node, self.clock_offset_s)
+                for node in sorted(nodes)
+                if node in self.grants
+            ]
+        self._messages.append(renew)
+
+    def _get_progress(self) -> Progress:
+        return Progress({}, False, 0.0, 0.0) if self.workload is None else self.workload.get_progress()
+
+    def _get_desired_node_count(self, max_duration_s: float = math.inf) -> int:
+        if self.allocation is not None and self.allocation.spec.worker is not None:
+            return self.allocation.spec.node_limit
+        if self.workload is None:
+            return len(self.grants)
+        return min(self.workload.get_node_demand(max_duration_s), MAX_NODE_COUNT)
+
+    def _select_offered_nodes(
+        self, allocation: Allocation, workload: Workload, offer: Offer, now_s: float
+    ) -> list[str]:
+        if offer.kind == "regrow":
+            return offer.nodes
+        window_s = math.inf
+        if offer.return_time_s is not None:
+            window_s = offer.return_time_s - self._timeouts.return_margin_s - now_s - self.clock_offset_s
+        if window_s <= 0:
+            return []
+        held_nodes = self.grants.keys() - self._reclaimed_nodes
+        held_nodes.update(*(accept.nodes for accept in self._pending_accepts.values()))
+        if offer.kind != "extension":
+            return offer.nodes[: max(0, self._get_desired_node_count(window_s) - len(held_nodes))]
+        nodes = [node for node in offer.nodes if node in self.grants]
+        if allocation.spec.worker is not None:
+            return nodes
+        empty_nodes = [node for node in nodes if workload.get_idle_time_s(node) is not None]
+        needed_count = self._get_desired_node_count(window_s) - len(held_nodes) + len(empty_nodes)
+        declined_nodes = set(empty_nodes[max(0, needed_count) :])
+        return [node for node in nodes if node not in declined_nodes]
+
+    def _propose_replacements(self, workload: Workload, now_s: float) -> None:
+        """Evaluate each reclaim once, against the costs that are newer than the scheduler's."""
+        cluster_time_s = now_s + self.clock_offset_s
+        nodes_by_time: dict[float, list[str]] = defaultdict(list)
+        for node in self._reclaimed_nodes - self._evaluated_reclaims:
+            reclaim_time_s = self.grants[node].reclaim_time_s
+            if reclaim_time_s is not None and reclaim_time_s > cluster_time_s:
+                nodes_by_time[reclaim_time_s].append(node)
+        self._evaluated_reclaims |= self._reclaimed_nodes
+        if not nodes_by_time:
+            return
+        costs = {node: workload.get_cost(node, self.clock_offset_s) for node in self.grants}
+        candidates = {
+            node
+            for node, grant in self.grants.items()
+            if grant.reclaim_time_s is None and grant.is_reachable and not grant.is_loan
+        }
+        replacements: dict[str, str] = {}
+        for kill_time_s, nodes in nodes_by_time.items():
+            losses = {
+                node: (compute_loss_slot_s(costs[node], cluster_time_s, kill_time_s), node)
+                for node in (*nodes, *candidates)
+            }
+            for (loss, node), (candidate_loss, candidate) in zip(
+                sorted((losses[node] for node in nodes), reverse=True),
+                sorted(losses[node] for node in candidates),
+                strict=False,
+            ):
+                if candidate_loss + MIN_PROPOSAL_GAIN_SLOT_S < PROPOSAL_LOSS_FRACTION * loss:
+                    replacements[node] = candidate
+                    candidates.remove(candidate)
+        if replacements:
+            self._messages.append(Propose(replacements))
+
+    def _release_unused_nodes(self) -> None:
+        allocation, workload = self.allocation, self.workload
+        if allocation is None or workload is None or allocation.phase != "active":
+            return
+        unreachable_nodes = [node for node in workload.list_unreachable_nodes() if node in self.grants]
+        self._release_nodes(unreachable_nodes, "unreachable")
+        if not allocation.is_contended or allocation.spec.worker is not None:
+            return
+        kept_nodes = [node for node in self.grants if node not in self._reclaimed_nodes]
+        surplus_count = sum(not self.grants[node].is_loan for node in kept_nodes) - allocation.spec.min_nodes
+        idle_nodes = []
+        for node in kept_nodes:
+            is_loan = self.grants[node].is_loan
+            idle_time_s = workload.get_idle_time_s(node) or 0.0
+            if idle_time_s >= self._policy.idle_release_s and (is_loan or surplus_count > 0):
+                idle_nodes.append(node)
+                surplus_count -= not is_loan
+        self._release_nodes(idle_nodes, "idle")
+
+    def _release_nodes(self, nodes: list[str], reason: ReleaseReason) -> None:
+        if nodes:
+            epochs = {node: self.grants.pop(node).epoch for node in sorted(nodes)}
+            self.grants_version += 1
+            self._reclaimed_nodes.difference_update(nodes)
+            self._releases.update((node, (epoch, reason)) for node, epoch in epochs.items())
+            self._messages.append(Release(epochs, reason))

@@ -1,0 +1,1 @@
+"""The pilot process: one durable task queue, launched directly on the agents of its nodes."""

@@ -1,0 +1,426 @@
+"""Launching attempts on agents, and deciding when an attempt has ended. It does no I/O.
+
+An attempt starts only if its `Admitted` record and its session's `SessionOpened` record are committed. So a
+new incarnation finds every attempt that may be running by attaching to the open sessions.
+"""
+
+import math
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from nodelease.config import Timeouts
+from nodelease.pilot.entries import TaskStatus, create_command
+from nodelease.pilot.placement import Placement
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Ended, Placed, SessionClosed, SessionOpened, Withdrawn
+from nodelease.pilot.session import Capacity, Session
+from nodelease.pilot.window import LaunchWindow
+from nodelease.protocol.allocation import Allocation, NodeGrant
+from nodelease.protocol.attempts import (
+    AgentToPilot,
+    Attach,
+    Attached,
+    AttemptId,
+    AttemptsEnded,
+    Authority,
+    Cancel,
+    ConfirmOutcomes,
+    Launch,
+    LeaseExtended,
+    Outcome,
+    OwnershipEnded,
+    PilotToAgent,
+    Rejected,
+    RenewLease,
+)
+
+MAX_TICK_GAP_S = 1.0  # A longer gap between two ticks is a pause of this process.
+
+
+class Send(NamedTuple):
+    node: str
+    message: PilotToAgent
+
+
+class Connect(NamedTuple):
+    """Keep a connection to `node` at `address`. With None, no session needs one any more."""
+
+    node: str
+    address: str | None
+
+
+class Dispatcher:
+    """Every `now_s` is the local clock. After any calls, call `dispatch` and then `take_effects`."""
+
+    def __init__(
+        self, queue: TaskQueue, queue_id: str, incarnation: int, timeouts: Timeouts, now_s: float
+    ) -> None:
+        self.queue = queue
+        self.granted_sessions: dict[str, Session] = {}
+        self.capacities: set[Capacity] = set()  # Of the latest grants, kept while there are none.
+        self.changed_nodes: set[str] = set()
+        self.is_active = False
+        self.has_worker = False
+        # Admitted by an earlier incarnation, and not located yet.
+        self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
+        self.window = LaunchWindow(queue)
+        self._queue_id = queue_id
+        self._incarnation = incarnation
+        self._timeouts = timeouts
+        self._placement = Placement(queue, timeouts.return_margin_s)
+        self._sessions: dict[str, dict[int, Session]] = {}  # The open ones, by node and epoch.
+        self._connected_nodes: set[str] = set()
+        self._free_sessions: dict[Session, None] = {}  # Those with a free slot, in a stable order.
+        self._dirty_sessions: dict[Session, None] = {}  # Those that `dispatch` has to examine.
+        self._effects: list[Send | Connect] = []
+        self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
+        self._cancellations: deque[tuple[int, TaskStatus]] = deque()
+        self._sequence = 0
+        self._slot_count = 0
+        self._clock_offset_s = 0.0
+        self._lease_renewed_at_s = -math.inf
+        self._active_s = 0.0
+        self._ticked_at_s = now_s
+        self._unknown_session_count = len(queue.sessions)
+        for record in sorted(queue.sessions.values(), key=lambda record: record.epoch):
+            session = self._add_session(record, now_s)
+            session.has_unknown_attempts = True
+            session.pilot_stop_active_s = timeouts.outage_limit_s
+        for task in queue.unfinished_tasks.values():
+            if task.placement is not None:
+                self._sessions[task.placement[0]][task.placement[1]].add_attempt(task, now_s)
+
+    @property
+    def is_settled(self) -> bool:
+        return not (
+            self.is_active
+            or self.held_task_ids
+            or self.queue.counts["running"]
+            or self.queue.committed_position < self.queue.position
+        )
+
+    def take_effects(self) -> list[Send | Connect]:
+        effects, self._effects = self._effects, []
+        return effects
+
+    def list_unreachable_nodes(self) -> list[str]:
+        return [
+            node
+            for node, session in self.granted_sessions.items()
+            if session.unanswered_since_active_s is not None
+            and self._active_s - session.unanswered_since_active_s > self._timeouts.node_timeout_s
+        ]
+
+    def update_allocation(
+        self, allocation: Allocation, grants: Mapping[str, NodeGrant], clock_offset_s: float, now_s: float
+    ) -> None:
+        """`grants` are the nodes of `allocation` that are not being released."""
+        self._clock_offset_s = clock_offset_s
+        self.is_active = allocation.phase == "active"
+        self.has_worker = allocation.spec.worker is not None
+        if not self.is_active:
+            grants = {}
+            self.window.withdraw_tasks(only_cancelled=False)
+        for node, session in list(self.granted_sessions.items()):
+            if node not in grants or grants[node].epoch != session.record.epoch:
+                del self.granted_sessions[node]
+                session.grant = None
+        for grant in grants.values():
+            self._apply_grant(grant, now_s)
+        self._slot_count = sum(grant.description.slots for grant in grants.values())
+        self.capacities = {session.capacity for session in self.granted_sessions.values()} or self.capacities
+        listed_grants = {(grant.node, grant.epoch) for grant in allocation.nodes}
+        for session in self._list_sessions():
+            if (session.record.node, session.record.epoch) in listed_grants:
+                session.scheduler_stop_active_s = math.inf
+            else:
+                session.scheduler_stop_active_s = min(session.scheduler_stop_active_s, self._active_s)
+            if allocation.are_predecessors_dead:
+                session.pilot_stop_active_s = min(session.pilot_stop_active_s, self._active_s)
+            self._close_if_unused(session)
+
+    def handle_connection(self, node: str, *, is_open: bool) -> None:
+        (self._connected_nodes.add if is_open else self._connected_nodes.discard)(node)
+        for session in self._sessions.get(node, {}).values():
+            session.attach_sequence = None
+            session.is_attached = session.is_accepting = False
+            self._attach(session)
+
+    def handle_message(self, node: str, message: AgentToPilot, now_s: float) -> None:
+        if isinstance(message, AttemptsEnded):
+            self._record_outcomes(node, message.outcomes, now_s)
+            return
+        if isinstance(message, Attached):
+            self._record_outcomes(node, message.outcomes, now_s)
+        if not isinstance(message, Attached | OwnershipEnded | LeaseExtended | Rejected):
+            return
+        session = self._sessions.get(node, {}).get(message.epoch)
+        if session is None:
+            return
+        match message:
+            case Attached() if session.attach_sequence is not None:
+                self._handle_attached(session, message, now_s)
+            case OwnershipEnded() if session.is_attached:
+                self._end_session(session, now_s, have_attempts_started=not session.is_same_boot)
+            case LeaseExtended():
+                session.agent_clock.record_reading(message.clock_s, now_s)
+                session.unanswered_since_active_s = None
+            case Rejected():
+                self._handle_rejected(session, message, now_s)
+
+    def handle_cancellation(self) -> None:
+        """Act on the `Cancelled` record that was just appended."""
+        self.window.withdraw_tasks(only_cancelled=True)
+        for task in self.queue.unfinished_tasks.values():
+            if task.is_cancel_requested:
+                self._cancellations.append((self.queue.position, task))
+
+    def handle_commit(self, position: int) -> None:
+        self.queue.committed_position = position
+        if self.window.handle_commit():
+            self._dirty_sessions.update(self._free_sessions)
+
+    def handle_tick(self, now_s: float, lease_renewed_at_s: float, clock_offset_s: float) -> None:
+        """`lease_renewed_at_s` is when the latest confirmed renewal of the pilot lease was sent."""
+        timeouts = self._timeouts
+        self._active_s += min(now_s - self._ticked_at_s, MAX_TICK_GAP_S)
+        self._ticked_at_s = now_s
+        self._lease_renewed_at_s, self._clock_offset_s = lease_renewed_at_s, clock_offset_s
+        self._dirty_sessions.update(self._free_sessions)
+        # Without the scheduler, this process may be the one that is cut off.
+        is_isolated = now_s - lease_renewed_at_s > 3 * timeouts.pilot_renewal_interval_s
+        for session in self._list_sessions():
+            if is_isolated and session.unanswered_since_active_s is not None:
+                session.unanswered_since_active_s = self._active_s
+            stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
+            # Both stop times are rounded down to a tick.
+            expiry_active_s = stop_active_s + MAX_TICK_GAP_S + timeouts.node_lease_s + timeouts.lease_margin_s
+            if session.record.has_kernel_timer and self._active_s > expiry_active_s:
+                self._end_session(session, now_s, have_attempts_started=True)
+            elif now_s >= session.next_probe_s:
+                self._probe_agent(session, now_s)
+
+    def dispatch(self, now_s: float) -> None:
+        """Send what waited for a commit, fill free slots, and refill the launch window."""
+        queue = self.queue
+        while self._confirmations and self._confirmations[0][0] <= queue.committed_position:
+            _, node, attempt_ids = self._confirmations.popleft()
+            self._effects.append(Send(node, ConfirmOutcomes(self._queue_id, attempt_ids)))
+        while self._cancellations and self._cancellations[0][0] <= queue.committed_position:
+            self._send_cancel(self._cancellations.popleft()[1])
+        if self.held_task_ids and not self._unknown_session_count:
+            for task_id in sorted(self.held_task_ids):
+                queue.append(Withdrawn(task_id, may_have_started=True))
+            self.held_task_ids.clear()
+        if self.is_active and not self.has_worker:
+            self._fill_sessions(now_s)
+            self.window.refill(self._slot_count)
+
+    def _list_sessions(self) -> list[Session]:
+        return [session for sessions in self._sessions.values() for session in sessions.values()]
+
+    def _add_session(self, record: SessionOpened, now_s: float) -> Session:
+        session = Session(record, self.queue.position, now_s, now_s)
+        self._sessions.setdefault(record.node, {})[record.epoch] = session
+        self._effects.append(Connect(record.node, record.address))
+        self._attach(session)
+        return session
+
+    def _apply_grant(self, grant: NodeGrant, now_s: float) -> None:
+        node, description = grant.node, grant.description
+        session = self.granted_sessions.get(node) or self._sessions.get(node, {}).get(grant.epoch)
+        if session is None:
+            record = SessionOpened(
+                node,
+                grant.epoch,
+                grant.boot_id,
+                description.address,
+                grant.credential,
+                description.has_kernel_timer,
+            )
+            self.queue.append(record)
+            session = self._add_session(record, now_s)
+        if session.grant != grant:
+            session.grant = grant
+            session.capacity = Capacity(description.slots, description.memory_mb, description.gpus)
+            self.granted_sessions[node] = session
+            self._mark_changed(session)
+
+    def _mark_changed(self, session: Session) -> None:
+        self.changed_nodes.add(session.record.node)
+        if not session.is_closed:
+            self._free_sessions[session] = self._dirty_sessions[session] = None
+
+    def _create_authority(self, session: Session) -> Authority:
+        self._sequence += 1
+        return Authority(session.record.epoch, session.record.credential, self._incarnation, self._sequence)
+
+    def _expect_answer(self, session: Session) -> None:
+        if session.unanswered_since_active_s is None:
+            session.unanswered_since_active_s = self._active_s
+
+    def _attach(self, session: Session) -> None:
+        self._expect_answer(session)
+        if session.record.node in self._connected_nodes and session.attach_sequence is None:
+            authority = self._create_authority(session)
+            session.attach_sequence = authority.sequence
+            session.is_accepting = False
+            self._effects.append(Send(session.record.node, Attach(self._queue_id, authority)))
+
+    def _probe_agent(self, session: Session, now_s: float) -> None:
+        """Renew the node lease if that is allowed, and otherwise ask for the state of the session."""
+        timeouts = self._timeouts
+        session.next_probe_s = now_s + timeouts.heartbeat_interval_s
+        if session.grant is None or not session.is_accepting:
+            self._attach(session)
+        elif now_s < self._lease_renewed_at_s + timeouts.outage_limit_s:
+            self._expect_answer(session)
+            lease_until_s = session.agent_clock.convert_time(now_s + timeouts.node_lease_s)
+            renewal = RenewLease(self._create_authority(session), lease_until_s)
+            self._effects.append(Send(session.record.node, renewal))
+
+    def _handle_attached(self, session: Session, message: Attached, now_s: float) -> None:
+        session.attach_sequence = session.unanswered_since_active_s = None
+        session.is_attached = True
+        session.is_same_boot = message.boot_id == session.record.boot_id
+        if message.state == "ended":
+            self._end_session(session, now_s, have_attempts_started=not session.is_same_boot)
+            return
+        # Earlier incarnations are fenced from here on, and an agent that still drains is not timed out.
+        session.pilot_stop_active_s = self._active_s
+        if not session.is_same_boot:
+            return
+        session.agent_clock.record_reading(message.clock_s, now_s)
+        session.is_accepting = message.state == "active"
+        missing_ids = set(session.attempts)
+        for attempt_id, started_at_s in message.running:
+            task = self._locate_attempt(session, attempt_id, now_s)
+            if task is not None:
+                missing_ids.discard(task.id)
+                session.add_attempt(task, now_s - (message.clock_s - started_at_s))
+                if task.is_cancel_requested:
+                    self._cancellations.append((self.queue.position, task))
+        for task_id in sorted(missing_ids):
+            self._withdraw_attempt(session, self.queue.tasks[task_id], now_s)
+        self._mark_known(session)
+        self._mark_changed(session)
+        self._close_if_unused(session)
+
+    def _handle_rejected(self, session: Session, message: Rejected, now_s: float) -> None:
+        session.is_accepting = False  # Until the next probe attaches again.
+        if message.sequence == session.attach_sequence:
+            session.attach_sequence = None
+        if message.attempt_id is not None:
+            attempt = session.attempts.get(message.attempt_id.task_id)
+            if attempt is not None and attempt.task.attempt == message.attempt_id.attempt:
+                self._withdraw_attempt(session, attempt.task, now_s)
+                self._close_if_unused(session)
+
+    def _locate_attempt(self, session: Session, attempt_id: AttemptId, now_s: float) -> TaskStatus | None:
+        """Return the task if `attempt_id` is its unresolved attempt in `session`. A held task is adopted."""
+        task = self.queue.unfinished_tasks.get(attempt_id.task_id)
+        if task is None or task.attempt != attempt_id.attempt:
+            return None
+        if task.id in self.held_task_ids:
+            self.held_task_ids.remove(task.id)
+            self._place_attempt(session, task, now_s)
+        return task if task.id in session.attempts else None
+
+    def _record_outcomes(self, node: str, outcomes: list[Outcome], now_s: float) -> None:
+        for outcome in outcomes:
+            session = self._sessions.get(node, {}).get(outcome.epoch)
+            if session and (task := self._locate_attempt(session, outcome.attempt_id, now_s)):
+                session.remove_attempt(task, now_s)
+                self.queue.append(Ended(outcome))
+                self._mark_changed(session)
+                self._close_if_unused(session)
+        if outcomes:
+            attempt_ids = [outcome.attempt_id for outcome in outcomes]
+            self._confirmations.append((self.queue.position, node, attempt_ids))
+
+    def _place_attempt(self, session: Session, task: TaskStatus, now_s: float) -> None:
+        self.queue.append(Placed(task.id, session.record.node, session.record.epoch))
+        session.add_attempt(task, now_s)
+        self.changed_nodes.add(session.record.node)
+
+    def _withdraw_attempt(self, session: Session, task: TaskStatus, now_s: float) -> None:
+        session.remove_attempt(task, now_s)
+        self.queue.append(Withdrawn(task.id))
+        self._mark_changed(session)
+
+    def _send_cancel(self, task: TaskStatus) -> None:
+        if task.placement is not None:
+            node, epoch = task.placement
+            session = self._sessions[node][epoch]
+            if session.is_attached:
+                cancel = Cancel(self._create_authority(session), AttemptId(task.id, task.attempt))
+                self._effects.append(Send(node, cancel))
+
+    def _mark_known(self, session: Session) -> None:
+        self._unknown_session_count -= session.has_unknown_attempts
+        session.has_unknown_attempts = False
+
+    def _end_session(self, session: Session, now_s: float, *, have_attempts_started: bool) -> None:
+        """Resolve the attempts without an outcome. Every process of `session` is known to be dead."""
+        for task, started_at_s in list(session.attempts.values()):
+            if have_attempts_started:
+                session.remove_attempt(task, now_s)
+                attempt_id = AttemptId(task.id, task.attempt)
+                self.queue.append(
+                    Ended(Outcome(attempt_id, session.record.epoch, "lost", None, now_s - started_at_s))
+                )
+            else:
+                self._withdraw_attempt(session, task, now_s)
+        self._mark_known(session)
+        self._close_session(session)
+
+    def _close_if_unused(self, session: Session) -> None:
+        if session.grant is None and not session.attempts and not session.has_unknown_attempts:
+            self._close_session(session)
+
+    def _close_session(self, session: Session) -> None:
+        node, epoch = session.record.node, session.record.epoch
+        session.is_closed, session.is_accepting = True, False
+        session.unanswered_since_active_s = None
+        self.queue.append(SessionClosed(node, epoch))
+        self.changed_nodes.add(node)
+        self._free_sessions.pop(session, None)
+        del self._sessions[node][epoch]
+        if not self._sessions[node]:
+            del self._sessions[node]
+            self._effects.append(Connect(node, None))
+
+    def _fill_sessions(self, now_s: float) -> None:
+        sessions, self._dirty_sessions = self._dirty_sessions, {}
+        candidates = self.window.list_candidates() if sessions else []
+        for session in sessions:
+            if not candidates:
+                return
+            if session.position > self.queue.committed_position:
+                self._dirty_sessions[session] = None
+                continue
+            while session.is_accepting and session.used_slots < session.capacity.slots:
+                selection = self._placement.select_task(session, candidates, now_s, self._clock_offset_s)
+                if selection is None:
+                    break
+                self.window.take_task(selection[1])
+                self._launch_task(session, self.queue.tasks[selection[0]], now_s)
+                candidates = self.window.list_candidates()
+            if session.used_slots >= session.capacity.slots:
+                self._free_sessions.pop(session, None)
+
+    def _launch_task(self, session: Session, task: TaskStatus, now_s: float) -> None:
+        entry, spec = task.entry, task.entry.spec
+        launch = Launch(
+            self._create_authority(session),
+            AttemptId(task.id, task.attempt),
+            create_command(spec, entry.submission),
+            entry.get_array_index(task.id),
+            spec.slots,
+            spec.memory_mb,
+            spec.gpus,
+            spec.time_limit_s,
+        )
+        self._effects.append(Send(session.record.node, launch))
+        self._place_attempt(session, task, now_s)

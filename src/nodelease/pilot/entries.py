@@ -1,0 +1,110 @@
+"""The in-memory form of submitted entries and of the tasks that have left their entry's pending ranges."""
+
+import math
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from nodelease.pilot.durations import DurationModel
+from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.message import Command
+from nodelease.protocol.tasks import Submission, TaskSpec, TaskState
+
+# An admitted task is reported as queued.
+Phase = TaskState | Literal["admitted"]
+
+# (-priority, 0 for a task that has lost work and otherwise 1, task id). The lowest starts first.
+Rank = tuple[int, int, int]
+
+
+class Shape(NamedTuple):
+    """Tasks of one shape fit the same nodes, and their estimates differ by less than a factor of 2."""
+
+    slots: int
+    memory_mb: int
+    gpus: int
+    estimate_exponent: int | None
+
+
+@dataclass(slots=True, eq=False)
+class TaskGroup:
+    """The unfinished tasks of one shape whose dependencies have succeeded."""
+
+    shape: Shape
+    # (rank, whether it stands for an entry's pending ranges). Stale items are dropped at the top.
+    heap: list[tuple[Rank, bool]] = field(default_factory=list)
+    waiting_count: int = 0  # Queued or admitted.
+    running_count: int = 0
+
+
+class Entry(Struct, eq=False, gc=False):
+    """One `TaskSpec`. A task that is neither in `pending` nor has a `TaskStatus` is cancelled."""
+
+    spec: TaskSpec
+    submission: Submission
+    ids: range
+    pending: tuple[range, ...]  # The sorted ids that are queued and were never admitted.
+    unfinished_count: int
+    blocking_count: int = 0  # Dependencies that have not succeeded yet.
+    has_failure: bool = False  # One of its tasks failed or was cancelled.
+    failed_dependency: int | str | None = None
+    dependents: "dict[int | str, list[Entry]] | None" = None  # By task id, or by this entry's key.
+    durations: DurationModel | None = None  # Of an array.
+
+    def get_shape(self) -> Shape:
+        spec = self.spec
+        exponent = None if spec.estimate_s is None else math.frexp(spec.estimate_s)[1]
+        return Shape(spec.slots, spec.memory_mb, spec.gpus, exponent)
+
+    def get_array_index(self, task_id: int) -> int | None:
+        offset = task_id - self.ids.start
+        for indexes in list_index_ranges(self.spec):
+            if offset < len(indexes):
+                return indexes[offset]
+            offset -= len(indexes)
+        return None
+
+    def get_pending_range(self, task_id: int) -> range | None:
+        return next((ids for ids in self.pending if task_id in ids), None)
+
+
+class AttemptRecord(Struct, frozen=True, gc=False):
+    node: str
+    outcome: Outcome
+
+
+class TaskStatus(Struct, eq=False, gc=False):
+    id: int
+    entry: Entry
+    phase: Phase = "queued"
+    attempt: int = 0  # The highest attempt number in use.
+    placement: tuple[str, int] | None = None  # (node, epoch) while it runs.
+    history: tuple[AttemptRecord, ...] = ()
+    is_cancel_requested: bool = False
+
+    def get_rank(self) -> Rank:
+        return (-self.entry.spec.priority, 0 if self.list_killed_durations() else 1, self.id)
+
+    def list_killed_durations(self) -> list[float]:
+        """Return the duration of each attempt that was reclaimed or lost."""
+        return [r.outcome.duration_s for r in self.history if r.outcome.kind in ("reclaimed", "lost")]
+
+    def count_outcomes(self, *kinds: str) -> int:
+        return sum(record.outcome.kind in kinds for record in self.history)
+
+
+def list_index_ranges(spec: TaskSpec) -> list[range]:
+    return [range(first, last + 1, step) for first, last, step in spec.array]
+
+
+def count_tasks(spec: TaskSpec) -> int:
+    return sum(map(len, list_index_ranges(spec))) if spec.array else 1
+
+
+def create_command(spec: TaskSpec, submission: Submission) -> Command:
+    working_directory = spec.working_directory or submission.working_directory
+    if not working_directory.startswith("/"):
+        working_directory = f"{submission.working_directory.rstrip('/')}/{working_directory}"
+    environment = submission.environment | spec.environment if spec.environment else submission.environment
+    return Command(spec.command, working_directory, environment)

@@ -1,0 +1,67 @@
+"""The choice of the task that a node starts next."""
+
+import math
+
+from nodelease.pilot.entries import Rank, Shape
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.session import Session
+
+LAUNCH_OVERHEAD_S = 0.05  # Added to a predicted duration when a task has to end by a given time.
+
+
+class Placement:
+    def __init__(self, queue: TaskQueue, return_margin_s: float) -> None:
+        self._queue = queue
+        self._return_margin_s = return_margin_s
+        # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
+        self._reservations: dict[Shape, Session] = {}
+
+    def select_task(
+        self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
+    ) -> tuple[int, Shape] | None:
+        """Return the id and shape of the best of `candidates` that `session` should start now."""
+        for rank, shape in candidates:
+            if not session.capacity.count_tasks(shape):
+                continue
+            if not self._ends_in_time(session, rank[2], now_s, clock_offset_s):
+                continue
+            if session.has_room(shape):
+                self._reservations.pop(shape, None)
+                return rank[2], shape
+            holder = self._reservations.get(shape, session)
+            if holder is session or not _can_hold_reservation(holder):
+                self._reservations[shape] = session
+                return None
+        return None
+
+    def _ends_in_time(self, session: Session, task_id: int, now_s: float, clock_offset_s: float) -> bool:
+        grant = session.grant
+        if grant is None:
+            return False
+        if not grant.is_loan and grant.reclaim_time_s is None:
+            return True
+        duration_s, is_reliable = self._queue.predict_duration(task_id)
+        end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
+        if grant.is_loan and end_s + clock_offset_s > grant.end_time_s - self._return_margin_s:
+            return False
+        if grant.reclaim_time_s is None:
+            return True
+        # On a reclaimed node, a launch only fills a slot that would idle until the node is empty anyway.
+        return (
+            is_reliable
+            and end_s + clock_offset_s <= grant.reclaim_time_s
+            and end_s <= self._predict_empty_time_s(session)
+        )
+
+    def _predict_empty_time_s(self, session: Session) -> float:
+        empty_time_s = -math.inf
+        for task, started_at_s in session.attempts.values():
+            duration_s, is_reliable = self._queue.predict_duration(task.id)
+            if is_reliable:
+                empty_time_s = max(empty_time_s, started_at_s + duration_s)
+        return empty_time_s
+
+
+def _can_hold_reservation(session: Session) -> bool:
+    grant = session.grant
+    return grant is not None and session.is_accepting and not grant.is_loan and grant.reclaim_time_s is None

@@ -1,0 +1,258 @@
+"""The I/O around `PilotCore`: the scheduler link, agent connections, group commit and clients' calls."""
+
+import asyncio
+import contextlib
+import gc
+import itertools
+import logging
+from collections.abc import Callable, Iterator
+from typing import Literal, TypeVar
+
+from nodelease.config import SiteConfig
+from nodelease.pilot import submissions, views
+from nodelease.pilot.agent_links import AgentLinks
+from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
+from nodelease.pilot.dispatcher import Dispatcher, Send
+from nodelease.pilot.log import QueueLog, open_log
+from nodelease.pilot.output import read_output
+from nodelease.pilot.queue import TaskQueue
+from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
+from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
+from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSummary
+from nodelease.store.client import StoreClient
+from nodelease.store.writer import FencedError
+from nodelease.transport.leader_link import LeaderLink
+from nodelease.transport.tls import Identity, create_context
+
+RESPONSE_TIMEOUT_S = 10.0  # For the commit or the agent that a client's call waits for.
+RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
+CLIENT_IDLE_S = 60.0
+STORE_USAGE_INTERVAL_S = 5.0
+REPLAY_CHUNK_RECORDS = 5_000  # The lease is renewed between two chunks.
+
+ValueT = TypeVar("ValueT")
+_logger = logging.getLogger(__name__)
+
+
+class PilotService:
+    def __init__(
+        self, config: SiteConfig, identity: Identity, name: str, incarnation: int, store_client: StoreClient
+    ) -> None:
+        self.name = name
+        self._config = config
+        self._incarnation = incarnation
+        self._store_client = store_client
+        self._core = PilotCore(incarnation, config.timeouts, config.policy)
+        self._context = create_context(config.tls_directory, identity, is_server=False)
+        self._task_group = asyncio.TaskGroup()
+        self._agents = AgentLinks(
+            self._task_group, self._context, self._handle_agent_connection, self._handle_agent_message
+        )
+        self._leader: LeaderLink | None = None
+        self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
+        self._is_advance_scheduled = False
+        self._store_usage_fraction = 0.0
+        self._call_count = 0
+        self._called_at_s = read_clock_s()
+        self._output_request_ids = itertools.count()
+        self._output_requests: dict[int, asyncio.Future[bytes | None]] = {}
+
+    async def run(self, endpoint: str) -> None:
+        """Serve until this incarnation is fenced."""
+        hello = PilotHello(self.name, self._incarnation, endpoint)
+        self._leader = LeaderLink(hello, SchedulerToPilot, self._handle_scheduler_message)
+        try:
+            async with self._task_group as group:
+                group.create_task(self._leader.run(self._config.scheduler, self._context))
+                group.create_task(self._write_log())
+                group.create_task(self._track_store_usage())
+                while not self._core.negotiator.is_fenced:
+                    idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
+                    self._core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
+                    self._advance()
+                    await asyncio.sleep(TICK_INTERVAL_S)
+                raise FencedError("the scheduler has ended this incarnation")
+        except* FencedError as errors:
+            _logger.info("exiting: %s", errors.exceptions[0])
+        finally:
+            self._leader = None
+
+    @contextlib.contextmanager
+    def track_call(self) -> Iterator[None]:
+        """Keep the process of an ended pilot alive during a client's call."""
+        self._call_count += 1
+        try:
+            yield
+        finally:
+            self._call_count -= 1
+            self._called_at_s = read_clock_s()
+
+    async def wait_for_user(self) -> str:
+        """Return the user who owns the queue, once it is recovered."""
+        await self._wait_until(lambda: self._core.dispatcher is not None, RECOVERY_WAIT_S)
+        self._get_dispatcher()
+        return self._get_allocation().user
+
+    async def run_query(self, query: Callable[[Dispatcher], ValueT]) -> ValueT:
+        """Return the value of `query` once the state that it has seen is committed."""
+        dispatcher = self._get_dispatcher()
+        value = query(dispatcher)
+        queue, position = dispatcher.queue, dispatcher.queue.position
+        self._schedule_advance()
+        if not await self._wait_until(lambda: queue.committed_position >= position, RESPONSE_TIMEOUT_S):
+            raise UnavailableError(
+                f"pilot {self.name}: the store has not committed in {RESPONSE_TIMEOUT_S} s"
+            )
+        return value
+
+    async def submit_tasks(self, submission: Submission) -> Receipt:
+        if self._get_allocation().spec.worker is not None:
+            raise InvalidInputError(f"pilot={self.name!r} runs a worker on each node, and takes no tasks")
+        return await self.run_query(
+            lambda dispatcher: submissions.submit_tasks(
+                dispatcher.queue, submission, self._store_usage_fraction
+            )
+        )
+
+    async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
+        dispatcher = self._get_dispatcher()
+        submissions.cancel_tasks(dispatcher.queue, selection)
+        dispatcher.handle_cancellation()
+        return await self.run_query(views.summarize_tasks)
+
+    async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
+        counts = self._get_dispatcher().queue.counts
+        await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
+        return await self.run_query(views.summarize_tasks)
+
+    async def read_logs(
+        self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int
+    ) -> bytes:
+        """Return a chunk of the output of `attempt`, which defaults to the latest."""
+        task = views.get_task_status(self._get_dispatcher().queue, task_id)
+        if (placement := task.placement) is not None and attempt in (None, task.attempt):
+            attempt_id = AttemptId(task_id, task.attempt)
+            data = await self._read_running_output(placement[0], attempt_id, stream, offset)
+            if data is not None:
+                return data
+            if not await self._wait_until(lambda: task.placement is not placement, RECOVERY_WAIT_S):
+                return b""
+        history = await self.run_query(lambda _: task.history)
+        outcomes = [r.outcome for r in history if attempt in (None, r.outcome.attempt_id.attempt)]
+        if not outcomes:
+            if attempt is None:
+                return b""
+            attempts = [record.outcome.attempt_id.attempt for record in history]
+            raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
+        output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
+        return await read_output(output, offset, self._config.output_directory)
+
+    async def _read_running_output(
+        self, node: str, attempt_id: AttemptId, stream: Literal["stdout", "stderr"], offset: int
+    ) -> bytes | None:
+        request_id = next(self._output_request_ids)
+        answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
+        self._output_requests[request_id] = answer
+        queue_id = self._get_allocation().queue_id
+        self._agents.send(node, ReadOutput(request_id, queue_id, attempt_id, stream, offset))
+        try:
+            return await asyncio.wait_for(answer, RESPONSE_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError(f"{node=} has not sent the output in {RESPONSE_TIMEOUT_S} s") from None
+        finally:
+            del self._output_requests[request_id]
+
+    def _get_dispatcher(self) -> Dispatcher:
+        if self._core.dispatcher is None or self._leader is None:
+            raise UnavailableError(f"pilot {self.name} is recovering its queue or is being replaced")
+        return self._core.dispatcher
+
+    def _get_allocation(self) -> Allocation:
+        if self._core.negotiator.allocation is None:
+            raise UnavailableError(f"pilot {self.name} has not reached the scheduler")
+        return self._core.negotiator.allocation
+
+    async def _wait_until(self, condition: Callable[[], bool], timeout_s: float | None = None) -> bool:
+        if not condition():
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    while not condition():
+                        await self._advanced.wait()
+        return condition()
+
+    def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
+        self._core.negotiator.handle_message(message, read_clock_s())
+        self._schedule_advance()
+
+    def _handle_agent_connection(self, node: str, is_open: bool) -> None:
+        if self._core.dispatcher is not None:
+            self._core.dispatcher.handle_connection(node, is_open=is_open)
+            self._schedule_advance()
+
+    def _handle_agent_message(self, node: str, message: AgentToPilot) -> None:
+        if isinstance(message, OutputChunk):
+            answer = self._output_requests.get(message.request_id)
+            if answer is not None and not answer.done():
+                answer.set_result(message.data)
+        elif self._core.dispatcher is not None:
+            self._core.dispatcher.handle_message(node, message, read_clock_s())
+            self._schedule_advance()
+
+    def _schedule_advance(self) -> None:
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            asyncio.get_running_loop().call_soon(self._advance)
+
+    def _advance(self) -> None:
+        self._is_advance_scheduled = False
+        if self._leader is None:
+            return
+        messages, effects = self._core.advance(read_clock_s())
+        for message in messages:
+            self._leader.send(message)
+        for effect in effects:
+            if isinstance(effect, Send):
+                self._agents.send(effect.node, effect.message)
+            elif effect.address is None:
+                self._agents.close_later(effect.node)
+            else:
+                self._agents.connect(effect.node, effect.address)
+        self._advanced.set()
+        self._advanced.clear()
+
+    async def _write_log(self) -> None:
+        """Recover the queue, then commit whatever was appended during the previous commit."""
+        await self._wait_until(lambda: self._core.negotiator.allocation is not None)
+        log, queue = await self._recover_queue(self._get_allocation().queue_id)
+        dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s())
+        _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
+        while True:
+            self._advance()
+            await self._wait_until(lambda: queue.position > queue.committed_position)
+            position = queue.position
+            await log.write_batch(queue.take_records())
+            dispatcher.handle_commit(position)
+
+    async def _recover_queue(self, queue_id: str) -> tuple[QueueLog, TaskQueue]:
+        log, records = await open_log(self._store_client, queue_id, self._incarnation)
+        queue = TaskQueue()
+        gc.disable()  # Replay creates no garbage, and each collection would scan all that is replayed.
+        try:
+            for index, record in enumerate(records, 1):
+                queue.apply(record)
+                if index % REPLAY_CHUNK_RECORDS == 0:
+                    await asyncio.sleep(0)
+        finally:
+            gc.freeze()
+            gc.enable()
+        return log, queue
+
+    async def _track_store_usage(self) -> None:
+        while True:
+            try:
+                self._store_usage_fraction = await self._store_client.get_usage_fraction()
+            except UnavailableError as error:
+                _logger.warning("cannot read the store's usage: %s", error)
+            await asyncio.sleep(STORE_USAGE_INTERVAL_S)

@@ -1,0 +1,83 @@
+"""What a pilot knows about one grant of one node.
+
+A `*_active_s` time is on the dispatcher's activity clock, which stands still while the process is paused.
+"""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from nodelease.pilot.entries import Shape, TaskStatus
+from nodelease.pilot.records import SessionOpened
+from nodelease.protocol.allocation import NodeGrant
+from nodelease.protocol.clock import PeerClock
+
+
+class Capacity(NamedTuple):
+    slots: int
+    memory_mb: int  # 0 if the node does not account for memory.
+    gpus: int
+
+    def count_tasks(self, shape: Shape) -> int:
+        """Return how many tasks of `shape` an empty node runs at once."""
+        task_count = self.slots // shape.slots
+        if shape.memory_mb and self.memory_mb:
+            task_count = min(task_count, self.memory_mb // shape.memory_mb)
+        return min(task_count, self.gpus // shape.gpus) if shape.gpus else task_count
+
+
+class RunningAttempt(NamedTuple):
+    task: TaskStatus
+    started_at_s: float
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    record: SessionOpened
+    position: int  # Launches wait until the log is committed up to here.
+    opened_at_s: float
+    idle_since_s: float
+    # An earlier incarnation may have launched attempts here that the log does not list.
+    has_unknown_attempts: bool = False
+    grant: NodeGrant | None = None  # None once the node is revoked or released.
+    capacity: Capacity = field(default=Capacity(0, 0, 0))
+    attempts: dict[int, RunningAttempt] = field(default_factory=dict)  # By task id.
+    used_slots: int = 0
+    used_memory_mb: int = 0
+    used_gpus: int = 0
+    agent_clock: PeerClock = field(default_factory=PeerClock)
+    # At most one `Attach` is outstanding and nothing is launched meanwhile, so its answer is complete.
+    attach_sequence: int | None = None
+    is_attached: bool = False  # On the current connection.
+    is_same_boot: bool = True
+    is_accepting: bool = False
+    is_closed: bool = False
+    next_probe_s: float = -math.inf
+    unanswered_since_active_s: float | None = None
+    # The scheduler, and every incarnation of this pilot, have stopped renewing the node lease by these times.
+    scheduler_stop_active_s: float = math.inf
+    pilot_stop_active_s: float = 0.0
+
+    def has_room(self, shape: Shape) -> bool:
+        capacity = self.capacity
+        return (
+            self.used_slots + shape.slots <= capacity.slots
+            and self.used_gpus + shape.gpus <= capacity.gpus
+            and (not capacity.memory_mb or self.used_memory_mb + shape.memory_mb <= capacity.memory_mb)
+        )
+
+    def add_attempt(self, task: TaskStatus, started_at_s: float) -> None:
+        if task.id not in self.attempts:
+            self._add_usage(task, 1)
+        self.attempts[task.id] = RunningAttempt(task, started_at_s)
+
+    def remove_attempt(self, task: TaskStatus, now_s: float) -> None:
+        del self.attempts[task.id]
+        self._add_usage(task, -1)
+        self.idle_since_s = now_s
+
+    def _add_usage(self, task: TaskStatus, sign: int) -> None:
+        spec = task.entry.spec
+        self.used_slots += sign * spec.slots
+        self.used_memory_mb += sign * spec.memory_mb
+        self.used_gpus += sign * spec.gpus

@@ -1,0 +1,145 @@
+"""Validation and idempotency of the requests that change a queue."""
+
+import hashlib
+from itertools import pairwise
+
+import msgspec
+
+from nodelease.pilot.entries import count_tasks, create_command, list_index_ranges
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Cancelled, Submitted
+from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
+from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
+
+MAX_SUBMISSION_TASKS = 100_000_000
+MAX_ARRAY_RANGES = 10_000
+MAX_KEY_LENGTH = 1024
+MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
+# The rest of the store's quota is left to results and to the scheduler's ledger.
+MAX_STORE_USAGE_FRACTION = 0.6
+
+
+def submit_tasks(queue: TaskQueue, submission: Submission, store_usage_fraction: float = 0.0) -> Receipt:
+    """Append `submission` unless it is a repeat. The receipt is valid once `queue.position` is committed."""
+    digest = hashlib.sha256(msgspec.msgpack.encode(submission, order="deterministic")).digest()
+    first_new_id = queue.next_id
+    if submission.key not in queue.submissions:
+        _validate_submission(queue, submission)
+        if store_usage_fraction > MAX_STORE_USAGE_FRACTION:
+            raise RefusedError(
+                f"the store is at {store_usage_fraction:.0%} of store_quota_mb, and submissions are refused "
+                f"above {MAX_STORE_USAGE_FRACTION:.0%}; ask an administrator to raise the quota"
+            )
+        queue.append(Submitted(submission, digest))
+    stored_digest, entries = queue.submissions[submission.key]
+    if stored_digest != digest:
+        raise ConflictError(f"key={submission.key!r} was already submitted with other content")
+    return Receipt(
+        task_count=sum(len(entry.ids) for entry in entries),
+        id_ranges=[(entry.ids[0], entry.ids[-1]) for entry in entries],
+        is_duplicate=queue.next_id == first_new_id,
+    )
+
+
+def cancel_tasks(queue: TaskQueue, selection: TaskSelection) -> None:
+    """Append the cancellation. Ids in a range that no task has are ignored, unless the range has no task."""
+    last_id = queue.next_id - 1
+    id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []
+    merged_ranges: list[tuple[int, int]] = []
+    for first, last in sorted(id_ranges):
+        if first > last:
+            raise InvalidInputError(f"id_ranges contains {first}-{last}, whose first id exceeds its last")
+        if first > last_id or last < 1:
+            raise NotFoundError(f"id_ranges contains {first}-{last}, but the highest task id is {last_id}")
+        first, last = max(first, 1), min(last, last_id)
+        if merged_ranges and first <= merged_ranges[-1][1] + 1:
+            first, previous_last = merged_ranges.pop()
+            last = max(last, previous_last)
+        merged_ranges.append((first, last))
+    if merged_ranges:
+        queue.append(Cancelled(merged_ranges))
+
+
+def _validate_submission(queue: TaskQueue, submission: Submission) -> None:
+    _validate_key("key", submission.key)
+    if not submission.tasks:
+        raise InvalidInputError("tasks=[] is empty; submit at least one task")
+    if not submission.working_directory.startswith("/"):
+        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
+    shared_length = _validate_context("", submission.working_directory, submission.environment)
+    new_specs: dict[str, TaskSpec] = {}
+    task_count = 0
+    for index, spec in enumerate(submission.tasks):
+        prefix = f"tasks[{index}]."
+        _validate_spec(prefix, spec, shared_length)
+        task_count += count_tasks(spec)
+        for dependency in spec.after:
+            if isinstance(dependency, int) and not 1 <= dependency < queue.next_id:
+                raise InvalidInputError(f"{prefix}after contains {dependency}, which is not a task's id")
+            if isinstance(dependency, str) and not (
+                dependency in new_specs or dependency in queue.entries_by_key
+            ):
+                raise InvalidInputError(
+                    f"{prefix}after contains {dependency!r}, which is not the key of an earlier entry"
+                )
+        if spec.key is None:
+            continue
+        entry = queue.entries_by_key.get(spec.key)
+        if new_specs.setdefault(spec.key, spec) != spec or (
+            entry is not None
+            and (entry.spec, create_command(spec, entry.submission))
+            != (spec, create_command(spec, submission))
+        ):
+            raise ConflictError(f"{prefix}key={spec.key!r} was already submitted with other content")
+    if task_count > MAX_SUBMISSION_TASKS:
+        raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
+
+
+def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
+    if not spec.command or not spec.command[0]:
+        raise InvalidInputError(f"{prefix}command={list(spec.command)} names no program")
+    arguments = "".join(spec.command)
+    if "\0" in arguments:
+        raise InvalidInputError(f"{prefix}command={list(spec.command)} contains a NUL character")
+    length = (
+        len(arguments) + shared_length + _validate_context(prefix, spec.working_directory, spec.environment)
+    )
+    if length > MAX_COMMAND_LENGTH:
+        raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
+    if spec.key is not None:
+        _validate_key(f"{prefix}key", spec.key)
+    if spec.array:
+        _validate_array(f"{prefix}array", spec)
+
+
+def _validate_array(parameter: str, spec: TaskSpec) -> None:
+    if len(spec.array) > MAX_ARRAY_RANGES:
+        raise RefusedError(f"{parameter} has {len(spec.array)} ranges, above {MAX_ARRAY_RANGES=}")
+    for first, last, step in spec.array:
+        if first > last or step < 1:
+            raise InvalidInputError(
+                f"{parameter} contains ({first=}, {last=}, {step=}); expected first <= last and step >= 1"
+            )
+    for earlier, later in pairwise(sorted(list_index_ranges(spec), key=lambda indexes: indexes.start)):
+        if later.start in earlier:
+            raise InvalidInputError(f"{parameter} contains the index {later.start} twice")
+
+
+def _validate_context(prefix: str, working_directory: str | None, environment: dict[str, str]) -> int:
+    """Return the length of `environment` in characters."""
+    if working_directory is not None and "\0" in working_directory:
+        raise InvalidInputError(f"{prefix}{working_directory=} contains a NUL character")
+    for name, value in environment.items():
+        if not name or "=" in name or "\0" in name or "\0" in value:
+            raise InvalidInputError(
+                f"{prefix}environment has the invalid variable {name!r}; a name is not empty and has no '=', "
+                "and neither a name nor a value has a NUL character"
+            )
+    return sum(len(name) + len(value) for name, value in environment.items())
+
+
+def _validate_key(parameter: str, key: str) -> None:
+    if not 1 <= len(key) <= MAX_KEY_LENGTH:
+        raise InvalidInputError(
+            f"{parameter}={key[:64]!r} has {len(key)} characters; use 1 to {MAX_KEY_LENGTH}"
+        )

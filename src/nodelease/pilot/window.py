@@ -1,0 +1,75 @@
+"""The tasks that are logged as launchable before a slot is free, so that no launch waits for a commit."""
+
+from bisect import insort
+from dataclasses import dataclass, field
+
+from nodelease.pilot.entries import Rank, Shape, TaskGroup
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Admitted, Withdrawn
+
+MIN_WINDOW_SIZE = 4  # For each shape.
+EXTRA_SLOT_COUNT = 64  # Covers the launches during one commit on a pilot with few slots.
+
+
+@dataclass(slots=True)
+class _ShapeWindow:
+    launchable: list[Rank] = field(default_factory=list)  # Sorted.
+    uncommitted: list[tuple[int, Rank]] = field(default_factory=list)  # With the log position of each.
+
+
+class LaunchWindow:
+    """Holds only the tasks that this incarnation admitted, and so knows that they have not started."""
+
+    def __init__(self, queue: TaskQueue) -> None:
+        self._queue = queue
+        self._windows: dict[Shape, _ShapeWindow] = {}
+
+    def refill(self, slot_count: int) -> None:
+        """Admit about one task for each slot. A better-ranked task displaces the worst launchable one."""
+        for group in list(self._queue.groups.values()):
+            share = (slot_count + EXTRA_SLOT_COUNT) // (group.shape.slots * len(self._queue.groups))
+            self._refill_group(group, max(MIN_WINDOW_SIZE, share))
+
+    def handle_commit(self) -> bool:
+        """Return whether any task became launchable."""
+        has_new_task = False
+        committed_position = self._queue.committed_position
+        for shape, window in list(self._windows.items()):
+            for position, rank in window.uncommitted:
+                if position <= committed_position:
+                    insort(window.launchable, rank)
+                    has_new_task = True
+            window.uncommitted = [item for item in window.uncommitted if item[0] > committed_position]
+            if not window.launchable and not window.uncommitted:
+                del self._windows[shape]
+        return has_new_task
+
+    def list_candidates(self) -> list[tuple[Rank, Shape]]:
+        """Return the best launchable task of each shape, best first."""
+        return sorted((w.launchable[0], shape) for shape, w in self._windows.items() if w.launchable)
+
+    def take_task(self, shape: Shape) -> None:
+        del self._windows[shape].launchable[0]
+
+    def withdraw_tasks(self, *, only_cancelled: bool) -> None:
+        def keep_or_withdraw(rank: Rank) -> bool:
+            if only_cancelled and not self._queue.tasks[rank[2]].is_cancel_requested:
+                return True
+            self._queue.append(Withdrawn(rank[2]))
+            return False
+
+        for window in self._windows.values():
+            window.launchable = [rank for rank in window.launchable if keep_or_withdraw(rank)]
+            window.uncommitted = [item for item in window.uncommitted if keep_or_withdraw(item[1])]
+
+    def _refill_group(self, group: TaskGroup, size: int) -> None:
+        while (rank := self._queue.get_next_rank(group)) is not None:
+            if group.shape not in self._windows:
+                self._windows[group.shape] = _ShapeWindow()
+            window = self._windows[group.shape]
+            if len(window.launchable) + len(window.uncommitted) >= size:
+                if not window.launchable or window.launchable[-1] < rank:
+                    return
+                self._queue.append(Withdrawn(window.launchable.pop()[2]))
+            self._queue.append(Admitted(rank[2]))
+            window.uncommitted.append((self._queue.position, rank))
