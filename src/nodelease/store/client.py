@@ -77,6 +77,11 @@ class StoreClient:
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
             member_channel.channel.get_state(try_to_connect=True)
 
+    @property
+    def preferred_channel(self) -> MemberChannel:
+        """The member that sent the latest successful response."""
+        return self.channels[self._preferred_index]
+
     async def __aenter__(self) -> "StoreClient":
         return self
 

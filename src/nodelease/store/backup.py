@@ -1,0 +1,176 @@
+"""Backups, and restoring one as a new generation."""
+
+import contextlib
+import hashlib
+import os
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+import grpc
+from aetcd import rpc
+from msgspec import Struct
+
+from nodelease.config import SiteConfig, StoreMember
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store.binary import find_restore_program
+from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
+from nodelease.store.maintenance import clear_space_alarms
+from nodelease.store.process import (
+    create_etcd_command,
+    create_etcd_environment,
+    create_membership_flags,
+    find_member,
+    get_peer_url,
+    get_peer_urls,
+    lock_data_directory,
+    run_child_etcd,
+)
+from nodelease.store.writer import GENERATION_KEY, decode_generation
+from nodelease.transport.endpoints import split_address
+
+MAX_GENERATION = (1 << 53 - GENERATION_SHIFT) - 1
+SNAPSHOT_TIMEOUT_S = 3600.0
+START_TIMEOUT_S = 300.0
+
+
+class Backup(Struct, frozen=True):
+    path: str
+    generation: int
+    revision: int  # The backup contains at least this revision.
+    size_bytes: int
+
+
+async def create_backup(client: StoreClient, path: Path) -> Backup:
+    """Write an etcd snapshot that contains every write acknowledged before this call."""
+    await client.get_entry(GENERATION_KEY)  # Waits for a quorum, and prefers a member that responds.
+    channel = client.preferred_channel
+    try:
+        # A linearizable read returns only after this member has applied all acknowledged writes.
+        response = await channel.kv.Range(rpc.RangeRequest(key=GENERATION_KEY), timeout=CALL_TIMEOUT_S)
+        with _write_atomically(path) as file:
+            async for part in channel.maintenance.Snapshot(rpc.SnapshotRequest(), timeout=SNAPSHOT_TIMEOUT_S):
+                file.write(part.blob)
+    except grpc.RpcError as error:
+        raise UnavailableError(
+            f"member {channel.member.name} failed in the backup: {error.details()}"
+        ) from None
+    generation = decode_generation(get_first_entry(response))
+    return Backup(str(path), generation, response.header.revision, path.stat().st_size)
+
+
+async def restore_backup(
+    config: SiteConfig, name: str, source: Path, data_directory: Path, generation: int | None = None
+) -> int:
+    """Create the data of member `name` from a backup file or a stopped member's data directory.
+
+    Return the new generation. Members that restore the same source as the same generation form a cluster.
+    """
+    member = find_member(config, name)
+    snapshot_path = source / "member/snap/db" if source.is_dir() else source
+    try:
+        with snapshot_path.open("rb") as file:
+            digest = hashlib.file_digest(file, "sha256").hexdigest()
+    except OSError as error:
+        raise InvalidInputError(f"cannot read source={source}: {error}") from None
+    with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
+        if (data_directory / "member").exists():
+            raise InvalidInputError(
+                f"data_directory={data_directory} contains store data; move it away first"
+            )
+        staging_member = _create_staging_member(member)
+        staging_urls = {name: get_peer_url(staging_member)}
+        staging_directory, staged_path = Path(temporary, "staging"), Path(temporary, "staged.db")
+        flags = create_membership_flags(staging_member, staging_directory, staging_urls)
+        _unpack_snapshot(snapshot_path, [*flags, f"--skip-hash-check={source.is_dir()}"])
+        with run_child_etcd(
+            create_etcd_command(config, staging_member, staging_directory, peer_urls=staging_urls)
+        ):
+            async with StoreClient(config, name, [staging_member]) as client:
+                source_generation = decode_generation(await client.get_entry(GENERATION_KEY, START_TIMEOUT_S))
+                generation = _select_generation(config, name, source_generation, generation)
+                await clear_space_alarms(client)
+                # Exactly one write, so that all members restore the same revision.
+                request = rpc.PutRequest(key=GENERATION_KEY, value=str(generation).encode())
+                try:
+                    await client.preferred_channel.kv.Put(request, timeout=START_TIMEOUT_S)
+                except grpc.RpcError as error:
+                    raise NodeleaseError(f"cannot write {generation=}: {error.details()}") from None
+                await create_backup(client, staged_path)
+        restored_directory = Path(temporary, "restored")
+        flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
+        _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
+        with _write_atomically(_get_generation_path(config, name)) as record_file:
+            record_file.write(f"{generation}\n".encode())
+        for path in restored_directory.rglob("*"):
+            _sync_path(path)
+        (restored_directory / "member").rename(data_directory / "member")
+        _sync_path(data_directory)
+    return generation
+
+
+def _get_generation_path(config: SiteConfig, name: str) -> Path:
+    """Return the record of the member's last restore, which outlives its disk."""
+    return Path(config.output_directory, ".store-generations-v1", name)
+
+
+def _select_generation(config: SiteConfig, name: str, source_generation: int, generation: int | None) -> int:
+    record_path = _get_generation_path(config, name)
+    used_generation = max(source_generation, int(record_path.read_text()) if record_path.exists() else 0)
+    if generation is None:
+        generation = used_generation + 1
+    if not used_generation < generation <= MAX_GENERATION:
+        raise InvalidInputError(f"{generation=} is not between {used_generation + 1} and {MAX_GENERATION}")
+    return generation
+
+
+def _create_staging_member(member: StoreMember) -> StoreMember:
+    """Return `member` on unused ports, where no daemon connects to it."""
+    host, _ = split_address(member.address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        with (
+            socket.create_server((host, 0), family=family) as client_socket,
+            socket.create_server((host, 0), family=family) as peer_socket,
+        ):
+            ports = client_socket.getsockname()[1], peer_socket.getsockname()[1]
+    except OSError as error:
+        raise InvalidInputError(f"run this on the machine with address={member.address}: {error}") from None
+    return StoreMember(member.name, *(f"{member.address.rpartition(':')[0]}:{port}" for port in ports))
+
+
+def _unpack_snapshot(snapshot_path: Path, flags: list[str]) -> None:
+    command = [str(find_restore_program()), "snapshot", "restore", str(snapshot_path.absolute()), *flags]
+    result = subprocess.run(command, env=create_etcd_environment(), capture_output=True, text=True)
+    if result.returncode:
+        reason = result.stderr.strip()[-300:].rpartition("\n")[2]
+        raise InvalidInputError(f"cannot restore source={snapshot_path}: {reason}")
+
+
+@contextlib.contextmanager
+def _write_atomically(path: Path) -> Iterator[IO[bytes]]:
+    """Replace `path` with a complete, synchronized file that only its owner can read."""
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=path.parent) as temporary:
+            partial_path = Path(temporary, "partial")
+            partial_path.touch(0o600)
+            with partial_path.open("wb") as file:
+                yield file
+            _sync_path(partial_path)
+            partial_path.replace(path)
+        _sync_path(path.parent)
+    except OSError as error:
+        raise InvalidInputError(f"cannot write path={path}: {error}") from None
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

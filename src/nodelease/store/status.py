@@ -1,0 +1,72 @@
+"""The state of the store and of each member, for operators."""
+
+import asyncio
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.store.client import StoreClient
+from nodelease.store.credentials import find_credentials
+from nodelease.store.gate import PeerState
+from nodelease.store.survey import survey_members
+from nodelease.store.wal import DiskState
+from nodelease.store.writer import GENERATION_KEY, decode_generation
+
+QUORUM_TIMEOUT_S = 2.0
+
+
+class MemberStatus(Struct, frozen=True):
+    name: str
+    address: str
+    state: Literal["leader", "follower", "learner", "no_quorum", "waiting", "unreachable"]
+    raft_term: int | None = None
+    raft_index: int | None = None
+    used_bytes: int | None = None
+    version: str | None = None
+    errors: list[str] = []
+
+
+class StoreStatus(Struct, frozen=True):
+    has_quorum: bool
+    generation: int | None
+    revision: int | None
+    quota_bytes: int
+    members: list[MemberStatus]
+
+
+async def get_store_status(config: SiteConfig, name: str) -> StoreStatus:
+    """`name` selects the client certificate."""
+    async with StoreClient(config, name) as client:
+        peer_states, generation, statuses = await asyncio.gather(
+            survey_members(client, find_credentials(config, name)),
+            _get_generation(client),
+            asyncio.gather(*(channel.get_status() for channel in client.channels)),
+        )
+    members = [
+        _describe_member(member.name, member.address, peer_states[member.name], status)
+        for member, status in zip(config.store, statuses, strict=True)
+    ]
+    revision = None if generation is None else client.revision
+    return StoreStatus(generation is not None, generation, revision, config.store_quota_mb << 20, members)
+
+
+async def _get_generation(client: StoreClient) -> int | None:
+    try:
+        return decode_generation(await client.get_entry(GENERATION_KEY, QUORUM_TIMEOUT_S))
+    except UnavailableError:
+        return None
+
+
+def _describe_member(name: str, address: str, peer_state: PeerState, status: Any | None) -> MemberStatus:
+    if isinstance(peer_state, DiskState):
+        return MemberStatus(name, address, "waiting", *peer_state.position)
+    if status is None:
+        return MemberStatus(name, address, "unreachable" if peer_state == "unreachable" else "no_quorum")
+    details = (status.raftTerm, status.raftIndex, status.dbSizeInUse, status.version, list(status.errors))
+    if not status.leader:
+        return MemberStatus(name, address, "no_quorum", *details)
+    if status.leader == status.header.member_id:
+        return MemberStatus(name, address, "leader", *details)
+    return MemberStatus(name, address, "learner" if status.isLearner else "follower", *details)

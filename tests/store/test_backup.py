@@ -1,0 +1,74 @@
+import json
+
+import pytest
+
+from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store.election import Election
+from nodelease.store.writer import FencedError, acquire_writer
+
+
+def restore_members(store, source):
+    """Replace the data of all members, start them, and return the generations that were reported."""
+    store.kill_members(*store.processes)
+    generations = set()
+    for name in store.names:
+        store.erase_disk(name)
+        result = store.run_command("restore", source, *store.get_member_options(name))
+        assert result.returncode == 0, result.stdout + result.stderr
+        generations.add(json.loads(result.stdout)["generation"])
+    store.start_members(*store.names)
+    return generations
+
+
+async def test_each_restore_of_a_backup_is_a_new_generation(store, tmp_path):
+    backup_path = tmp_path / "backups/store.db"
+    async with store.create_client() as client:
+        await client.put("key", b"before")
+        result = store.run_command("backup", backup_path, "--config", store.config_path)
+        assert json.loads(result.stdout)["revision"] == client.revision
+        await client.put("key", b"after")
+    assert backup_path.stat().st_mode & 0o077 == 0
+    for expected_generation in (1, 2):
+        assert restore_members(store, backup_path) == {expected_generation}
+        await store.wait_for_members()
+        async with store.create_client() as client:
+            assert await client.get("key") == b"before"
+            leadership = await Election(client, "first", 1.0).campaign()
+            assert leadership.writer.term >> GENERATION_SHIFT == expected_generation
+    status = json.loads(store.run_command("status", "--config", store.config_path).stdout)
+    assert status["generation"] == 2
+    assert sorted(member["state"] for member in status["members"]) == ["follower", "follower", "leader"]
+
+
+async def test_restore_from_a_data_directory_fences_earlier_writers(single_store):
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        await writer.commit({"key": b"before"})
+        process = single_store.processes.pop("a")
+        process.terminate()
+        process.wait()
+        single_store.save_disk("a")
+        assert restore_members(single_store, single_store.directory / "a-saved") == {1}
+        await single_store.wait_for_members()
+        with pytest.raises(FencedError):
+            await writer.commit({"key": b"after"})
+        assert await client.get("key") == b"before"
+
+
+def test_restore_rejects_bad_input(single_store, tmp_path):
+    backup_path, damaged_path = tmp_path / "store.db", tmp_path / "damaged.db"
+    single_store.run_command("backup", backup_path, "--config", single_store.config_path)
+    damaged_path.write_bytes(backup_path.read_bytes()[:-4096])
+    single_store.kill_members("a")
+
+    def assert_rejected(expected_text, *arguments):
+        result = single_store.run_command("restore", *arguments, *single_store.get_member_options("a"))
+        assert result.returncode == 2
+        assert expected_text in result.stdout
+
+    assert_rejected("contains store data", backup_path)
+    single_store.erase_disk("a")
+    assert_rejected("absent.db", tmp_path / "absent.db")
+    assert_rejected("damaged.db", damaged_path)
+    assert_rejected("generation=0", backup_path, "--generation", "0")
+    assert list((single_store.directory / "a").iterdir()) == []

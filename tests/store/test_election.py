@@ -1,0 +1,71 @@
+import asyncio
+
+import pytest
+
+from nodelease.store.election import Election, FailureDetector
+from nodelease.store.writer import FencedError
+from tests.store.harness import wait_until
+
+
+def create_reads(revision, start_s, count):
+    return [(revision, start_s + 0.05 * index) for index in range(count)]
+
+
+CASES = {  # Test ID: (reads as (revision, now_s), expected_is_vacant, expected_is_live)
+    "no_leader_yet": ([(0, 0.0)], True, False),
+    "before_timeout": (create_reads(7, 0.0, 20), False, False),
+    "after_timeout": (create_reads(7, 0.0, 22), True, False),
+    "heartbeat_resets_silence": (create_reads(7, 0.0, 19) + create_reads(8, 0.95, 19), False, True),
+    "store_outage_is_not_silence": (create_reads(7, 0.0, 3) + create_reads(7, 600.0, 10), False, False),
+    "silence_after_store_outage": (create_reads(7, 0.0, 3) + create_reads(7, 600.0, 20), True, False),
+    "slow_store_still_detects": ([(7, 0.5 * index) for index in range(12)], True, False),
+    "change_across_a_pause_is_not_live": ([(7, 0.0), (8, 60.0)], False, False),
+}
+
+
+@pytest.mark.parametrize(("reads", "expected_is_vacant", "expected_is_live"), CASES.values(), ids=CASES)
+def test_failure_detector(reads, expected_is_vacant, expected_is_live):
+    detector = FailureDetector(leader_timeout_s=1.0)
+    for revision, now_s in reads:
+        detector.record_read(revision, now_s, now_s)
+    assert (detector.is_vacant, detector.is_observed_live) == (expected_is_vacant, expected_is_live)
+
+
+async def send_heartbeats(writer, stop):
+    while not stop.is_set():
+        await writer.commit({}, payload=b"cluster time")
+        await asyncio.sleep(0.1)
+
+
+async def test_one_follower_replaces_a_silent_leader_but_not_during_a_store_outage(store):
+    leader_timeout_s = 2.0
+    async with store.create_client() as client:
+        first = await Election(client, "first", leader_timeout_s).campaign()
+        assert first.previous_payload == b""
+        stop = asyncio.Event()
+        heartbeats = asyncio.create_task(send_heartbeats(first.writer, stop))
+        elections = [Election(client, name, leader_timeout_s) for name in ("second", "third")]
+        campaigns = [asyncio.create_task(election.campaign()) for election in elections]
+
+        async def follow_first():
+            return all(election.leader_name == "first" for election in elections)
+
+        await wait_until(follow_first)
+        store.pause_members(*store.names)
+        await asyncio.sleep(2 * leader_timeout_s)
+        store.resume_members(*store.names)
+        await client.get("key")
+        await asyncio.sleep(1.5 * leader_timeout_s)
+        assert not any(task.done() for task in (heartbeats, *campaigns))
+
+        stop.set()
+        await heartbeats
+        (winner,), (loser,) = await asyncio.wait(campaigns, return_when=asyncio.FIRST_COMPLETED)
+        loser.cancel()
+        second = winner.result()
+        assert second.writer.term > first.writer.term
+        assert second.previous_payload == b"cluster time"
+        with pytest.raises(FencedError):
+            await first.writer.commit({"key": b"deposed"})
+        await second.writer.commit({})
+        assert await client.get("key") is None

@@ -1,0 +1,183 @@
+import asyncio
+import itertools
+import json
+
+import pytest
+
+from nodelease.store.gate import find_start_obstacle
+from nodelease.store.wal import DiskState, read_disk_state
+from nodelease.store.writer import acquire_writer
+
+EMPTY, OLD, RECENT = DiskState(), DiskState(1, 1, (2, 900)), DiskState(1, 1, (3, 200))
+CASES = {  # Test ID: (disk, peer_states, expected_obstacle)
+    "most_recent": (RECENT, [OLD, OLD], None),
+    "second_most_recent": (OLD, [EMPTY, RECENT], None),
+    "least_recent": (OLD, [RECENT, RECENT], "not among the most recent"),
+    "empty": (EMPTY, [EMPTY, RECENT], "empty"),
+    "running_peer_needs_a_vote": (RECENT, ["without_leader", OLD], None),
+    "running_peer_may_be_stale": (OLD, ["without_leader", RECENT], "not among the most recent"),
+    "unreachable_peer": (RECENT, [OLD, "unreachable"], "c did not respond"),
+    "other_cluster": (RECENT, [DiskState(2, 1, (1, 3)), "without_leader"], "b is from another cluster"),
+}
+
+
+@pytest.mark.parametrize(("disk", "peer_states", "expected_obstacle"), CASES.values(), ids=CASES)
+def test_start_obstacle(disk, peer_states, expected_obstacle):
+    obstacle = find_start_obstacle("a", disk, dict(zip("bc", peer_states, strict=True)))
+    assert obstacle is None if expected_obstacle is None else expected_obstacle in obstacle
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_exactly_the_most_recent_majority_starts(member_count):
+    for indexes in itertools.product(range(1, 4), repeat=member_count):
+        disks = {str(number): DiskState(1, 1, (1, index)) for number, index in enumerate(indexes)}
+        started_indexes = [
+            disk.position[1]
+            for name, disk in disks.items()
+            if not find_start_obstacle(name, disk, {peer: disks[peer] for peer in disks.keys() - {name}})
+        ]
+        assert sorted(started_indexes) == sorted(indexes)[member_count // 2 :]
+
+
+async def write_keys(store, start, stop):
+    async with store.create_client() as client:
+        writer = await acquire_writer(client, "guard", stop)
+        for index in range(start, stop):
+            await writer.commit({f"key/{index:03}": b"acknowledged"})
+
+
+async def count_keys(store, *names):
+    async with store.create_client(*names) as client:
+        return len(await client.get_prefix("key/"))
+
+
+async def assert_key_count(store, expected_count):
+    await store.wait_for_members()
+    assert [await count_keys(store, name) for name in store.names] == [expected_count] * len(store.names)
+
+
+async def save_old_disk(store, name):
+    store.kill_members(name)
+    store.save_disk(name)
+    store.start_members(name)
+    await store.wait_for_members()
+
+
+async def leave_writes_only_on_b(store, is_disk_empty=False):
+    """While c is down, a and b acknowledge keys 100 to 199. Then a loses them with its disk."""
+    await write_keys(store, 0, 100)
+    await assert_key_count(store, 100)
+    await save_old_disk(store, "a")
+    store.kill_members("c")
+    await write_keys(store, 100, 200)
+    store.kill_members("a")
+    (store.erase_disk if is_disk_empty else store.revert_disk)("a")
+
+
+async def test_old_disk_loses_acknowledged_writes_without_the_gate(store):
+    await leave_writes_only_on_b(store)
+    store.pause_members("b")
+    store.start_without_gate("a")
+    store.start_without_gate("c")
+    assert await count_keys(store, "a", "c") == 100
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True], ids=["old_disk", "empty_disk"])
+async def test_gate_keeps_acknowledged_writes(store, is_disk_empty):
+    await leave_writes_only_on_b(store, is_disk_empty)
+    store.pause_members("b")
+    store.start_members("a", "c")
+    await store.wait_for_log("c", "b did not respond")
+    await asyncio.sleep(2)
+    assert not store.is_etcd("a") and not store.is_etcd("c")
+    store.resume_members("b")
+    await assert_key_count(store, 200)
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True], ids=["old_disk", "empty_disk"])
+async def test_all_members_down(store, is_disk_empty):
+    await leave_writes_only_on_b(store, is_disk_empty)
+    store.kill_members("b")
+    positions = {name: read_disk_state(store.directory / name).position for name in store.names}
+    assert positions["a"] < positions["c"] < positions["b"]
+    store.start_members("a", "c")
+    await store.wait_for_log("c", "b did not respond")
+    store.start_members("b")
+    await assert_key_count(store, 200)
+
+
+async def test_follower_with_an_old_disk_catches_up(store):
+    await save_old_disk(store, "a")
+    await write_keys(store, 0, 100)
+    await assert_key_count(store, 100)
+    store.kill_members("a")
+    await store.wait_for_members("b", "c")
+    store.start_members("a")
+    await assert_key_count(store, 100)  # Now a follows a leader that knows how long its log is.
+    store.kill_members("a")
+    store.revert_disk("a")
+    store.start_members("a")
+    await assert_key_count(store, 100)
+
+
+async def test_empty_disk_joins_with_a_new_id_despite_new_cluster(store):
+    await write_keys(store, 0, 10)
+    store.kill_members("a")
+    store.save_disk("a")
+    old_member_id = read_disk_state(store.directory / "a").member_id
+    store.erase_disk("a")
+    store.start_members("a", is_new_cluster=True)
+    await assert_key_count(store, 10)
+    store.kill_members("a")
+    assert read_disk_state(store.directory / "a").member_id not in (0, old_member_id)
+
+    store.revert_disk("a")  # The disk of the removed membership.
+    store.start_members("a")
+    await assert_key_count(store, 10)
+    store.kill_members("b")
+    await write_keys(store, 10, 20)  # Requires the vote of a.
+
+
+async def test_member_is_replaced_on_another_address(store):
+    await write_keys(store, 0, 10)
+    store.kill_members("c")
+    store.write_config(["a", "b", "d"])
+    store.start_members("d")
+    await assert_key_count(store, 10)
+    store.kill_members("a")
+    await write_keys(store, 10, 20)  # Requires the vote of d.
+
+
+async def test_recover_starts_a_member_when_another_is_lost(store):
+    store.kill_members("c")
+    await write_keys(store, 0, 10)
+    store.kill_members("a")
+    store.start_members("a")
+    await store.wait_for_log("a", "nodelease store recover")
+    result = store.run_command("status", "--config", store.config_path)
+    assert result.returncode == 4
+    states = [member["state"] for member in json.loads(result.stdout)["members"]]
+    assert states == ["waiting", "no_quorum", "unreachable"]
+
+    assert store.run_command("recover", "--data-dir", store.directory / "a").returncode == 0
+    await store.wait_for_members("a", "b")
+    assert await count_keys(store) == 10
+    assert not (store.directory / "a/gate-override").exists()
+
+
+def test_second_process_on_a_data_directory_is_rejected(single_store):
+    result = single_store.run_command("run", *single_store.get_member_options("a"))
+    assert result.returncode == 2
+    assert "in use" in result.stdout
+
+
+async def test_only_member_restarts_but_not_with_an_empty_disk(single_store):
+    await write_keys(single_store, 0, 10)
+    single_store.kill_members("a")
+    single_store.start_members("a")
+    await assert_key_count(single_store, 10)
+    single_store.kill_members("a")
+    single_store.erase_disk("a")
+    result = single_store.run_command("run", *single_store.get_member_options("a"))
+    assert result.returncode == 2
+    assert "--new-cluster" in result.stdout

@@ -1,0 +1,195 @@
+import asyncio
+import multiprocessing
+
+import grpc
+import pytest
+from aetcd import rpc
+
+from nodelease.certificates import create_certificates
+from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.store import maintenance
+from nodelease.store.binary import find_etcd
+from nodelease.store.client import HALT_EXIT_CODE, MemberChannel, StoreClient
+from nodelease.store.credentials import find_credentials
+from nodelease.store.election import Election
+from nodelease.store.writer import FencedError, acquire_writer
+from nodelease.transport.tls import Identity
+from tests.store.harness import wait_until
+
+
+def record_transactions(client):
+    """Return a list that receives each TxnRequest of `client`."""
+    requests, call = [], client.call
+
+    async def record_call(service, method, request, *arguments, **options):
+        if method == "Txn":
+            requests.append(request)
+        return await call(service, method, request, *arguments, **options)
+
+    client.call = record_call
+    return requests
+
+
+async def test_delayed_copy_of_a_put_does_not_undo_a_delete(single_store):
+    async with single_store.create_client() as client:
+        requests = record_transactions(client)
+        await client.put("token", b"valid")
+        assert await client.get("token") == b"valid"
+        await client.delete("token")
+        await client.channels[0].kv.Txn(requests[0])
+        assert await client.get("token") is None
+
+
+async def test_concurrent_puts_all_apply(single_store):
+    async with single_store.create_client() as client:
+        await asyncio.gather(*(client.put(f"key/{index}", b"") for index in range(10)))
+        assert len(await client.get_prefix("key/")) == 10
+
+
+async def test_largest_transaction_is_read_back_at_one_revision(store):
+    expected = {f"node/{index:05}": index.to_bytes(4) * 100 for index in range(25_000)}
+    async with store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        await writer.commit({**expected, "node0": b"outside of the prefix"})
+        call = client.call
+
+        async def delete_after_first_page(*arguments, **options):
+            client.call = call
+            page = await call(*arguments, **options)
+            await writer.commit({}, delete_ranges=[("node/00001", "node/24999")])
+            return page
+
+        client.call = delete_after_first_page
+        assert list((await client.get_prefix("node/")).items()) == list(expected.items())
+        await writer.commit({"node/24999": b"kept"}, deletes=["node/00000", "node/24999"])
+        assert await client.get_prefix("node/") == {"node/24999": b"kept"}
+
+
+async def test_commit_applies_once_when_its_response_is_lost(single_store):
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        send_transaction = client.channels[0].kv.Txn
+
+        async def lose_response(request, **options):
+            client.channels[0].kv.Txn = send_transaction
+            await send_transaction(request, **options)
+            await asyncio.Event().wait()
+
+        client.channels[0].kv.Txn = lose_response
+        await writer.commit({"key": b"first"})
+        await writer.commit({"key": b"second"})
+        assert (await client.get_entry(b"key")).version == 2
+
+
+async def test_higher_incarnation_fences_a_writer_that_commits_continuously(single_store):
+    async with single_store.create_client() as client:
+        old_writer = await acquire_writer(client, "guard", 255)
+
+        async def commit_until_fenced():
+            with pytest.raises(FencedError):
+                while True:
+                    await old_writer.commit({"key": b"old"})
+
+        commits = asyncio.create_task(commit_until_fenced())
+        new_writer = await acquire_writer(client, "guard", 256)
+        await new_writer.commit({"key": b"new"})
+        await commits
+        assert await client.get("key") == b"new"
+        assert new_writer.term > old_writer.term
+        for incarnation in (255, 256):
+            with pytest.raises(FencedError, match="current_incarnation=256"):
+                await acquire_writer(client, "guard", incarnation)
+
+
+async def test_only_one_of_equal_incarnations_acquires_the_guard(single_store):
+    async with single_store.create_client() as client:
+        for incarnation in (1, 2):
+            claims = (acquire_writer(client, "guard", incarnation) for _ in range(4))
+            results = await asyncio.gather(*claims, return_exceptions=True)
+            assert sum(isinstance(result, FencedError) for result in results) == 3
+
+
+async def test_commits_apply_once_while_each_member_is_paused(store):
+    async with store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        for name in store.names:
+            store.pause_members(name)
+            for _ in range(5):
+                await writer.commit({"key": b""})
+            store.resume_members(name)
+        assert (await client.get_entry(b"key")).version == 15
+
+
+async def test_writer_is_unusable_after_a_timeout(single_store):
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        single_store.pause_members("a")
+        await asyncio.sleep(0.2)  # SIGSTOP is asynchronous.
+        with pytest.raises(UnavailableError, match=r"timeout_s=0\.5"):
+            await writer.commit({"key": b"first"}, timeout_s=0.5)
+        single_store.resume_members("a")
+        with pytest.raises(FencedError):
+            await writer.commit({"key": b"second"})
+
+
+def read_below_known_revision(config):
+    async def read_key():
+        client = StoreClient(config, "a")
+        client.revision = 1000
+        await client.get("key")
+
+    asyncio.run(read_key())
+
+
+def test_process_halts_when_the_revision_decreases(single_store):
+    context = multiprocessing.get_context("spawn")
+    process = context.Process(target=read_below_known_revision, args=(single_store.config,))
+    process.start()
+    process.join()
+    assert process.exitcode == HALT_EXIT_CODE
+
+
+async def test_member_rejects_a_certificate_of_another_authority(single_store, tmp_path):
+    create_certificates(tmp_path / "other", {Identity("store", "a"): ["127.0.0.1"]})
+    credentials = find_credentials(single_store.config, "a")
+    credentials = credentials._replace(certificate_path=tmp_path / "other/store/a.pem")
+    channel = MemberChannel(single_store.config.store[0], credentials)
+    assert await channel.get_status() is None
+    await channel.channel.close()
+
+
+async def test_maintenance_frees_the_history(single_store, monkeypatch):
+    monkeypatch.setattr(maintenance, "MAINTENANCE_INTERVAL_S", 0.05)
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        for _ in range(12):
+            await writer.commit({"key": bytes(1 << 20)})
+
+        async def is_half_full():  # etcd updates the size when it flushes its batch of writes.
+            return await client.get_usage_fraction() > 0.5
+
+        await wait_until(is_half_full)
+        task = asyncio.create_task(maintenance.run_maintenance(client, single_store.config))
+
+        async def is_compacted():
+            await writer.commit({})
+            return await client.get_usage_fraction() < 0.25
+
+        await wait_until(is_compacted)
+        task.cancel()
+
+
+async def test_election_recovers_a_store_that_is_full_of_history(single_store):
+    async with single_store.create_client() as client:
+        with pytest.raises(grpc.RpcError, match="database space exceeded"):
+            for _ in range(1000):
+                await client.channels[0].kv.Put(rpc.PutRequest(key=b"key", value=bytes(1 << 20)))
+        leadership = await Election(client, "first", 1.0).campaign()
+        await leadership.writer.commit({"key": b"small"})
+        assert await client.get("key") == b"small"
+
+
+def test_missing_etcd_names_the_variable(monkeypatch, tmp_path):
+    monkeypatch.setenv("NODELEASE_ETCD", str(tmp_path / "absent"))
+    with pytest.raises(InvalidInputError, match=r"NODELEASE_ETCD=.*absent"):
+        find_etcd()
