@@ -88,13 +88,13 @@ class Negotiator:
         allocation, workload = self.allocation, self.workload
         if allocation is None or workload is None or allocation.phase != "active":
             return
-        if allocation.spec.worker is None and self._reclaimed_nodes:
+        if self._reclaimed_nodes:
             drained = [node for node in self._reclaimed_nodes if workload.get_idle_time_s(node) is not None]
             self._release_nodes(drained, "drained")
             self._propose_replacements(workload, now_s)
         for offer in allocation.offers:
             if offer.id not in self._answered_offer_ids:
-                accept = Accept(offer.id, self._select_offered_nodes(allocation, workload, offer, now_s))
+                accept = Accept(offer.id, self._select_offered_nodes(workload, offer, now_s))
                 self._answered_offer_ids.add(offer.id)
                 self._pending_accepts[offer.id] = accept
                 self._messages.append(accept)
@@ -155,15 +155,11 @@ class Negotiator:
         return Progress({}, False, 0.0, 0.0) if self.workload is None else self.workload.get_progress()
 
     def _get_desired_node_count(self, max_duration_s: float = math.inf) -> int:
-        if self.allocation is not None and self.allocation.spec.worker is not None:
-            return self.allocation.spec.node_limit
         if self.workload is None:
             return len(self.grants)
         return min(self.workload.get_node_demand(max_duration_s), MAX_NODE_COUNT)
 
-    def _select_offered_nodes(
-        self, allocation: Allocation, workload: Workload, offer: Offer, now_s: float
-    ) -> list[str]:
+    def _select_offered_nodes(self, workload: Workload, offer: Offer, now_s: float) -> list[str]:
         if offer.kind == "regrow":
             return offer.nodes
         window_s = math.inf
@@ -176,8 +172,6 @@ class Negotiator:
         if offer.kind != "extension":
             return offer.nodes[: max(0, self._get_desired_node_count(window_s) - len(held_nodes))]
         nodes = [node for node in offer.nodes if node in self.grants]
-        if allocation.spec.worker is not None:
-            return nodes
         empty_nodes = [node for node in nodes if workload.get_idle_time_s(node) is not None]
         needed_count = self._get_desired_node_count(window_s) - len(held_nodes) + len(empty_nodes)
         declined_nodes = set(empty_nodes[max(0, needed_count) :])
@@ -223,7 +217,7 @@ class Negotiator:
             return
         unreachable_nodes = [node for node in workload.list_unreachable_nodes() if node in self.grants]
         self._release_nodes(unreachable_nodes, "unreachable")
-        if not allocation.is_contended or allocation.spec.worker is not None:
+        if not allocation.is_contended:
             return
         kept_nodes = [node for node in self.grants if node not in self._reclaimed_nodes]
         surplus_count = sum(not self.grants[node].is_loan for node in kept_nodes) - allocation.spec.min_nodes

@@ -61,7 +61,6 @@ class Dispatcher:
         self.capacities: set[Capacity] = set()  # Of the latest grants, kept while there are none.
         self.changed_nodes: set[str] = set()
         self.is_active = False
-        self.has_worker = False
         # Admitted by an earlier incarnation, and not located yet.
         self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
         self.window = LaunchWindow(queue)
@@ -118,7 +117,6 @@ class Dispatcher:
         """`grants` are the nodes of `allocation` that are not being released."""
         self._clock_offset_s = clock_offset_s
         self.is_active = allocation.phase == "active"
-        self.has_worker = allocation.spec.worker is not None
         if not self.is_active:
             grants = {}
             self.window.withdraw_tasks(only_cancelled=False)
@@ -213,7 +211,7 @@ class Dispatcher:
             for task_id in sorted(self.held_task_ids):
                 queue.append(Withdrawn(task_id, may_have_started=True))
             self.held_task_ids.clear()
-        if self.is_active and not self.has_worker:
+        if self.is_active:
             self._fill_sessions(now_s)
             self.window.refill(self._slot_count)
 
@@ -221,7 +219,7 @@ class Dispatcher:
         return [session for sessions in self._sessions.values() for session in sessions.values()]
 
     def _add_session(self, record: SessionOpened, now_s: float) -> Session:
-        session = Session(record, self.queue.position, now_s, now_s)
+        session = Session(record, self.queue.position, now_s)
         self._sessions.setdefault(record.node, {})[record.epoch] = session
         self._effects.append(Connect(record.node, record.address))
         self._attach(session)

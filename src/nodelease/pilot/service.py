@@ -19,7 +19,7 @@ from nodelease.pilot.queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
+from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSummary
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
@@ -108,8 +108,6 @@ class PilotService:
         return value
 
     async def submit_tasks(self, submission: Submission) -> Receipt:
-        if self._get_allocation().spec.worker is not None:
-            raise InvalidInputError(f"pilot={self.name!r} runs a worker on each node, and takes no tasks")
         return await self.run_query(
             lambda dispatcher: submissions.submit_tasks(
                 dispatcher.queue, submission, self._store_usage_fraction

@@ -35,7 +35,6 @@ class RunningAttempt(NamedTuple):
 class Session:
     record: SessionOpened
     position: int  # Launches wait until the log is committed up to here.
-    opened_at_s: float
     idle_since_s: float
     # An earlier incarnation may have launched attempts here that the log does not list.
     has_unknown_attempts: bool = False

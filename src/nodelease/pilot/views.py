@@ -96,8 +96,6 @@ def _explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
         return "the pilot restarted, and waits for its nodes to report whether they started this task"
     if not dispatcher.is_active:
         return "the pilot is not running; start a pilot of this name to resume its tasks"
-    if dispatcher.has_worker:
-        return "the pilot runs a worker on each node; start it without one to resume its tasks"
     if not sessions:
         return "the pilot holds no nodes"
     if not any(session.capacity.count_tasks(entry.get_shape()) for session in sessions):

@@ -41,9 +41,6 @@ class TaskWorkload:
         session = self._dispatcher.granted_sessions.get(node)
         if session is None:
             return NodeCost(node, 0, 0.0)
-        if self._dispatcher.has_worker:  # Another system's worker counts as filling every slot.
-            slots = session.capacity.slots
-            return NodeCost(node, slots, slots * (session.opened_at_s + clock_offset_s))
         start_time_sum_s = penalty_s = 0.0
         expected_ends = []
         for task, started_at_s in session.attempts.values():
