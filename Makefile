@@ -1,20 +1,33 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
+TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 2 ? 2 : n < 6 ? n + 1 : n < 24 ? n / 2 + 3 : 16)))
 
-.PHONY: install lint test
+.PHONY: install demo test lint benchmark check-install
 
 install: .venv/installed
+	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
 
 .venv/installed: pyproject.toml
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "set PYTHON to Python 3.11 or later")'
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --editable '.[dev]'
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
 	touch $@
 
-lint: install
+demo: install
+	$(BIN)/nodelease demo $(ARGS)
+
+test: install
+	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
+
+lint: .venv/installed
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: install
-	$(BIN)/pytest
+benchmark: install
+	$(BIN)/python benchmarks/storm.py $(ARGS)
+
+check-install:
+	PYTHON=$(PYTHON) bash .ci/check-install

@@ -1,0 +1,1 @@
+"""The local cluster: every daemon as its own process on one machine."""

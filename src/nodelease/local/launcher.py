@@ -1,0 +1,96 @@
+"""Forks the daemons of a local cluster, records their pids and exits.
+
+Usage: python -m nodelease.local.launcher STATE_DIRECTORY NAME...
+
+Agents share the modules that this process has imported. Other daemons import theirs after the fork.
+"""
+
+import gc
+import os
+import signal
+import sys
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+from nodelease.agent.main import AgentOptions, preload, run_agent
+from nodelease.config import SiteConfig, load_site_config
+from nodelease.local.processes import read_status
+from nodelease.local.state_directory import Manifest, StateDirectory
+from nodelease.local.topology import Daemon
+from nodelease.protocol.errors import NodeleaseError
+
+
+def fork_daemons(state: StateDirectory, names: set[str]) -> None:
+    manifest = state.read_manifest()
+    config = load_site_config(state.site_config_path)
+    daemons = [daemon for daemon in manifest.topology.list_daemons() if daemon.name in names]
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    if any(daemon.kind == "node" for daemon in daemons):
+        preload()
+    gc.freeze()  # A collection in a child would otherwise copy the shared pages.
+    for daemon in daemons:
+        pid = os.fork()
+        if pid == 0:
+            _run_child(state, manifest, config, daemon)
+        if status := read_status(pid):
+            state.write_process_id(daemon.name, status.id)
+
+
+def _run_child(state: StateDirectory, manifest: Manifest, config: SiteConfig, daemon: Daemon) -> NoReturn:
+    exit_code = 1
+    try:
+        _detach_process(state, daemon)
+        _run_daemon(state, manifest, config, daemon)
+        exit_code = 0
+    except NodeleaseError as error:
+        print(f"error: {error}", file=sys.stderr)
+    except SystemExit as error:
+        print(f"exit: {error.code}", file=sys.stderr)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        sys.stderr.flush()
+        os._exit(exit_code)
+
+
+def _detach_process(state: StateDirectory, daemon: Daemon) -> None:
+    # With autogroup scheduling each session gets an equal CPU share, so the nodes stay in one session.
+    if daemon.kind == "node":
+        os.setpgid(0, 0)
+    else:
+        os.setsid()
+    with state.get_log_path(daemon.name).open("ab") as log_file:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(log_file.fileno(), stream.fileno())
+    Path("/proc/self/comm").write_text(daemon.name)
+
+
+def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, daemon: Daemon) -> None:
+    data_directory = state.data_directory / daemon.name
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    match daemon.kind:
+        case "store":
+            from nodelease.store.member import run_member
+
+            run_member(config, daemon.name, data_directory, is_new_cluster=not manifest.is_initialized)
+        case "scheduler":
+            from nodelease.scheduler.main import run_scheduler
+
+            run_scheduler(config, daemon.name)
+        case "service":
+            from nodelease.agent.service_host import run_service_host
+
+            run_service_host(state.site_config_path, daemon.name, daemon.host, data_directory)
+        case "node":
+            options = AgentOptions(
+                name=daemon.name,
+                address=daemon.address,
+                run_directory=data_directory,
+                slots=manifest.topology.slots,
+            )
+            run_agent(config, options)
+
+
+if __name__ == "__main__":
+    fork_daemons(StateDirectory(Path(sys.argv[1])), set(sys.argv[2:]))

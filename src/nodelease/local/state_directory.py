@@ -1,0 +1,121 @@
+"""The files of a local cluster."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from nodelease.local.processes import ProcessId
+from nodelease.local.topology import Topology
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
+
+FORMAT_VERSION = 1
+MARKER_VARIABLE = "NODELEASE_LOCAL_CLUSTER"
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    version: int = FORMAT_VERSION
+    topology: Topology
+    is_initialized: bool  # The cluster has been ready, so its store may hold users' data.
+
+
+class _Version(Struct):
+    version: int
+
+
+class StateDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path.expanduser().resolve()
+        self.manifest_path = self.path / "cluster.json"
+        self.site_config_path = self.path / "site.toml"
+        self.client_config_path = self.path / "client.toml"
+        self.pending_client_config_path = self.path / "client.toml.new"  # Until the cluster is first ready.
+        self.tls_directory = self.path / "tls"
+        self.output_directory = self.path / "output"
+        self.archive_directory = self.path / "archive"
+        self.data_directory = self.path / "data"
+        self.log_directory = self.path / "logs"
+        self.pid_directory = self.path / "pids"
+        self.subdirectories = [
+            self.tls_directory,
+            self.output_directory,
+            self.archive_directory,
+            self.data_directory,
+            self.pid_directory,
+            self.log_directory,
+        ]
+        self.entries = [
+            self.client_config_path,
+            self.pending_client_config_path,
+            self.site_config_path,
+            *self.subdirectories,
+        ]
+
+    @contextlib.contextmanager
+    def lock(self) -> Iterator[None]:
+        """Exclude other commands that start or stop this cluster's processes."""
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def read_manifest(self) -> Manifest:
+        try:
+            content = self.manifest_path.read_bytes()
+            version = msgspec.json.decode(content, type=_Version).version
+            if version != FORMAT_VERSION:
+                raise InvalidInputError(f"{self.manifest_path} has {version=}; expected {FORMAT_VERSION}")
+            return msgspec.json.decode(content, type=Manifest)
+        except FileNotFoundError:
+            raise NotFoundError(
+                f"state directory {self.path} has no local cluster; create one with `nodelease local up`"
+            ) from None
+        except (OSError, msgspec.DecodeError) as error:
+            raise InvalidInputError(f"cannot read {self.manifest_path}: {error}") from None
+
+    def write_manifest(self, manifest: Manifest) -> None:
+        temporary_path = self.manifest_path.with_suffix(".json.new")
+        with temporary_path.open("wb") as file:
+            file.write(msgspec.json.encode(manifest))
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self.manifest_path)
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def get_log_path(self, name: str) -> Path:
+        return self.log_directory / f"{name}.log"
+
+    def read_process_id(self, name: str) -> ProcessId | None:
+        """Return the latest process of the daemon `name`, which may have exited."""
+        try:
+            return msgspec.json.decode((self.pid_directory / f"{name}.json").read_bytes(), type=ProcessId)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+
+    def write_process_id(self, name: str, process_id: ProcessId) -> None:
+        (self.pid_directory / f"{name}.json").write_bytes(msgspec.json.encode(process_id))
+
+    def list_recorded_names(self) -> list[str]:
+        return [path.stem for path in self.pid_directory.glob("*.json")]
+
+    def list_process_ids(self) -> list[ProcessId]:
+        return [record for name in self.list_recorded_names() if (record := self.read_process_id(name))]
+
+
+def delete_paths(paths: Iterable[Path]) -> None:
+    for path in paths:
+        if path.is_dir() and not path.is_symlink():
+            shutil.rmtree(path)
+        else:
+            path.unlink(missing_ok=True)

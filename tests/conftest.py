@@ -1,0 +1,66 @@
+"""Fixtures for tests that run a local cluster."""
+
+import contextlib
+import fcntl
+import itertools
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from nodelease.client.config import CONFIG_VARIABLE
+
+# A busy node uses about 12 pids, and kernel.pid_max may be 32768.
+LARGE_CLUSTER_NODE_COUNT = 200
+LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if item.get_closest_marker("large_cluster"):
+            item.add_marker(pytest.mark.timeout(LARGE_CLUSTER_TIMEOUT_S), append=False)
+
+
+@contextlib.contextmanager
+def lock_large_cluster():
+    """Exclude the large clusters of this user's other workers and test runs."""
+    with Path(tempfile.gettempdir(), f"nodelease-tests-{os.getuid()}.lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.fixture(autouse=True)
+def serialize_large_cluster(request):
+    with (
+        lock_large_cluster() if request.node.get_closest_marker("large_cluster") else contextlib.nullcontext()
+    ):
+        yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_default_cluster(tmp_path_factory):
+    """Keep every test away from the user's own clusters."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delenv(CONFIG_VARIABLE, raising=False)
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path):
+    """Return `start_cluster(node_count, slots, **options) -> LocalCluster`. Teardown stops the clusters."""
+    from nodelease.local.cluster import LocalCluster
+
+    cluster_numbers = itertools.count(1)
+    with contextlib.ExitStack() as stack:
+
+        def start(node_count, slots, **options):
+            if node_count > LARGE_CLUSTER_NODE_COUNT and not request.node.get_closest_marker("large_cluster"):
+                pytest.fail(
+                    f"{node_count=} exceeds {LARGE_CLUSTER_NODE_COUNT}; add pytest.mark.large_cluster"
+                )
+            state_directory = tmp_path / f"cluster{next(cluster_numbers)}"
+            return stack.enter_context(LocalCluster.create(state_directory, node_count, slots, **options))
+
+        yield start
