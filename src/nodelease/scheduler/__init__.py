@@ -1,0 +1,1 @@
+"""The scheduler: it decides who owns each node. `core.Scheduler` is the state machine."""

@@ -1,0 +1,132 @@
+"""The queue of batch jobs and pilots: priority order, one reservation, and backfill around it."""
+
+import math
+from operator import itemgetter
+
+from nodelease.scheduler.entities import Node, Pilot, Reservation, Run
+from nodelease.scheduler.handoff import create_claim, open_claim, take_nodes
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.pilots import reclaim_nodes
+from nodelease.scheduler.victims import (
+    count_nodes_above_headroom,
+    list_reclaimable_nodes,
+    select_nodes,
+    select_victims,
+)
+
+MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
+
+
+def plan_queue(ledger: Ledger) -> None:
+    """Start every entry that can start without delaying the first one that cannot."""
+    previous, ledger.reservation = ledger.reservation, None
+    if not ledger.waiting:
+        return
+    entries = sorted(ledger.waiting.values(), key=lambda e: (-e.record.spec.priority, e.record.sequence))
+    supply = _count_supply(ledger)
+    for entry in entries[:MAX_BACKFILL_DEPTH]:
+        if _start_entry(ledger, entry, previous, supply):
+            supply = _count_supply(ledger)
+        elif ledger.reservation is None:
+            ledger.reservation = _reserve_nodes(ledger, entry)
+            supply = _count_supply(ledger)
+    if (reservation := ledger.reservation) and reservation.surplus_nodes:
+        # The pilots get their whole grace before the planned start, not after it.
+        reclaim_time_s = reservation.due_time_s - ledger.policy.reclaim_grace_s
+        if ledger.now_s >= reclaim_time_s:
+            nodes, due_time_s = list(reservation.surplus_nodes.values()), reservation.due_time_s
+            reclaim_nodes(ledger, nodes, due_time_s, due_time_s, f"for {reservation.owner}")
+        else:
+            ledger.set_timer("reclaim_surplus", reclaim_time_s, ledger.request_plan)
+
+
+def _count_supply(ledger: Ledger) -> tuple[int, int]:
+    """Return upper bounds of the nodes that can be had now: all of them, and those that are not reserved."""
+    reserved = ledger.reservation.nodes if ledger.reservation else {}
+    nodes = [node for node in ledger.unowned_nodes.values() if node.is_usable]
+    surplus_count = 0
+    for pilot in ledger.running_pilots.values():
+        nodes += [node for node in pilot.nodes.values() if node.record.reclaim_time_s is not None]
+        surplus_count += max(0, len(pilot.nodes) - pilot.record.spec.nodes)
+    names = [node.name for node in nodes if node.record.claimant is None and node.record.home is None]
+    return len(names) + surplus_count, sum(name not in reserved for name in names) + surplus_count
+
+
+def _start_entry(
+    ledger: Ledger, entry: Pilot | Run, previous: Reservation | None, supply: tuple[int, int]
+) -> bool:
+    spec, reservation = entry.record.spec, ledger.reservation
+    grace_s = ledger.policy.reclaim_grace_s
+    excluded: dict[str, Node] = {}
+    promised: dict[str, Node] = {}
+    if reservation is not None:
+        slack_s = reservation.due_time_s - ledger.now_s - ledger.timeouts.start_margin_s - spec.walltime_s
+        if slack_s >= 0:
+            grace_s = min(grace_s, slack_s)
+        else:
+            excluded, promised = reservation.nodes, reservation.surplus_nodes
+    elif previous is not None and previous.owner == entry.owner:
+        grace_s = min(grace_s, max(0.0, previous.due_time_s - ledger.now_s))
+    if spec.nodes > supply[1 if excluded else 0]:
+        return False
+    if ledger.policy.headroom_limits_jobs:
+        starting_count = sum(_count_firm_nodes(c.recipient) for c in ledger.claims.values() if not c.is_urgent)
+        firm_count = _count_firm_nodes(entry)
+        if firm_count > 0 and firm_count + starting_count > count_nodes_above_headroom(ledger):
+            return False
+    claim = create_claim(ledger, entry, grace_s)
+    selection = select_nodes(ledger, claim, spec.nodes, excluded, promised)
+    if len(selection.nodes) < spec.nodes:
+        return False
+    open_claim(ledger, claim)
+    take_nodes(ledger, claim, selection)
+    return True
+
+
+def _count_firm_nodes(entry: Pilot | Run) -> int:
+    """Return how many of the entry's nodes an urgent request cannot take."""
+    return entry.record.spec.min_nodes if isinstance(entry, Pilot) else entry.record.spec.nodes
+
+
+def _get_available_time(ledger: Ledger, node: Node) -> float:
+    """Return the latest time at which a queued entry can have `node`, unless an urgent request comes."""
+    record = node.record
+    if record.claimant is not None:
+        claim = ledger.claims[record.claimant]
+        time_s = claim.cutoff_time_s + claim.recipient.record.spec.walltime_s
+    elif record.owner is not None:
+        time_s = record.end_time_s if record.reclaim_time_s is None else record.reclaim_time_s
+    else:
+        time_s = -math.inf if node.is_clean else record.kill_time_s
+    if record.home is not None:
+        time_s = max(time_s, ledger.pilots[record.home].record.end_time_s or time_s)
+    return time_s
+
+
+def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
+    """Return the nodes with the earliest start for `entry`, or None if too few nodes are usable."""
+    spec, now_s = entry.record.spec, ledger.now_s
+    groups = [
+        ([node for node in nodes if node.has_labels(spec.labels)], allowance)
+        for nodes, allowance in list_reclaimable_nodes(ledger, is_urgent=False)
+    ]
+    surplus_nodes = set(select_victims(groups, spec.nodes, now_s, now_s, now_s).nodes)
+    candidates = [
+        (now_s if node in surplus_nodes else _get_available_time(ledger, node), node)
+        for node in ledger.nodes.values()
+        if node.has_labels(spec.labels)
+        and (node.is_usable or (node.record.owner is not None and node.record.drain_reason is None))
+    ]
+    if len(candidates) < spec.nodes:
+        return None
+    candidates.sort(key=itemgetter(0))
+    due_time_s, last_node = candidates[spec.nodes - 1]
+    # Of the nodes that are available in time, take the latest, so that the fewest idle nodes wait.
+    nodes = [node for time_s, node in candidates if time_s <= due_time_s][-spec.nodes :]
+    return Reservation(
+        entry.owner,
+        max(due_time_s, now_s),
+        {node.name: node for node in nodes},
+        {node.name: node for node in nodes if node in surplus_nodes and due_time_s > now_s},
+        is_firm=last_node.record.claimant is None,
+    )

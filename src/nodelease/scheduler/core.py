@@ -1,0 +1,216 @@
+"""The scheduler's state machine. It does no I/O and reads no clock: every `now_s` is cluster time."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
+from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.identifiers import OwnerKind, format_owner
+from nodelease.protocol.message import LeaderAnnouncement, Message
+from nodelease.protocol.node import AgentHello, AgentToScheduler
+from nodelease.protocol.resources import (
+    JobSpec,
+    NodeSelection,
+    PilotResize,
+    PilotSpec,
+    Principal,
+    UrgentEstimate,
+    UrgentSpec,
+)
+from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
+from nodelease.scheduler import backfill, handoff, incarnations, nodes, offers, pilots, runs
+from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
+from nodelease.scheduler.ledger import Ledger, PeerRole
+from nodelease.scheduler.records import Record
+
+PLAN_INTERVAL_S = 0.02  # Changes within this time share one plan of the queue and the offers.
+
+
+@dataclass(slots=True)
+class Output:
+    """The caller commits `records` and `deleted_keys` in one transaction, before it acts on the rest.
+
+    It encodes the records before the next call, and calls `run_step` again only after it has sent the
+    messages. If the commit fails, it discards the `Scheduler`.
+    """
+
+    records: list[Record]
+    deleted_keys: list[str]
+    messages: list[tuple[PeerRole, str, Message]]  # For a pilot: to its current incarnation.
+    fenced_pilots: list[PilotProcess]  # Each gets `PilotFenced`.
+    changed_topics: list[str]  # Owners, and `EVENTS_TOPIC`.
+
+
+class Scheduler:
+    """One leader's term. After any call, and at `get_next_step_time`, the caller runs `run_step`."""
+
+    def __init__(self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float) -> None:
+        self.ledger = ledger = Ledger(config, term, records, now_s)
+        runs.recover_runs(ledger)
+        handoff.recover_claims(ledger)
+        pilots.recover_pilots(ledger)
+        nodes.set_silent_run_timer(ledger)
+
+    def get_next_step_time(self) -> float:
+        return self.ledger.get_next_timer_s()
+
+    def run_step(self, now_s: float) -> Output:
+        ledger = self._set_time(now_s)
+        ledger.fire_timers()
+        handoff.advance_claims(ledger)
+        if ledger.needs_plan and not ledger.has_timer("plan"):
+            self._run_plan()
+            handoff.advance_claims(ledger)
+        for node in ledger.changed_nodes.values():
+            version = (node.record.epoch, node.record.version)
+            if node.report is not None and node.sent_version != version:
+                node.sent_version = version
+                ledger.send("agent", node.name, nodes.build_node_message(ledger, node))
+        for pilot in ledger.changed_pilots.values():
+            if pilot.endpoint is not None:
+                ledger.send("pilot", pilot.name, pilots.build_allocation(ledger, pilot))
+        for name in ledger.changed_service_hosts:
+            if host := ledger.service_hosts.get(name):
+                ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
+        output = Output(
+            list(ledger.changed_records),
+            ledger.deleted_keys,
+            ledger.messages,
+            ledger.fenced_pilots,
+            list(ledger.changed_topics),
+        )
+        ledger.start_step()
+        return output
+
+    def _run_plan(self) -> None:
+        ledger = self.ledger
+        offers.offer_home_nodes(ledger)
+        ledger.needs_plan = False
+        backfill.plan_queue(ledger)
+        offers.offer_idle_nodes(ledger)
+        ledger.set_timer("plan", ledger.now_s + PLAN_INTERVAL_S, lambda: None)
+
+    def _set_time(self, now_s: float) -> Ledger:
+        self.ledger.now_s = max(self.ledger.now_s, now_s)
+        return self.ledger
+
+    def handle_agent_message(self, name: str, message: AgentToScheduler, now_s: float) -> None:
+        ledger = self._set_time(now_s)
+        if isinstance(message, AgentHello):
+            nodes.connect_agent(ledger, name, message)
+            ledger.send("agent", name, LeaderAnnouncement(ledger.term))
+        else:
+            nodes.apply_report(ledger, ledger.nodes[name], message)
+
+    def handle_agent_disconnect(self, name: str, now_s: float) -> None:
+        nodes.disconnect_agent(self._set_time(now_s), self.ledger.nodes[name])
+
+    def handle_service_message(self, name: str, message: ServiceToScheduler, now_s: float) -> None:
+        ledger = self._set_time(now_s)
+        if isinstance(message, ServiceHello):
+            ledger.service_hosts[name] = ServiceHost(name, message.boot_id)
+            ledger.changed_service_hosts[name] = None
+            ledger.send("service", name, LeaderAnnouncement(ledger.term))
+        else:
+            incarnations.apply_service_report(ledger, ledger.service_hosts[name], message)
+
+    def handle_service_disconnect(self, name: str, now_s: float) -> None:
+        self._set_time(now_s).service_hosts.pop(name, None)
+
+    def handle_pilot_message(self, process: PilotProcess, message: PilotToScheduler, now_s: float) -> None:
+        ledger = self._set_time(now_s)
+        pilot = self._find_current_pilot(process)
+        if pilot is None:
+            ledger.fenced_pilots.append(process)
+            return
+        match message:
+            case PilotHello():
+                pilot.endpoint = message.endpoint
+                ledger.send("pilot", pilot.name, LeaderAnnouncement(ledger.term))
+                ledger.changed_pilots[pilot.name] = pilot
+                ledger.changed_topics[pilot.owner] = None
+                ledger.request_plan()
+            case Renew():
+                pilots.apply_renewal(ledger, pilot, message)
+            case Release():
+                pilots.apply_release(ledger, pilot, message)
+            case Propose():
+                handoff.apply_proposal(ledger, pilot, message)
+            case Accept():
+                offer = pilot.offers.get(message.offer_id)
+                if offer is not None and offer.return_time_s is not None and ledger.needs_plan:
+                    self._run_plan()  # A firm loan is checked against the present plan.
+                offers.apply_acceptance(ledger, pilot, message)
+
+    def handle_pilot_disconnect(self, process: PilotProcess, now_s: float) -> None:
+        self._set_time(now_s)
+        if pilot := self._find_current_pilot(process):
+            pilot.endpoint = None
+
+    def _find_current_pilot(self, process: PilotProcess) -> Pilot | None:
+        pilot = self.ledger.pilots.get(process.name)
+        incarnation = pilot.record.incarnation if pilot else None
+        return pilot if incarnation and incarnation.number == process.incarnation else None
+
+    def get_pilot(self, name: str) -> Pilot:
+        if name not in self.ledger.pilots:
+            raise NotFoundError(f"pilot {name!r} does not exist")
+        return self.ledger.pilots[name]
+
+    def get_run(self, kind: OwnerKind, run_id: str) -> Run:
+        run = self.ledger.runs.get(format_owner(kind, run_id))
+        if run is None:
+            raise NotFoundError(f"{'urgent request' if kind == 'urgent' else kind} {run_id!r} does not exist")
+        return run
+
+    def request_urgent(self, spec: UrgentSpec, principal: Principal, now_s: float) -> Run:
+        ledger = self._set_time(now_s)
+        run = runs.create_urgent_run(ledger, spec, principal.user)
+        if duplicate := runs.find_duplicate(ledger, run):
+            return duplicate
+        runs.check_urgent_quota(ledger, spec, principal)
+        runs.add_run(ledger, run)
+        handoff.open_claim(ledger, handoff.create_claim(ledger, run))
+        return run
+
+    def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
+        ledger = self._set_time(now_s)
+        return handoff.estimate_request(ledger, runs.create_urgent_run(ledger, spec, user))
+
+    def submit_job(self, spec: JobSpec, user: str, now_s: float) -> Run:
+        return runs.submit_job(self._set_time(now_s), spec, user)
+
+    def extend_run(self, run: Run, walltime_s: float, now_s: float) -> None:
+        runs.extend_run(self._set_time(now_s), run, walltime_s)
+
+    def cancel_run(self, run: Run, now_s: float) -> None:
+        ledger = self._set_time(now_s)
+        if run.owner in ledger.open_runs:
+            self._close_claim(run.owner)
+            runs.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
+
+    def submit_pilot(self, spec: PilotSpec, user: str, secret: bytes, now_s: float) -> Pilot:
+        """`secret` is 16 to 64 random bytes."""
+        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret)
+
+    def open_pilot(self, pilot: Pilot, now_s: float) -> None:
+        pilots.open_pilot(self._set_time(now_s), pilot)
+
+    def resize_pilot(self, pilot: Pilot, resize: PilotResize, now_s: float) -> None:
+        pilots.resize_pilot(self._set_time(now_s), pilot, resize)
+
+    def stop_pilot(self, pilot: Pilot, now_s: float) -> None:
+        ledger = self._set_time(now_s)
+        self._close_claim(pilot.owner)
+        pilots.stop_pilot(ledger, pilot, "stopped by a user")
+
+    def drain_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
+        return nodes.drain_nodes(self._set_time(now_s), selection)
+
+    def resume_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
+        return nodes.resume_nodes(self._set_time(now_s), selection)
+
+    def _close_claim(self, owner: str) -> None:
+        if claim := self.ledger.claims.get(owner):
+            handoff.close_claim(self.ledger, claim)

@@ -1,0 +1,137 @@
+"""The leader's working state: each stored record, with what it knows only from live connections."""
+
+import math
+from dataclasses import dataclass, field
+
+from nodelease.protocol.allocation import NodeCost, OfferKind
+from nodelease.protocol.clock import PeerClock
+from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.node import NodeReport
+from nodelease.protocol.service_host import PilotProcess
+from nodelease.scheduler.records import NodeRecord, PilotRecord, RunRecord
+
+DISCONNECTED = "the agent is not connected"
+SILENT = "the agent does not answer"
+NOT_CLEAN = "processes of the former owner remain after SIGKILL"
+
+
+@dataclass(slots=True, eq=False)
+class Node:
+    name: str
+    record: NodeRecord
+    boot_id: str | None = None  # Of the connected agent.
+    report: NodeReport | None = None  # The latest on that connection.
+    heard_time_s: float = -math.inf
+    clock: PeerClock = field(default_factory=PeerClock)
+    problem: str | None = DISCONNECTED  # Why the node is quarantined.
+    sent_version: tuple[int, int] | None = None  # (epoch, version) sent on that connection.
+    offer: "OpenOffer | None" = None
+    cost: NodeCost | None = None
+
+    @property
+    def is_clean(self) -> bool:
+        """Whether the connected agent has proven the node empty at the ledger's epoch."""
+        report = self.report
+        return report is not None and report.state == "clean" and report.epoch == self.record.epoch
+
+    @property
+    def is_usable(self) -> bool:
+        return self.problem is None and self.record.drain_reason is None
+
+    def has_labels(self, labels: dict[str, str]) -> bool:
+        return not labels or labels.items() <= self.record.description.labels.items()
+
+
+@dataclass(slots=True, eq=False)
+class Pilot:
+    name: str
+    record: PilotRecord
+    owner: str = field(init=False)
+    nodes: dict[str, Node] = field(default_factory=dict)
+    home_nodes: dict[str, Node] = field(default_factory=dict)  # Nodes whose `home` it is.
+    offers: dict[str, "OpenOffer"] = field(default_factory=dict)
+    endpoint: str | None = None  # Set while its current incarnation is connected.
+    renewed_time_s: float = -math.inf
+    opened_time_s: float = -math.inf
+    desired_node_count: int = 0
+    next_offer_times_s: dict[OfferKind, float] = field(default_factory=dict)
+    offer_backoffs_s: dict[OfferKind, float] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.owner = format_owner("pilot", self.name)
+
+    def list_kept_nodes(self) -> list[Node]:
+        """Return its nodes that are neither loans nor named by a reclaim."""
+        return [
+            node
+            for node in self.nodes.values()
+            if node.record.loan_id is None and node.record.reclaim_time_s is None
+        ]
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    owner: str
+    record: RunRecord
+    nodes: dict[str, Node] = field(default_factory=dict)
+    ranks: dict[str, int] = field(default_factory=dict)  # Of each node whose command has not ended.
+    starting_rank_count: int = 0
+    node_list: str = ""
+
+    @property
+    def deadline_time_s(self) -> float:
+        urgent = self.record.urgent
+        return self.record.submit_time_s + urgent.spec.deadline_s if urgent else math.inf
+
+
+@dataclass(slots=True, eq=False)
+class OpenOffer:
+    id: str
+    pilot: Pilot
+    kind: OfferKind
+    nodes: dict[str, Node]  # A rescinded node is removed.
+    expiry_time_s: float
+    return_time_s: float | None = None
+
+
+@dataclass(slots=True, eq=False)
+class Claim:
+    """One handoff: the nodes that are being freed for `recipient`."""
+
+    recipient: Pilot | Run
+    node_count: int
+    min_node_count: int
+    labels: dict[str, str]
+    start_time_s: float  # The earliest commit.
+    kill_time_s: float  # The latest SIGKILL of a victim.
+    cutoff_time_s: float  # The latest commit.
+    stall_timeout_s: float
+    is_urgent: bool
+    nodes: dict[str, Node] = field(default_factory=dict)
+    # A claimed node is in at most one of the next three.
+    asked: dict[str, Node] = field(default_factory=dict)  # It owes a report.
+    ready: dict[str, Node] = field(default_factory=dict)  # It is clean.
+    failed: dict[str, Node] = field(default_factory=dict)  # It needs a substitute, but may still recover.
+    progress_time_s: float = -math.inf
+    asked_step: int = -1  # The step whose output carries the latest question to a node.
+    next_selection_time_s: float = -math.inf
+    is_reprobed: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class Reservation:
+    """The nodes for the first waiting job or pilot."""
+
+    owner: str
+    due_time_s: float  # When all of them are available.
+    nodes: dict[str, Node]
+    surplus_nodes: dict[str, Node]  # Those that pilots hold above their `nodes`.
+    is_firm: bool  # False while `due_time_s` is only a bound that depends on an open handoff.
+
+
+@dataclass(slots=True, eq=False)
+class ServiceHost:
+    name: str
+    boot_id: str
+    heard_time_s: float = -math.inf
+    running: frozenset[PilotProcess] = frozenset()

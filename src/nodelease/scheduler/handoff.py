@@ -1,0 +1,323 @@
+"""Handoffs: intent, reclaim, revocation, proof of cleanliness, substitution, and one commit."""
+
+import math
+
+from nodelease.protocol.allocation import Propose
+from nodelease.protocol.node import Probe
+from nodelease.protocol.resources import UrgentEstimate
+from nodelease.scheduler.entities import NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.pilots import enforce_node_limit, reclaim_nodes, start_pilot
+from nodelease.scheduler.runs import end_run, note_step, start_run
+from nodelease.scheduler.victims import Selection, select_nodes
+
+MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
+MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
+SELECTION_INTERVAL_S = 0.25  # Between searches for nodes while a request is short of them.
+MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
+QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
+
+
+def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -> Claim:
+    """Return the claim of `recipient`, without nodes. An urgent request states its own grace."""
+    spec = recipient.record.spec
+    claim = Claim(
+        recipient,
+        node_count=spec.nodes,
+        min_node_count=spec.nodes,
+        labels=spec.labels,
+        start_time_s=ledger.now_s,
+        kill_time_s=ledger.now_s + grace_s,
+        cutoff_time_s=ledger.now_s + grace_s + QUEUED_CLAIM_TIMEOUT_S,
+        stall_timeout_s=ledger.timeouts.substitution_timeout_s,
+        is_urgent=False,
+        progress_time_s=ledger.now_s,
+    )
+    if isinstance(recipient, Run) and recipient.record.urgent:
+        request = recipient.record.urgent.spec
+        window_s = request.deadline_s - request.start_after_s
+        grace_s = window_s / 4 if request.grace_s is None else request.grace_s
+        claim.is_urgent, claim.min_node_count = True, request.min_nodes or request.nodes
+        claim.start_time_s = recipient.record.submit_time_s + request.start_after_s
+        claim.kill_time_s = claim.start_time_s + min(grace_s, window_s - min(MAX_KILL_MARGIN_S, window_s / 2))
+        claim.cutoff_time_s = recipient.deadline_time_s - min(MAX_COMMIT_MARGIN_S, window_s / 10)
+    return claim
+
+
+def recover_claims(ledger: Ledger) -> None:
+    """Resume the stored intents. No proof from before the election counts."""
+    for recipient in ledger.owners.values():
+        if recipient.record.state == "starting":
+            ledger.claims[recipient.owner] = create_claim(ledger, recipient, ledger.policy.reclaim_grace_s)
+    for node in ledger.nodes.values():
+        if node.record.claimant is not None:
+            claim = ledger.claims[node.record.claimant]
+            claim.nodes[node.name] = node
+            ledger.ask_node(node, claim)
+
+
+def open_claim(ledger: Ledger, claim: Claim) -> None:
+    recipient = claim.recipient
+    ledger.claims[recipient.owner] = claim
+    ledger.waiting.pop(recipient.owner, None)
+    recipient.record.state = "starting"
+    ledger.save(recipient.record)
+
+
+def close_claim(ledger: Ledger, claim: Claim) -> None:
+    """Give back the nodes that `claim` still has. A pilot keeps those that are not fenced yet."""
+    owner = claim.recipient.owner
+    pilots = {pilot: None for node in claim.nodes.values() if (pilot := ledger.get_pilot_of(node))}
+    for node in list(claim.nodes.values()):
+        ledger.unclaim_node(node)
+        ledger.cancel_reclaim(node)
+    del ledger.claims[owner]
+    ledger.cancel_timer(f"claim/{owner}")
+    ledger.request_plan()
+    for pilot in pilots:
+        enforce_node_limit(ledger, pilot)
+
+
+def take_nodes(ledger: Ledger, claim: Claim, selection: Selection) -> None:
+    """Set the selected nodes aside for `claim`, and start to free them."""
+    recipient = claim.recipient
+    latest_kill_time_s = max(claim.kill_time_s, ledger.now_s)
+    pilots = {pilot: None for node in selection.nodes if (pilot := ledger.get_pilot_of(node))}
+    surplus_counts = {pilot: len(pilot.list_kept_nodes()) - pilot.record.spec.nodes for pilot in pilots}
+    for node in selection.nodes:
+        record = node.record
+        ledger.claim_node(node, claim)
+        ledger.ask_node(node, claim)
+        pilot = ledger.get_pilot_of(node)
+        if pilot and claim.is_urgent and record.loan_id is None and record.reclaim_time_s is None:
+            surplus_counts[pilot] -= 1
+            if surplus_counts[pilot] < 0:
+                ledger.set_home(node, pilot)
+        elif record.owner is None and not node.is_clean and record.kill_time_s > latest_kill_time_s:
+            record.kill_time_s = latest_kill_time_s
+            ledger.update_node_terms(node)
+    reclaimable = [node for node in selection.nodes if node not in selection.ending_nodes]
+    victims = reclaim_nodes(
+        ledger, reclaimable, selection.kill_time_s, latest_kill_time_s, f"for {recipient.owner}"
+    )
+    for node in selection.nodes:
+        if node.sent_version == (node.record.epoch, node.record.version):
+            ledger.send("agent", node.name, Probe())
+    if isinstance(recipient, Run) and (urgent := recipient.record.urgent):
+        urgent.estimated_waste_slot_s += selection.waste_slot_s
+        for pilot, nodes in victims.items():
+            urgent.reclaimed_node_counts[pilot.name] = urgent.reclaimed_node_counts.get(pilot.name, 0) + len(
+                nodes
+            )
+        note_step(ledger, recipient, "planned")
+        ledger.save(recipient.record)
+
+
+def note_report(ledger: Ledger, claim: Claim, node: Node) -> None:
+    """Apply the latest report of a claimed node."""
+    report, name = node.report, node.name
+    if not node.is_usable:
+        fail_node(ledger, claim, node)
+    elif report is not None and report.epoch >= node.record.epoch and name not in claim.ready:
+        if node.is_clean or name in claim.asked:
+            claim.progress_time_s = ledger.now_s
+        claim.asked.pop(name, None)
+        claim.failed.pop(name, None)
+        if node.is_clean:
+            claim.ready[name] = node
+
+
+def fail_node(ledger: Ledger, claim: Claim, node: Node) -> None:
+    """Stop counting on `node`. If it is fenced and proves itself clean in time, it still counts."""
+    claim.next_selection_time_s = -math.inf
+    if node.record.owner is not None or node.record.drain_reason is not None:
+        ledger.unclaim_node(node)
+        ledger.cancel_reclaim(node)
+    else:
+        claim.asked.pop(node.name, None)
+        claim.ready.pop(node.name, None)
+        claim.failed[node.name] = node
+
+
+def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
+    """Swap each reclaimed node for the proposed one, if that is just as available."""
+    for name, replacement_name in proposal.replacements.items():
+        node, replacement = pilot.nodes.get(name), pilot.nodes.get(replacement_name)
+        if node is None or replacement is None or node.record.claimant is None:
+            continue
+        claim, kill_time_s = ledger.claims[node.record.claimant], node.record.reclaim_time_s
+        record = replacement.record
+        if (
+            kill_time_s is not None
+            and (record.claimant, record.loan_id, record.reclaim_time_s) == (None, None, None)
+            and replacement.is_usable
+            and replacement.has_labels(claim.labels)
+        ):
+            ledger.set_home(replacement, pilot if node.record.home else None)
+            ledger.unclaim_node(node)
+            ledger.cancel_reclaim(node)
+            ledger.claim_node(replacement, claim)
+            ledger.ask_node(replacement, claim)
+            ledger.send("agent", replacement.name, Probe())
+            ledger.reclaim_node(replacement, pilot, kill_time_s)
+            ledger.record_event("swapped", pilot.owner, [node, replacement], detail=f"{replacement.name} goes")
+    ledger.changed_pilots[pilot.name] = pilot
+
+
+def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
+    claim = create_claim(ledger, run)
+    selection = select_nodes(ledger, claim, claim.node_count)
+    counts: dict[str, int] = {}
+    for node in selection.nodes:
+        if node not in selection.ending_nodes and (pilot := ledger.get_pilot_of(node)):
+            counts[pilot.name] = counts.get(pilot.name, 0) + 1
+    ready_time_s = max([selection.kill_time_s, *(node.record.end_time_s for node in selection.ending_nodes)])
+    is_feasible = len(selection.nodes) >= claim.min_node_count
+    return UrgentEstimate(
+        is_feasible,
+        len(selection.nodes),
+        ready_time_s - ledger.now_s,
+        selection.waste_slot_s,
+        counts,
+        None if is_feasible else _explain_shortage(ledger, claim, len(selection.nodes)),
+    )
+
+
+def _explain_shortage(ledger: Ledger, claim: Claim, secured_count: int) -> str:
+    nodes = [node for node in ledger.nodes.values() if node.has_labels(claim.labels)]
+    unusable_count = sum(not node.is_usable for node in nodes)
+    return (
+        f"only {secured_count} of the required {claim.min_node_count} nodes can be had by the deadline: "
+        f"the cluster has {len(nodes)}{' with these labels' if claim.labels else ''}, of which "
+        f"{unusable_count} are quarantined or drained and {len(nodes) - unusable_count - secured_count} "
+        "are held by batch jobs, loans, other urgent requests or pilots' minimums, or are not clean yet"
+    )
+
+
+def advance_claims(ledger: Ledger) -> None:
+    """Take the next step of every open handoff, the earliest cut-off first."""
+    claims = sorted(ledger.claims.values(), key=lambda claim: (not claim.is_urgent, claim.cutoff_time_s))
+    for claim in claims:
+        _advance_claim(ledger, claim)
+
+
+def _advance_claim(ledger: Ledger, claim: Claim) -> None:
+    now_s = ledger.now_s
+    if claim.asked_step >= ledger.step - 1:
+        # The question was just sent, or is not sent yet: the time of a commit is not the node's delay.
+        claim.progress_time_s = now_s
+    elif now_s >= claim.progress_time_s + claim.stall_timeout_s:
+        _fail_overdue_nodes(ledger, claim)
+
+    if now_s >= claim.cutoff_time_s:
+        is_in_time = not isinstance(claim.recipient, Run) or now_s < claim.recipient.deadline_time_s
+        if is_in_time and len(claim.ready) >= claim.min_node_count:
+            _commit_claim(ledger, claim)
+        else:
+            _abandon_claim(ledger, claim, len(claim.ready) if is_in_time else 0)
+        return
+
+    shortage = claim.node_count - len(claim.nodes) + len(claim.failed)
+    if shortage > 0 and not claim.is_urgent:
+        _abandon_claim(ledger, claim, len(claim.ready))
+        return
+    if shortage > 0 and now_s >= claim.next_selection_time_s and not _select_more(ledger, claim, shortage):
+        return
+
+    expected_count = min(claim.node_count, len(claim.nodes) - len(claim.failed))
+    is_complete = len(claim.ready) >= max(expected_count, claim.min_node_count)
+    if is_complete and now_s >= claim.start_time_s and not _reprobe_nodes(ledger, claim):
+        _commit_claim(ledger, claim)
+        return
+
+    wake_times_s = [claim.cutoff_time_s, claim.start_time_s, claim.next_selection_time_s]
+    wake_times_s.append(claim.progress_time_s + claim.stall_timeout_s)
+    wake_time_s = now_s if claim.asked_step == ledger.step else min(t for t in wake_times_s if t > now_s)
+    ledger.set_timer(f"claim/{claim.recipient.owner}", wake_time_s, lambda: None)
+
+
+def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
+    """Add nodes to an urgent claim, and return False if the request is refused instead."""
+    claim.next_selection_time_s = ledger.now_s + SELECTION_INTERVAL_S
+    selection = select_nodes(ledger, claim, shortage)
+    secured_count = claim.node_count - shortage + len(selection.nodes)
+    if secured_count < claim.node_count and _count_unreported_nodes(ledger) > 0:
+        is_time_left = ledger.now_s + 2 * SELECTION_INTERVAL_S < claim.cutoff_time_s - claim.stall_timeout_s
+        if is_time_left and secured_count + _count_unreported_nodes(ledger) >= claim.min_node_count:
+            return True
+    if secured_count >= claim.min_node_count:
+        take_nodes(ledger, claim, selection)
+    elif not claim.nodes:
+        _abandon_claim(ledger, claim, secured_count)
+        return False
+    return True
+
+
+def _count_unreported_nodes(ledger: Ledger) -> int:
+    """Return how many nodes a new leader may still hear from, so that it refuses nothing for their lack."""
+    if ledger.now_s > ledger.elected_time_s + ledger.timeouts.heartbeat_interval_s:
+        return 0
+    return sum(node.heard_time_s == -math.inf for node in ledger.nodes.values())
+
+
+def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
+    overdue_time_s = ledger.now_s - claim.stall_timeout_s
+    failed_nodes = []
+    for node in claim.nodes.values():
+        if node.name in claim.asked:
+            node.problem = node.problem or SILENT
+        elif node.name in claim.ready or node.name in claim.failed:
+            continue
+        elif node.record.owner is None and node.record.kill_time_s <= overdue_time_s:
+            node.problem = NOT_CLEAN
+        else:
+            continue
+        failed_nodes.append(node)
+    for node in failed_nodes:
+        fail_node(ledger, claim, node)
+    claim.progress_time_s = ledger.now_s
+    if failed_nodes:
+        ledger.record_event("quarantined", claim.recipient.owner, failed_nodes, detail="not clean in time")
+        if len(failed_nodes) > len(claim.ready):
+            # Most nodes are late, so the cause may be overload, which more victims would only add to.
+            claim.stall_timeout_s *= 2
+
+
+def _reprobe_nodes(ledger: Ledger, claim: Claim) -> bool:
+    """Ask the nodes whose proof is old whether they are still alive, once, and return True if any is."""
+    if claim.is_reprobed or ledger.now_s + 2 * claim.stall_timeout_s >= claim.cutoff_time_s:
+        return False
+    claim.is_reprobed = True
+    nodes = [node for node in claim.ready.values() if node.heard_time_s < ledger.now_s - MAX_PROOF_AGE_S]
+    for node in nodes:
+        ledger.ask_node(node, claim)
+        ledger.send("agent", node.name, Probe())
+    return bool(nodes)
+
+
+def _commit_claim(ledger: Ledger, claim: Claim) -> None:
+    recipient = claim.recipient
+    nodes = sorted(list(claim.ready.values())[: claim.node_count], key=lambda node: node.name)
+    epoch = ledger.issue_epoch()
+    if isinstance(recipient, Run):
+        start_run(ledger, recipient, nodes, epoch)
+    else:
+        start_pilot(ledger, recipient, nodes, epoch)
+    close_claim(ledger, claim)
+    ledger.record_event("granted", recipient.owner, nodes, epoch)
+
+
+def _abandon_claim(ledger: Ledger, claim: Claim, secured_count: int) -> None:
+    """Refuse an urgent request, or return a job or a pilot to its position in the queue."""
+    recipient = claim.recipient
+    close_claim(ledger, claim)
+    if isinstance(recipient, Run) and recipient.record.urgent:
+        recipient.record.urgent.secured_node_count = secured_count
+        reason = _explain_shortage(ledger, claim, secured_count)
+        if ledger.now_s >= recipient.deadline_time_s:
+            reason = f"deadline_s={recipient.record.urgent.spec.deadline_s} passed before the commit"
+        end_run(ledger, recipient, "refused", reason)
+    else:
+        recipient.record.state = "queued"
+        ledger.save(recipient.record)
+        ledger.waiting[recipient.owner] = recipient

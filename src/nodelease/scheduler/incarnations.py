@@ -1,0 +1,119 @@
+"""Pilot processes: their leases, and their placement on service hosts."""
+
+from collections import Counter
+
+import msgspec
+
+from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
+from nodelease.scheduler.entities import Pilot, ServiceHost
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import Incarnation
+
+STARTUP_LEASE_COUNT = 6  # A running process has this many lease durations for its first renewal.
+MIN_RESTART_INTERVAL_S = 1.0
+
+
+def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
+    """Start a process for `pilot` if it needs one and has none, on the least loaded service host."""
+    record = pilot.record
+    hosts = [
+        host
+        for host in ledger.service_hosts.values()
+        if ledger.now_s - host.heard_time_s < ledger.timeouts.node_timeout_s
+    ]
+    if record.incarnation is not None or not record.needs_process or not hosts:
+        return
+    loads = Counter(p.record.incarnation.service_host for p in ledger.pilots.values() if p.record.incarnation)
+    suspect_hosts = {predecessor.service_host for predecessor in record.predecessors}
+    host = min(hosts, key=lambda host: (host.name in suspect_hosts, loads[host.name], host.name))
+    # Like an epoch, the number is never issued twice, also after a backup is restored.
+    record.incarnation_number = max(record.incarnation_number, ledger.generation_base) + 1
+    record.incarnation = Incarnation(record.incarnation_number, host.name, host.boot_id, ledger.now_s)
+    ledger.changed_service_hosts[host.name] = None
+    for node in pilot.nodes.values():
+        ledger.update_node_terms(node)
+    ledger.mark_pilot(pilot)
+    ledger.record_event("process_started", pilot.owner, detail=f"on {host.name}")
+    set_lease_timer(ledger, pilot)
+
+
+def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool) -> None:
+    """Fence the current incarnation, and start the next if the pilot needs one."""
+    record = pilot.record
+    incarnation, record.incarnation = record.incarnation, None
+    if incarnation is None:
+        return
+    if not is_dead:
+        record.predecessors.append(msgspec.structs.replace(incarnation, since_time_s=ledger.now_s))
+    pilot.endpoint = None
+    ledger.fenced_pilots.append(PilotProcess(pilot.name, incarnation.number))
+    ledger.changed_service_hosts[incarnation.service_host] = None
+    ledger.mark_pilot(pilot)
+    ledger.record_event("process_ended", pilot.owner, detail=reason)
+    restart_time_s = max(ledger.now_s, incarnation.since_time_s + MIN_RESTART_INTERVAL_S)
+    ledger.set_timer(f"lease/{pilot.name}", restart_time_s, lambda: start_incarnation(ledger, pilot))
+
+
+def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
+    lease_s = ledger.timeouts.pilot_lease_s
+
+    def check_lease() -> None:
+        incarnation = pilot.record.incarnation
+        if incarnation is None:
+            return
+        host = ledger.service_hosts.get(incarnation.service_host)
+        is_starting = (
+            pilot.renewed_time_s < incarnation.since_time_s
+            and ledger.now_s < incarnation.since_time_s + STARTUP_LEASE_COUNT * lease_s
+            and incarnation.since_time_s >= ledger.elected_time_s
+            and host is not None
+            and PilotProcess(pilot.name, incarnation.number) in host.running
+        )
+        if is_starting:
+            set_lease_timer(ledger, pilot)
+        else:
+            end_incarnation(ledger, pilot, f"no renewal for pilot_lease_s={lease_s}", is_dead=False)
+
+    ledger.set_timer(f"lease/{pilot.name}", ledger.now_s + lease_s, check_lease)
+
+
+def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceReport) -> None:
+    host.heard_time_s, host.running = ledger.now_s, frozenset(report.running)
+    timeouts = ledger.timeouts
+    # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.
+    harmless_since_s = ledger.now_s - timeouts.outage_limit_s - timeouts.node_lease_s - timeouts.lease_margin_s
+    for pilot in ledger.pilots.values():
+        record = pilot.record
+        current = record.incarnation
+        if current is None:
+            if not ledger.has_timer(f"lease/{pilot.name}"):
+                start_incarnation(ledger, pilot)
+        elif current.service_host == host.name:
+            if current.boot_id != host.boot_id:
+                end_incarnation(ledger, pilot, f"service host {host.name} restarted", is_dead=True)
+            elif PilotProcess(pilot.name, current.number) in report.exited:
+                end_incarnation(ledger, pilot, "the process exited", is_dead=True)
+        predecessors = [
+            predecessor
+            for predecessor in record.predecessors
+            if predecessor.since_time_s > harmless_since_s
+            and (
+                predecessor.service_host != host.name
+                or PilotProcess(pilot.name, predecessor.number) in host.running
+            )
+        ]
+        if predecessors != record.predecessors:
+            record.predecessors = predecessors
+            ledger.mark_pilot(pilot)
+
+
+def build_run_pilots(ledger: Ledger, host: ServiceHost) -> RunPilots:
+    return RunPilots(
+        host.boot_id,
+        [
+            PilotProcess(pilot.name, incarnation.number)
+            for pilot in ledger.pilots.values()
+            if (incarnation := pilot.record.incarnation)
+            and (incarnation.service_host, incarnation.boot_id) == (host.name, host.boot_id)
+        ],
+    )

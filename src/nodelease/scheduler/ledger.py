@@ -1,0 +1,318 @@
+"""The ownership ledger: the leader's state, its indexes, and the only transitions of a node's ownership.
+
+    owned(A, e) -> reclaimed -> fenced(e') -> clean -> owned(B, e'')
+
+A transition changes memory at once and notes what to store and whom to tell. `Scheduler.run_step` turns
+those notes into an `Output`.
+"""
+
+import heapq
+import itertools
+import math
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Literal
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.identifiers import get_generation_base
+from nodelease.protocol.message import Message
+from nodelease.protocol.service_host import PilotProcess
+from nodelease.scheduler.entities import Claim, Node, OpenOffer, Pilot, Reservation, Run, ServiceHost
+from nodelease.scheduler.records import (
+    CounterRecord,
+    EventRecord,
+    NodeRecord,
+    OfferRecord,
+    PilotRecord,
+    Record,
+    RunRecord,
+)
+
+PeerRole = Literal["agent", "pilot", "service"]
+EVENTS_TOPIC = "events"
+MIN_TIMER_SWEEP_SIZE = 1024
+
+
+class InvalidTransitionError(NodeleaseError):
+    """A bug would have broken exclusive ownership. The leader stops before it stores or sends anything."""
+
+
+class Ledger:
+    def __init__(self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float) -> None:
+        self.config, self.timeouts, self.policy = config, config.timeouts, config.policy
+        self.term, self.generation_base = term, get_generation_base(term)
+        self.offer_numbers = itertools.count(1)
+        self.now_s = self.elected_time_s = now_s
+        self.counters = CounterRecord()
+        self.nodes: dict[str, Node] = {}
+        self.pilots: dict[str, Pilot] = {}
+        self.runs: dict[str, Run] = {}  # By owner.
+        self.offer_outcomes: OrderedDict[str, OfferRecord] = OrderedDict()
+        self.events: deque[EventRecord] = deque()
+        self.service_hosts: dict[str, ServiceHost] = {}  # Connected ones.
+        self.claims: dict[str, Claim] = {}  # By owner.
+        self.reservation: Reservation | None = None
+        self.is_contended = False
+        # Indexes.
+        self.owners: dict[str, Pilot | Run] = {}
+        self.unowned_nodes: dict[str, Node] = {}
+        self.waiting: dict[str, Pilot | Run] = {}  # Queued, by owner.
+        self.running_pilots: dict[str, Pilot] = {}
+        self.open_runs: dict[str, Run] = {}
+        self.ended_runs: deque[Run] = deque()
+        self.heard_nodes: OrderedDict[str, Node] = OrderedDict()  # Least recently heard first.
+        self.needs_plan = True
+        self._timer_heap: list[tuple[float, int, str]] = []
+        self._timers: dict[str, tuple[float, int, Callable[[], None]]] = {}
+        self._timer_ids = itertools.count()
+        self.step = 0
+        self.start_step()
+        self._load_records(records)
+
+    def start_step(self) -> None:
+        """Start collecting what the next step outputs."""
+        self.step += 1
+        self.fenced_pilots: list[PilotProcess] = []
+        self.changed_records: dict[Record, None] = {}
+        self.deleted_keys: list[str] = []
+        self.changed_nodes: dict[str, Node] = {}
+        self.changed_pilots: dict[str, Pilot] = {}
+        self.changed_service_hosts: dict[str, None] = {}
+        self.changed_topics: dict[str, None] = {}
+        self.messages: list[tuple[PeerRole, str, Message]] = []
+
+    def _load_records(self, records: Iterable[Record]) -> None:
+        ordered_records = sorted(records, key=lambda record: getattr(record, "sequence", math.inf))
+        for record in ordered_records:
+            match record:
+                case CounterRecord():
+                    self.counters = record
+                case PilotRecord():
+                    pilot = Pilot(record.spec.name, record)
+                    self.pilots[pilot.name] = self.owners[pilot.owner] = pilot
+                case RunRecord():
+                    self.runs[record.owner] = self.owners[record.owner] = Run(record.owner, record)
+                case OfferRecord():
+                    self.offer_outcomes[record.id] = record
+                case EventRecord():
+                    self.events.append(record)
+                case NodeRecord():
+                    node = self.nodes[record.name] = Node(record.name, record)
+                    holder = self.owners[record.owner].nodes if record.owner else self.unowned_nodes
+                    holder[node.name] = node
+                    if record.home:
+                        self.pilots[record.home].home_nodes[node.name] = node
+        self.counters.epoch = max(self.counters.epoch, self.generation_base)
+
+    def save(self, record: Record) -> None:
+        self.changed_records[record] = None
+
+    def delete(self, record: Record) -> None:
+        self.changed_records.pop(record, None)
+        self.deleted_keys.append(record.key)
+
+    def send(self, role: PeerRole, name: str, message: Message) -> None:
+        self.messages.append((role, name, message))
+
+    def issue_epoch(self) -> int:
+        self.counters.epoch += 1
+        self.save(self.counters)
+        return self.counters.epoch
+
+    def issue_sequence(self) -> int:
+        self.counters.sequence += 1
+        self.save(self.counters)
+        return self.counters.sequence
+
+    def record_event(
+        self,
+        kind: str,
+        owner: str | None,
+        nodes: Iterable[Node] = (),
+        epoch: int | None = None,
+        detail: str = "",
+    ) -> None:
+        names = [node.name for node in nodes]
+        event = EventRecord(self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail)
+        self.events.append(event)
+        self.save(event)
+        self.changed_topics[EVENTS_TOPIC] = None
+        if len(self.events) > self.policy.history_event_count:
+            self.delete(self.events.popleft())
+
+    def set_timer(self, key: str, time_s: float, callback: Callable[[], None]) -> None:
+        """Call `callback` at `time_s`, in place of an earlier timer with the same `key`."""
+        timer_id = next(self._timer_ids)
+        self._timers[key] = (time_s, timer_id, callback)
+        heapq.heappush(self._timer_heap, (time_s, timer_id, key))
+        if len(self._timer_heap) > max(MIN_TIMER_SWEEP_SIZE, 2 * len(self._timers)):
+            self._timer_heap = sorted((timer[0], timer[1], key) for key, timer in self._timers.items())
+
+    def cancel_timer(self, key: str) -> None:
+        self._timers.pop(key, None)
+
+    def has_timer(self, key: str) -> bool:
+        return key in self._timers
+
+    def get_next_timer_s(self) -> float:
+        heap = self._timer_heap
+        while heap and (heap[0][2] not in self._timers or self._timers[heap[0][2]][1] != heap[0][1]):
+            heapq.heappop(heap)
+        return heap[0][0] if heap else math.inf
+
+    def fire_timers(self) -> None:
+        while self.get_next_timer_s() <= self.now_s:
+            self._timers.pop(heapq.heappop(self._timer_heap)[2])[2]()
+
+    def request_plan(self) -> None:
+        self.needs_plan = True
+
+    def get_pilot_of(self, node: Node) -> Pilot | None:
+        holder = self.owners[node.record.owner] if node.record.owner else None
+        return holder if isinstance(holder, Pilot) else None
+
+    def get_output_path(self, run: Run, rank: int) -> Path:
+        directory_name = f"{run.owner.replace(':', '-')}-{run.record.sequence}"
+        return Path(self.config.output_directory, "runs", directory_name, f"{rank}.log")
+
+    def mark_node(self, node: Node) -> None:
+        """Store the node's record, and tell its agent and its pilot."""
+        self.changed_records[node.record] = None
+        self.changed_nodes[node.name] = node
+        self.needs_plan = True
+        if pilot := self.get_pilot_of(node):
+            self.changed_pilots[pilot.name] = pilot
+
+    def mark_pilot(self, pilot: Pilot) -> None:
+        self.save(pilot.record)
+        self.changed_pilots[pilot.name] = pilot
+        self.changed_topics[pilot.owner] = None
+        self.needs_plan = True
+
+    def mark_run(self, run: Run) -> None:
+        self.save(run.record)
+        self.changed_topics[run.owner] = None
+        self.needs_plan = True
+
+    def set_home(self, node: Node, pilot: Pilot | None) -> None:
+        if node.record.home:
+            del self.pilots[node.record.home].home_nodes[node.name]
+        elif pilot is None:
+            return
+        node.record.home = pilot.name if pilot else None
+        if pilot:
+            pilot.home_nodes[node.name] = node
+        self.save(node.record)
+        self.needs_plan = True
+
+    def rescind_offer(self, node: Node) -> None:
+        offer, node.offer = node.offer, None
+        if offer is not None:
+            del offer.nodes[node.name]
+            self.changed_pilots[offer.pilot.name] = offer.pilot
+
+    def close_offer(self, offer: OpenOffer) -> None:
+        for node in list(offer.nodes.values()):
+            self.rescind_offer(node)
+        del offer.pilot.offers[offer.id]
+        self.cancel_timer(f"offer/{offer.id}")
+        self.needs_plan = True
+
+    def claim_node(self, node: Node, claim: Claim) -> None:
+        self.unclaim_node(node)
+        self.rescind_offer(node)
+        node.record.claimant = claim.recipient.owner
+        claim.nodes[node.name] = node
+        self.mark_node(node)
+
+    def unclaim_node(self, node: Node) -> None:
+        if node.record.claimant is not None:
+            claim = self.claims[node.record.claimant]
+            for index in (claim.nodes, claim.asked, claim.ready, claim.failed):
+                index.pop(node.name, None)
+            node.record.claimant = None
+            self.mark_node(node)
+
+    def reclaim_node(self, node: Node, pilot: Pilot, kill_time_s: float) -> None:
+        """Tell `pilot` to drain `node`, and fence it when the pilot's notice period starts."""
+        record = node.record
+        record.reclaim_time_s = min(kill_time_s, record.reclaim_time_s or math.inf)
+        self.mark_node(node)
+        self.set_node_timer(node, pilot)
+
+    def cancel_reclaim(self, node: Node) -> None:
+        pilot = self.get_pilot_of(node)
+        if pilot and node.record.reclaim_time_s is not None and node.record.drain_reason is None:
+            node.record.reclaim_time_s = None
+            self.set_home(node, None)
+            self.mark_node(node)
+            self.set_node_timer(node, pilot)
+
+    def set_node_timer(self, node: Node, pilot: Pilot) -> None:
+        """Schedule the end of a reclaim or a loan. Every other ownership ends with its owner."""
+        record, key = node.record, f"node/{node.name}"
+        if (kill_time_s := record.reclaim_time_s) is not None:
+            spec = pilot.record.spec
+
+            def fence_reclaimed_node() -> None:
+                self.fence_node(node, kill_time_s, spec.signal_number)
+
+            if kill_time_s - spec.notice_s <= self.now_s:
+                fence_reclaimed_node()
+            else:
+                self.set_timer(key, kill_time_s - spec.notice_s, fence_reclaimed_node)
+        elif record.loan_id is not None:
+            self.set_timer(key, record.end_time_s, lambda: self.fence_node(node, self.now_s))
+        else:
+            self.cancel_timer(key)
+
+    def fence_node(self, node: Node, kill_time_s: float, signal_number: int = 15) -> None:
+        """End the node's ownership. Its processes get `signal_number` now and SIGKILL at `kill_time_s`."""
+        record = node.record
+        self.mark_node(node)
+        self.rescind_offer(node)
+        self.cancel_timer(f"node/{node.name}")
+        if record.owner is not None:
+            del self.owners[record.owner].nodes[node.name]
+            kill_time_s = min(kill_time_s, record.end_time_s)
+        record.former_owner, record.owner = record.owner, None
+        record.epoch, record.version = self.issue_epoch(), 0
+        record.loan_id = record.reclaim_time_s = node.cost = None
+        record.signal_time_s, record.kill_time_s = self.now_s, max(kill_time_s, self.now_s)
+        record.signal_number = signal_number
+        self.unowned_nodes[node.name] = node
+        if record.claimant is not None:
+            self.ask_node(node, self.claims[record.claimant])
+
+    def ask_node(self, node: Node, claim: Claim) -> None:
+        """Note that `claim` waits for a report from `node`."""
+        if node.name not in claim.failed:
+            claim.ready.pop(node.name, None)
+            claim.asked[node.name] = node
+            claim.asked_step = self.step
+
+    def grant_node(
+        self, node: Node, holder: Pilot | Run, epoch: int, end_time_s: float, loan_id: str | None = None
+    ) -> None:
+        record = node.record
+        if record.owner is not None or not node.is_clean or node.boot_id is None or epoch <= record.epoch:
+            raise InvalidTransitionError(f"cannot grant {record} to {holder.owner} with {node.report=}")
+        self.unclaim_node(node)
+        self.rescind_offer(node)
+        if isinstance(holder, Pilot) or holder.record.urgent is None:
+            self.set_home(node, None)
+        record.owner, record.former_owner, record.boot_id = holder.owner, None, node.boot_id
+        record.epoch, record.version = epoch, 0
+        record.end_time_s, record.loan_id = end_time_s, loan_id
+        del self.unowned_nodes[node.name]
+        holder.nodes[node.name] = node
+        self.mark_node(node)
+        if isinstance(holder, Pilot):
+            self.set_node_timer(node, holder)
+
+    def update_node_terms(self, node: Node) -> None:
+        """Send the grant or the revocation of the current epoch again, with its changed terms."""
+        node.record.version += 1
+        self.mark_node(node)

@@ -1,0 +1,190 @@
+"""Agents: what their reports change, and the grant or revocation that each should have."""
+
+from nodelease.protocol.clock import PeerClock
+from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.node import AgentHello, Grant, NodeReport, RankCommand, RenewNode, Revoke
+from nodelease.protocol.resources import NodeSelection
+from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Node, Pilot, Run
+from nodelease.scheduler.handoff import fail_node, note_report
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.pilots import derive_credential, reclaim_nodes
+from nodelease.scheduler.records import NodeRecord
+from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs
+
+RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
+
+
+def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
+    node = ledger.nodes.get(name)
+    if node is None:
+        node = ledger.nodes[name] = Node(name, NodeRecord(name, hello.description))
+        ledger.fence_node(node, ledger.now_s)
+    elif node.boot_id is not None:
+        disconnect_agent(ledger, node)
+    node.boot_id, node.clock = hello.boot_id, PeerClock()
+    if node.record.description != hello.description:
+        node.record.description = hello.description
+        ledger.mark_node(node)
+
+
+def disconnect_agent(ledger: Ledger, node: Node) -> None:
+    node.boot_id = node.report = node.sent_version = None
+    _quarantine_node(ledger, node, DISCONNECTED)
+
+
+def _quarantine_node(ledger: Ledger, node: Node, problem: str) -> None:
+    """Give the node to nobody until it reports. Silence ends no ownership: its owner may still reach it."""
+    if node.problem is None:
+        ledger.record_event("quarantined", node.record.owner, [node], detail=problem)
+    node.problem = problem
+    ledger.heard_nodes.pop(node.name, None)
+    ledger.rescind_offer(node)
+    ledger.request_plan()
+    if node.record.claimant is not None:
+        fail_node(ledger, ledger.claims[node.record.claimant], node)
+    set_silent_run_timer(ledger)
+
+
+def set_silent_run_timer(ledger: Ledger) -> None:
+    def check_runs() -> None:
+        end_silent_runs(ledger)
+        if any(ledger.nodes[name].problem for run in ledger.open_runs.values() for name in run.ranks):
+            set_silent_run_timer(ledger)
+
+    if not ledger.has_timer("silent_runs"):
+        ledger.set_timer("silent_runs", ledger.now_s + ledger.timeouts.node_timeout_s, check_runs)
+
+
+def _quarantine_silent_nodes(ledger: Ledger) -> None:
+    while ledger.heard_nodes:
+        node = next(iter(ledger.heard_nodes.values()))
+        timeout_time_s = node.heard_time_s + ledger.timeouts.node_timeout_s
+        if timeout_time_s > ledger.now_s:
+            ledger.set_timer("silent_nodes", timeout_time_s, lambda: _quarantine_silent_nodes(ledger))
+            return
+        _quarantine_node(ledger, node, SILENT)
+
+
+def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
+    record, was_available = node.record, node.problem is None and node.is_clean
+    node.report, node.heard_time_s = report, ledger.now_s
+    node.clock.record_reading(report.clock_s, ledger.now_s)
+    ledger.heard_nodes[node.name] = node
+    ledger.heard_nodes.move_to_end(node.name)
+    if not ledger.has_timer("silent_nodes"):
+        _quarantine_silent_nodes(ledger)
+    if report.state == "faulty":
+        _quarantine_node(ledger, node, report.detail or NOT_CLEAN)
+    elif node.problem is not None and not (node.problem == NOT_CLEAN and report.state == "draining"):
+        node.problem = None
+        ledger.request_plan()
+
+    if report.epoch > record.epoch:
+        ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)
+        _end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
+    elif record.owner is not None:
+        _apply_owned_report(ledger, node, report, ledger.owners[record.owner])
+    elif node.is_clean and not was_available:
+        ledger.request_plan()
+    if node.sent_version != (record.epoch, record.version):
+        ledger.changed_nodes[node.name] = node
+    if record.claimant is not None:
+        note_report(ledger, ledger.claims[record.claimant], node)
+
+
+def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: Pilot | Run) -> None:
+    record = node.record
+    if record.boot_id != node.boot_id:
+        _end_ownership(ledger, node, "the agent restarted")
+    elif report.state == "faulty":
+        _end_ownership(ledger, node, report.detail)
+    elif report.epoch == record.epoch:
+        if node.sent_version is None and report.version == record.version:
+            node.sent_version = (record.epoch, record.version)
+        if isinstance(holder, Run):
+            apply_rank_report(ledger, holder, node, report)
+        if record.owner is None:
+            return
+        if report.state != "owned":
+            _end_ownership(ledger, node, report.end_reason or report.state)
+        elif report.lease_until_s is not None:
+            lease_s = ledger.timeouts.node_lease_s
+            if report.lease_until_s - report.clock_s < RENEWAL_FRACTION * lease_s:
+                ledger.send("agent", node.name, RenewNode(record.epoch, report.clock_s + lease_s))
+
+
+def _end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
+    holder = ledger.owners[node.record.owner] if node.record.owner else None
+    ledger.fence_node(node, ledger.now_s)
+    if holder is not None and reason != "end_time":
+        ledger.record_event("lost", holder.owner, [node], detail=reason)
+    if isinstance(holder, Run):
+        end_rank(ledger, holder, node, "lost")
+        ledger.save(holder.record)
+
+
+def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
+    """Return the desired state of the node's agent, with every time on the agent's clock."""
+    record, convert_time = node.record, node.clock.convert_time
+    if record.owner is None:
+        return Revoke(
+            record.epoch,
+            convert_time(record.signal_time_s),
+            convert_time(record.kill_time_s),
+            record.signal_number,
+        )
+    holder = ledger.owners[record.owner]
+    grant = Grant(
+        record.epoch,
+        record.version,
+        record.boot_id,
+        record.owner,
+        holder.record.user,
+        convert_time(record.end_time_s),
+        is_loan=record.loan_id is not None,
+    )
+    if isinstance(holder, Pilot):
+        grant.lease_until_s = convert_time(ledger.now_s + ledger.timeouts.node_lease_s)
+        grant.queue_id, grant.incarnation = holder.record.queue_id, holder.record.incarnation_number
+        grant.credential = derive_credential(holder, node)
+    elif (rank := holder.ranks.get(node.name)) is not None:
+        grant.rank_command = RankCommand(
+            holder.record.spec.command,
+            convert_time(min(holder.deadline_time_s, record.end_time_s)),
+            str(ledger.get_output_path(holder, rank)),
+            rank,
+            len(holder.record.nodes),
+            holder.node_list,
+        )
+    return grant
+
+
+def _find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
+    if unknown_names := [name for name in selection.nodes if name not in ledger.nodes]:
+        raise NotFoundError(f"nodes={unknown_names[:10]} are not in the cluster")
+    return [ledger.nodes[name] for name in dict.fromkeys(selection.nodes)]
+
+
+def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
+    """Give the nodes to no new owner. Pilots lose them after the grace; commands and loans run on."""
+    nodes = _find_nodes(ledger, selection)
+    for node in nodes:
+        node.record.drain_reason = selection.reason or "drained by an administrator"
+        ledger.rescind_offer(node)
+        ledger.set_home(node, None)
+        ledger.mark_node(node)
+        if node.record.claimant is not None:
+            fail_node(ledger, ledger.claims[node.record.claimant], node)
+    grace_s = ledger.policy.reclaim_grace_s if selection.grace_s is None else selection.grace_s
+    reclaim_nodes(ledger, nodes, ledger.now_s + grace_s, ledger.now_s + grace_s, "for a drain")
+    ledger.record_event("drained", None, nodes, detail=selection.reason)
+    return nodes
+
+
+def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
+    nodes = _find_nodes(ledger, selection)
+    for node in nodes:
+        node.record.drain_reason = None
+        ledger.mark_node(node)
+    ledger.record_event("resumed", None, nodes)
+    return nodes

@@ -1,0 +1,168 @@
+"""The ledger's stored records. Every `*_time_s` is cluster time."""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec import Struct
+
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec
+
+LEDGER_PREFIX = "ledger/"
+FORMAT_VERSION = 1
+
+
+class StoredRecord(Struct, tag=True, omit_defaults=True, eq=False):
+    @property
+    def key(self) -> str:
+        raise NotImplementedError
+
+
+class CounterRecord(StoredRecord):
+    epoch: int = 0  # The highest epoch that was issued.
+    sequence: int = 0  # Orders submissions, offers and events.
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}counters"
+
+
+class NodeRecord(StoredRecord):
+    name: str
+    description: NodeDescription
+    epoch: int = 0
+    version: int = 0  # Rises when the terms of the grant or the revocation at `epoch` change.
+    claimant: str | None = None  # The handoff for which the node is set aside.
+    home: str | None = None  # The shrunk pilot to which the node is offered first.
+    drain_reason: str | None = None
+    # While the node has an owner:
+    owner: str | None = None
+    boot_id: str = ""
+    end_time_s: float = 0.0
+    loan_id: str | None = None
+    reclaim_time_s: float | None = None
+    # While it has none:
+    former_owner: str | None = None
+    signal_time_s: float = 0.0
+    kill_time_s: float = 0.0
+    signal_number: int = 15
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}nodes/{self.name}"
+
+
+class Incarnation(Struct, frozen=True):
+    number: int
+    service_host: str
+    boot_id: str
+    since_time_s: float  # When it was started or, for a predecessor, replaced.
+
+
+class PilotRecord(StoredRecord):
+    user: str
+    queue_id: str
+    secret: bytes  # The key of its grants' credentials.
+    spec: PilotSpec
+    sequence: int
+    state: PilotState
+    start_time_s: float | None = None
+    end_time_s: float | None = None
+    reason: str | None = None
+    needs_process: bool = True
+    incarnation_number: int = 0
+    incarnation: Incarnation | None = None
+    predecessors: list[Incarnation] = []  # Replaced, and not proven dead.
+    task_counts: dict[str, int] = {}
+    killed_slot_s: float = 0.0
+    completed_slot_s: float = 0.0
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}pilots/{self.spec.name}"
+
+
+class UrgentRecord(Struct, omit_defaults=True):
+    """The part of a run that only an urgent request has."""
+
+    spec: UrgentSpec
+    secured_node_count: int = 0
+    reclaimed_node_counts: dict[str, int] = {}
+    estimated_waste_slot_s: float = 0.0
+    timeline: dict[str, float] = {}
+
+
+class RunRecord(StoredRecord):
+    """An urgent request or a batch job: one command on each of its nodes."""
+
+    user: str
+    spec: JobSpec
+    sequence: int
+    state: RunState
+    submit_time_s: float  # For an urgent request: the client's first send.
+    urgent: UrgentRecord | None = None
+    start_time_s: float | None = None
+    end_time_s: float | None = None
+    reason: str | None = None
+    nodes: list[str] = []  # By rank, as are the next two.
+    rank_states: list[RankState] = []
+    exit_codes: list[int | None] = []
+
+    @property
+    def owner(self) -> str:
+        return format_owner("urgent" if self.urgent else "job", self.spec.id)
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}runs/{self.owner}"
+
+
+class OfferRecord(StoredRecord):
+    """The outcome of an accepted offer. A node of any other offer was rescinded."""
+
+    id: str
+    sequence: int
+    pilot: str
+    confirmed: list[str]
+    waiting_owner: str | None = None
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}offers/{self.id}"
+
+
+class EventRecord(StoredRecord):
+    sequence: int
+    time_s: float
+    kind: str
+    owner: str | None = None
+    nodes: list[str] = []
+    epoch: int | None = None
+    detail: str = ""
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}events/{self.sequence:016d}"
+
+
+Record = CounterRecord | NodeRecord | PilotRecord | RunRecord | OfferRecord | EventRecord
+
+_VERSION_BYTE = bytes([FORMAT_VERSION])
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
+
+
+def encode_record(record: Record) -> bytes:
+    return _VERSION_BYTE + _ENCODER.encode(record)
+
+
+def decode_records(values: Mapping[str, bytes]) -> list[Record]:
+    for key, value in values.items():
+        if value[:1] != _VERSION_BYTE:
+            raise NodeleaseError(
+                f"ledger record {key!r} has format version {value[0]}, and this release reads "
+                f"{FORMAT_VERSION}; upgrade nodelease"
+            )
+    return [_DECODER.decode(value[1:]) for value in values.values()]

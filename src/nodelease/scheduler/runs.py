@@ -1,0 +1,258 @@
+"""The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
+
+import msgspec
+from ClusterShell.NodeSet import NodeSet
+
+from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError
+from nodelease.protocol.identifiers import format_owner, validate_name
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import NodeReport
+from nodelease.protocol.resources import JobSpec, Principal, RankState, RunState, UrgentSpec
+from nodelease.scheduler.entities import Node, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import RunRecord, UrgentRecord
+
+CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
+OPEN_RANK_STATES = ("starting", "running")
+
+
+def validate_command(command: Command) -> None:
+    if not command.argv or not command.argv[0]:
+        raise InvalidInputError(f"command={list(command.argv)} is empty; name the program to run")
+    for text in (*command.argv, command.working_directory, *command.environment.values()):
+        if "\0" in text:
+            raise InvalidInputError(f"command contains a NUL character in {text[:100]!r}")
+    for name in command.environment:
+        if not name or "=" in name or "\0" in name:
+            raise InvalidInputError(f"environment variable name {name!r} is empty or contains '=' or NUL")
+
+
+def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:
+    """Reject a size that would wait in the queue for ever."""
+    matching_count = sum(node.has_labels(labels) for node in ledger.nodes.values())
+    if node_count > matching_count:
+        raise InvalidInputError(
+            f"nodes={node_count} exceeds the cluster's {matching_count} nodes"
+            + (f" with {labels=}" if labels else "")
+        )
+
+
+def validate_urgent_spec(spec: UrgentSpec) -> None:
+    validate_name("id", spec.id)
+    validate_command(spec.command)
+    if spec.min_nodes is not None and spec.min_nodes > spec.nodes:
+        raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
+    if spec.start_after_s >= spec.deadline_s:
+        raise InvalidInputError(
+            f"start_after_s={spec.start_after_s} is not less than deadline_s={spec.deadline_s}"
+        )
+
+
+def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str) -> Run:
+    """Return the run of `spec`, which is not yet in the ledger."""
+    validate_urgent_spec(spec)
+    sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
+    job_spec = JobSpec(
+        id=spec.id, nodes=spec.nodes, walltime_s=spec.walltime_s, command=spec.command, labels=spec.labels
+    )
+    urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
+    record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)
+    return Run(record.owner, record)
+
+
+def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
+    """Return the run that `run` retries. An urgent request keeps its first deadline."""
+
+    def get_content(record: RunRecord) -> object:
+        if record.urgent is None:
+            return record.user, record.spec
+        return record.user, msgspec.structs.replace(record.urgent.spec, deadline_s=1.0, grace_s=None)
+
+    existing = ledger.runs.get(run.owner)
+    if existing is not None and get_content(existing.record) != get_content(run.record):
+        raise ConflictError(f"id={run.record.spec.id!r} is already in use with other content; use a new id")
+    return existing
+
+
+def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
+    held_count = sum(
+        run.record.spec.nodes
+        for run in ledger.open_runs.values()
+        if run.record.urgent and run.record.user == principal.user
+    )
+    quota = principal.urgent_node_quota
+    if quota is not None and held_count + spec.nodes > quota:
+        raise ForbiddenError(
+            f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
+            f"urgent_node_quota={quota} of user {principal.user!r}"
+        )
+
+
+def add_run(ledger: Ledger, run: Run) -> None:
+    run.record.sequence = ledger.issue_sequence()
+    ledger.runs[run.owner] = ledger.owners[run.owner] = ledger.open_runs[run.owner] = run
+    ledger.mark_run(run)
+    ledger.record_event("submitted", run.owner, detail=f"nodes={run.record.spec.nodes}")
+
+
+def submit_job(ledger: Ledger, spec: JobSpec, user: str) -> Run:
+    validate_name("id", spec.id)
+    validate_command(spec.command)
+    run = Run(format_owner("job", spec.id), RunRecord(user, spec, 0, "queued", ledger.now_s))
+    if duplicate := find_duplicate(ledger, run):
+        return duplicate
+    validate_node_count(ledger, spec.nodes, spec.labels)
+    add_run(ledger, run)
+    ledger.waiting[run.owner] = run
+    return run
+
+
+def recover_runs(ledger: Ledger) -> None:
+    for run in ledger.runs.values():
+        if run.record.state not in ("queued", "starting", "running"):
+            ledger.ended_runs.append(run)
+            continue
+        ledger.open_runs[run.owner] = run
+        if run.record.state == "queued":
+            ledger.waiting[run.owner] = run
+        elif run.record.state == "running":
+            _track_ranks(ledger, run)
+
+
+def note_step(ledger: Ledger, run: Run, step: str) -> None:
+    if run.record.urgent:
+        run.record.urgent.timeline.setdefault(step, round(ledger.now_s - run.record.submit_time_s, 6))
+
+
+def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
+    record = run.record
+    record.state, record.start_time_s = "running", ledger.now_s
+    record.end_time_s = ledger.now_s + record.spec.walltime_s
+    record.nodes = [node.name for node in nodes]
+    record.rank_states = ["starting" for _ in nodes]
+    record.exit_codes = [None for _ in nodes]
+    if record.urgent:
+        record.urgent.secured_node_count = len(nodes)
+    for node in nodes:
+        ledger.grant_node(node, run, epoch, record.end_time_s)
+    note_step(ledger, run, "committed")
+    ledger.mark_run(run)
+    _track_ranks(ledger, run)
+
+
+def _track_ranks(ledger: Ledger, run: Run) -> None:
+    record = run.record
+    run.ranks = {
+        name: rank for rank, name in enumerate(record.nodes) if record.rank_states[rank] in OPEN_RANK_STATES
+    }
+    run.starting_rank_count = record.rank_states.count("starting")
+    run.node_list = str(NodeSet.fromlist(record.nodes))
+    _set_walltime_timer(ledger, run)
+
+
+def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
+    def end_at_walltime() -> None:
+        for name in list(run.ranks):
+            end_rank(ledger, run, ledger.nodes[name], "timed_out")
+
+    ledger.set_timer(f"walltime/{run.owner}", run.record.end_time_s or 0.0, end_at_walltime)
+
+
+def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
+    record = run.record
+    if record.state != "running" or record.start_time_s is None:
+        raise ConflictError(f"{run.owner} is {record.state}; only a running command can be extended")
+    if walltime_s < record.spec.walltime_s:
+        raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
+    if claimant := next((n.record.claimant for n in run.nodes.values() if n.record.claimant), None):
+        raise ConflictError(f"{walltime_s=} cannot be granted: {claimant} waits for nodes of {run.owner}")
+    record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
+    record.end_time_s = record.start_time_s + walltime_s
+    for node in run.nodes.values():
+        node.record.end_time_s = record.end_time_s
+        ledger.update_node_terms(node)
+    ledger.mark_run(run)
+    ledger.record_event("extended", run.owner, detail=f"{walltime_s=}")
+    _set_walltime_timer(ledger, run)
+
+
+def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
+    rank = run.ranks.get(node.name)
+    if rank is None:
+        return
+    if report.is_started:
+        _set_rank_state(ledger, run, rank, "running")
+    if report.exit_code is not None:
+        run.record.exit_codes[rank] = report.exit_code
+        end_rank(ledger, run, node, "exited")
+    elif report.end_reason == "end_time":
+        end_rank(ledger, run, node, "timed_out")
+    elif report.end_reason == "start_missed":
+        end_rank(ledger, run, node, "not_started")
+
+
+def _set_rank_state(ledger: Ledger, run: Run, rank: int, state: RankState) -> None:
+    if run.record.rank_states[rank] == "starting":
+        run.starting_rank_count -= 1
+        if run.starting_rank_count == 0:
+            note_step(ledger, run, "started")
+            ledger.mark_run(run)
+    run.record.rank_states[rank] = state
+
+
+def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
+    """Record the end of the command on `node`. The run keeps its nodes until every rank has ended."""
+    rank = run.ranks.pop(node.name, None)
+    if rank is None:
+        return
+    _set_rank_state(ledger, run, rank, state)
+    if run.ranks:
+        return
+    record = run.record
+    failed_ranks = [index for index, exit_code in enumerate(record.exit_codes) if exit_code != 0]
+    if not failed_ranks:
+        end_run(ledger, run, "succeeded", None)
+        return
+    first = failed_ranks[0]
+    cause = record.rank_states[first].replace("_", " ")
+    if record.exit_codes[first] is not None:
+        cause = f"exit code {record.exit_codes[first]}"
+    reason = f"{len(failed_ranks)} of {len(record.nodes)} ranks failed; rank {first} on {record.nodes[first]}"
+    end_run(ledger, run, "failed", f"{reason}: {cause}")
+
+
+def end_silent_runs(ledger: Ledger) -> None:
+    """End each run whose remaining ranks have all been silent for `outage_limit_s`."""
+    silent_since_s = ledger.now_s - ledger.timeouts.outage_limit_s
+    if ledger.elected_time_s > silent_since_s:
+        return
+    for run in list(ledger.open_runs.values()):
+        nodes = [ledger.nodes[name] for name in run.ranks]
+        if all(node.heard_time_s <= silent_since_s for node in nodes):
+            for node in nodes:
+                # No outage kills a command: the node returns when the command or its walltime ends.
+                ledger.fence_node(node, node.record.end_time_s)
+                node.record.signal_time_s = node.record.kill_time_s
+                end_rank(ledger, run, node, "lost")
+
+
+def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
+    record = run.record
+    record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
+    kill_time_s = ledger.now_s + (CANCEL_NOTICE_S if run.ranks else 0.0)
+    for rank in run.ranks.values():
+        record.rank_states[rank] = "killed"
+    run.ranks, run.starting_rank_count = {}, 0
+    nodes = list(run.nodes.values())
+    for node in nodes:
+        ledger.fence_node(node, kill_time_s)
+    ledger.cancel_timer(f"walltime/{run.owner}")
+    ledger.waiting.pop(run.owner, None)
+    del ledger.open_runs[run.owner]
+    ledger.mark_run(run)
+    ledger.record_event(state, run.owner, nodes, detail=reason or "")
+    ledger.ended_runs.append(run)
+    if len(ledger.ended_runs) > ledger.policy.history_record_count:
+        oldest = ledger.ended_runs.popleft()
+        del ledger.runs[oldest.owner], ledger.owners[oldest.owner]
+        ledger.delete(oldest.record)

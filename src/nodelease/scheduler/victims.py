@@ -1,0 +1,146 @@
+"""Which nodes a handoff takes, and when, so that the least work is lost."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from operator import itemgetter
+
+from nodelease.scheduler.entities import Claim, Node, Pilot
+from nodelease.scheduler.ledger import Ledger
+
+GRACE_FRACTIONS = (0.125, 0.25, 0.5, 1.0)  # Of the remaining grace: the kill times that are compared.
+
+
+@dataclass(slots=True)
+class Selection:
+    nodes: list[Node]
+    kill_time_s: float
+    waste_slot_s: float = 0.0
+    ending_nodes: set[Node] = field(default_factory=set)  # Not reclaimed: their ownership ends in time.
+
+
+def estimate_waste(node: Node, now_s: float, kill_time_s: float) -> float:
+    """Return the slot-seconds that are killed or idle if `node` drains from now until `kill_time_s`."""
+    cost = node.cost
+    if cost is None:
+        return 0.0
+    waste_slot_s = cost.busy_slots * kill_time_s - cost.start_time_sum_s + cost.penalty_s
+    if kill_time_s > now_s:
+        for start_time_s, end_time_s, slots in cost.expected_ends:
+            if now_s < end_time_s <= kill_time_s:
+                waste_slot_s -= slots * (end_time_s - start_time_s)
+    return max(waste_slot_s, 0.0)
+
+
+def list_reclaimable_nodes(
+    ledger: Ledger, *, is_urgent: bool, promised: Collection[str] = ()
+) -> list[tuple[list[Node], int]]:
+    """Return each pilot's reclaimable nodes, and how many of them it can lose.
+
+    An urgent request shrinks a pilot to its `min_nodes`, and anything else to its `nodes`. Nodes in
+    `promised` count as lost already.
+    """
+    groups = []
+    for pilot in ledger.running_pilots.values():
+        spec = pilot.record.spec
+        floor = spec.min_nodes if is_urgent else spec.nodes
+        if len(pilot.nodes) > floor:
+            nodes = [node for node in pilot.list_kept_nodes() if node.is_usable and node.name not in promised]
+            if len(nodes) > floor:
+                groups.append((nodes, len(nodes) - floor))
+    return groups
+
+
+def select_victims(
+    groups: list[tuple[list[Node], int]], count: int, now_s: float, earliest_s: float, latest_s: float
+) -> Selection:
+    """Choose at most `count` nodes of `groups`, and the kill time with the least waste."""
+
+    def select_at(kill_time_s: float) -> Selection:
+        candidates: list[tuple[float, Node]] = []
+        for nodes, allowance in groups:
+            costs = [(estimate_waste(node, now_s, kill_time_s), node) for node in nodes]
+            candidates += costs if allowance >= len(costs) else sorted(costs, key=itemgetter(0))[:allowance]
+        chosen = sorted(candidates, key=itemgetter(0))[:count]
+        return Selection([node for _, node in chosen], kill_time_s, sum(waste for waste, _ in chosen))
+
+    kill_times_s = [earliest_s]
+    if latest_s > earliest_s and any(n.cost and n.cost.expected_ends for nodes, _ in groups for n in nodes):
+        kill_times_s += [earliest_s + fraction * (latest_s - earliest_s) for fraction in GRACE_FRACTIONS]
+    return min(map(select_at, kill_times_s), key=lambda selection: selection.waste_slot_s)
+
+
+def select_nodes(
+    ledger: Ledger, claim: Claim, count: int, excluded: Collection[str] = (), promised: Collection[str] = ()
+) -> Selection:
+    """Choose at most `count` more nodes for `claim`, none of them in `excluded`.
+
+    The order is: free nodes, offered nodes, nodes that are already being freed, pilots' nodes, and last,
+    for an urgent request, nodes whose firm ownership ends before the cut-off.
+    """
+    now_s = ledger.now_s
+    earliest_s = max(now_s, claim.start_time_s)
+
+    def is_candidate(node: Node) -> bool:
+        claimant = node.record.claimant
+        if claimant is not None and (not claim.is_urgent or ledger.claims[claimant].is_urgent):
+            return False
+        return node.is_usable and node.name not in excluded and node.has_labels(claim.labels)
+
+    reserved = ledger.reservation.nodes if ledger.reservation else {}
+    nodes = [
+        node
+        for node in ledger.unowned_nodes.values()
+        if is_candidate(node) and (claim.is_urgent or node.record.home is None)
+    ]
+    nodes.sort(key=lambda n: (not n.is_clean, n.offer is not None, bool(n.record.claimant), n.name in reserved))
+    if len(nodes) < count:
+        nodes += [
+            node
+            for pilot in ledger.running_pilots.values()
+            for node in pilot.nodes.values()
+            if node.record.reclaim_time_s is not None
+            and is_candidate(node)
+            and (claim.is_urgent or node.record.home is None)
+        ]
+    if len(nodes) >= count:
+        return Selection(nodes[:count], earliest_s)
+
+    groups = list_reclaimable_nodes(ledger, is_urgent=claim.is_urgent, promised=promised)
+    groups = [(list(filter(is_candidate, members)), allowance) for members, allowance in groups]
+    selection = select_victims(groups, count - len(nodes), now_s, earliest_s, claim.kill_time_s)
+    selection.nodes = nodes + selection.nodes
+    if claim.is_urgent and len(selection.nodes) < count:
+        latest_end_s = claim.cutoff_time_s - ledger.timeouts.substitution_timeout_s
+        ending = [
+            node
+            for node in ledger.nodes.values()
+            if node.record.owner is not None
+            and node.record.end_time_s <= latest_end_s
+            and is_candidate(node)
+        ]
+        chosen = set(selection.nodes)
+        ending = sorted((node for node in ending if node not in chosen), key=lambda n: n.record.end_time_s)
+        del ending[count - len(selection.nodes) :]
+        selection.nodes, selection.ending_nodes = selection.nodes + ending, set(ending)
+    return selection
+
+
+def count_urgent_available_nodes(ledger: Ledger) -> int:
+    """Return how many nodes an urgent request could get without waiting for a walltime or a loan."""
+
+    def is_available(node: Node) -> bool:
+        claimant = node.record.claimant
+        return node.is_usable and (claimant is None or not ledger.claims[claimant].is_urgent)
+
+    pilots: Collection[Pilot] = ledger.running_pilots.values()
+    reclaimed = (n for pilot in pilots for n in pilot.nodes.values() if n.record.reclaim_time_s is not None)
+    return (
+        sum(map(is_available, ledger.unowned_nodes.values()))
+        + sum(map(is_available, reclaimed))
+        + sum(allowance for _, allowance in list_reclaimable_nodes(ledger, is_urgent=True))
+    )
+
+
+def count_nodes_above_headroom(ledger: Ledger) -> int:
+    """Return how many more nodes may be held firmly; negative if the headroom is not met."""
+    return count_urgent_available_nodes(ledger) - ledger.policy.get_headroom(len(ledger.nodes))

@@ -1,0 +1,166 @@
+"""The ledger as clients see it."""
+
+import itertools
+from collections import Counter
+
+from nodelease.protocol import resources
+from nodelease.protocol.resources import NodeState
+from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.victims import count_urgent_available_nodes
+
+
+class LedgerView:
+    def __init__(self, ledger: Ledger, unix_offset_s: float) -> None:
+        """`unix_offset_s` is Unix time minus cluster time."""
+        self._ledger = ledger
+        self._unix_offset_s = unix_offset_s
+
+    def _convert_time(self, time_s: float) -> float:
+        return round(time_s + self._unix_offset_s, 3)
+
+    def _convert_optional_time(self, time_s: float | None) -> float | None:
+        return None if time_s is None else self._convert_time(time_s)
+
+    def _get_planned_start(self, owner: str) -> float | None:
+        reservation = self._ledger.reservation
+        if reservation is None or reservation.owner != owner or owner not in self._ledger.waiting:
+            return None
+        return self._convert_time(reservation.due_time_s + self._ledger.timeouts.start_margin_s)
+
+    def _get_node_state(self, node: Node) -> NodeState:
+        record, reservation = node.record, self._ledger.reservation
+        if node.problem is not None:
+            return "quarantined"
+        if record.owner is not None:
+            return "owned" if record.reclaim_time_s is None else "draining"
+        if not node.is_clean:
+            return "draining"
+        if record.drain_reason is not None:
+            return "drained"
+        if node.offer is not None:
+            return "offered"
+        return "reserved" if record.claimant or (reservation and node.name in reservation.nodes) else "free"
+
+    def build_node(self, node: Node) -> resources.Node:
+        record = node.record
+        return resources.Node(
+            node.name,
+            self._get_node_state(node),
+            record.owner,
+            record.epoch,
+            self._convert_time(record.end_time_s) if record.loan_id else None,
+            record.description.slots,
+            record.description.labels,
+            node.problem or record.drain_reason or (record.claimant and f"set aside for {record.claimant}"),
+        )
+
+    def list_nodes(self) -> list[resources.Node]:
+        return [self.build_node(node) for _, node in sorted(self._ledger.nodes.items())]
+
+    def build_pilot(self, pilot: Pilot) -> resources.Pilot:
+        record = pilot.record
+        reason = record.reason
+        if record.needs_process and not self._ledger.service_hosts:
+            reason = "no service host is connected; start one with `nodelease agent run --service`"
+        return resources.Pilot(
+            name=pilot.name,
+            user=record.user,
+            state=record.state,
+            spec=record.spec,
+            node_count=len(pilot.nodes),
+            nodes=sorted(pilot.nodes),
+            loaned_node_count=sum(node.record.loan_id is not None for node in pilot.nodes.values()),
+            incarnation=record.incarnation_number,
+            service_host=record.incarnation.service_host if record.incarnation else None,
+            endpoint=pilot.endpoint,
+            task_counts=record.task_counts,
+            killed_slot_s=record.killed_slot_s,
+            completed_slot_s=record.completed_slot_s,
+            planned_start_time=self._get_planned_start(pilot.owner),
+            start_time=self._convert_optional_time(record.start_time_s),
+            end_time=self._convert_optional_time(record.end_time_s),
+            reason=reason,
+        )
+
+    def build_run(self, run: Run, *, with_ranks: bool = True) -> resources.UrgentRequest | resources.Job:
+        record, spec = run.record, run.record.spec
+        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes)
+        common = resources.Run(
+            id=spec.id,
+            user=record.user,
+            state=record.state,
+            requested_node_count=spec.nodes,
+            nodes=record.nodes,
+            argv=spec.command.argv,
+            walltime_s=spec.walltime_s,
+            reason=record.reason,
+            submit_time=self._convert_time(record.submit_time_s),
+            start_time=self._convert_optional_time(record.start_time_s),
+            end_time=self._convert_optional_time(record.end_time_s),
+            ranks=list(itertools.starmap(resources.Rank, ranks)) if with_ranks else [],
+        )
+        fields = {name: getattr(common, name) for name in common.__struct_fields__}
+        if urgent := record.urgent:
+            return resources.UrgentRequest(
+                **fields,
+                status="granted" if record.nodes else "pending" if record.state == "starting" else "refused",
+                secured_node_count=urgent.secured_node_count,
+                deadline_time=self._convert_time(run.deadline_time_s),
+                reclaimed_node_counts=dict(urgent.reclaimed_node_counts),
+                estimated_waste_slot_s=round(urgent.estimated_waste_slot_s, 3),
+                timeline=dict(urgent.timeline),
+            )
+        planned_start_time = self._get_planned_start(run.owner)
+        reservation = self._ledger.reservation
+        return resources.Job(
+            **fields,
+            priority=spec.priority,
+            planned_start_time=planned_start_time,
+            reserved_nodes=sorted(reservation.nodes) if reservation and planned_start_time else [],
+        )
+
+    def list_loans(self) -> list[resources.Loan]:
+        loans: dict[str, resources.Loan] = {}
+        for pilot in self._ledger.running_pilots.values():
+            for name, node in sorted(pilot.nodes.items()):
+                if (loan_id := node.record.loan_id) is None:
+                    continue
+                if loan_id not in loans:
+                    outcome = self._ledger.offer_outcomes.get(loan_id)
+                    return_time = self._convert_time(node.record.end_time_s)
+                    waiting_owner = outcome.waiting_owner if outcome else None
+                    loans[loan_id] = resources.Loan(loan_id, pilot.name, [], return_time, waiting_owner)
+                loans[loan_id].nodes.append(name)
+        return list(loans.values())
+
+    def list_events(self, after: int | None, limit: int, node: str | None) -> list[resources.Event]:
+        """Return the first `limit` events after sequence number `after`, or the newest without it."""
+        newer = itertools.takewhile(lambda e: e.sequence > (after or 0), reversed(self._ledger.events))
+        matching = (event for event in newer if node is None or node in event.nodes)
+        events = list(itertools.islice(matching, limit if after is None else None))[::-1][:limit]
+        return [
+            resources.Event(e.sequence, self._convert_time(e.time_s), e.kind, e.owner, e.nodes, e.epoch, e.detail)
+            for e in events
+        ]
+
+    def build_status(self, leader_name: str) -> resources.Status:
+        ledger = self._ledger
+        task_counts: Counter[str] = Counter()
+        for pilot in ledger.pilots.values():
+            task_counts.update(pilot.record.task_counts)
+        records = [run.record for run in ledger.runs.values()]
+        return resources.Status(
+            leader=leader_name,
+            term=ledger.term,
+            node_count=len(ledger.nodes),
+            node_counts=dict(Counter(map(self._get_node_state, ledger.nodes.values()))),
+            urgent_available_node_count=count_urgent_available_nodes(ledger),
+            urgent_headroom_nodes=ledger.policy.get_headroom(len(ledger.nodes)),
+            loaned_node_count=sum(node.record.loan_id is not None for node in ledger.nodes.values()),
+            service_host_count=len(ledger.service_hosts),
+            pilot_counts=dict(Counter(pilot.record.state for pilot in ledger.pilots.values())),
+            urgent_counts=dict(Counter(record.state for record in records if record.urgent)),
+            job_counts=dict(Counter(record.state for record in records if not record.urgent)),
+            task_counts=dict(task_counts),
+        )
