@@ -70,7 +70,9 @@ def _start_entry(
     if spec.nodes > supply[1 if excluded else 0]:
         return False
     if ledger.policy.headroom_limits_jobs:
-        starting_count = sum(_count_firm_nodes(c.recipient) for c in ledger.claims.values() if not c.is_urgent)
+        starting_count = sum(
+            _count_firm_nodes(c.recipient) for c in ledger.claims.values() if not c.is_urgent
+        )
         firm_count = _count_firm_nodes(entry)
         if firm_count > 0 and firm_count + starting_count > count_nodes_above_headroom(ledger):
             return False

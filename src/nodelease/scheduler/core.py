@@ -122,7 +122,9 @@ class Scheduler:
         ledger = self._set_time(now_s)
         pilot = self._find_current_pilot(process)
         if pilot is None:
-            ledger.fenced_pilots.append(process)
+            known = ledger.pilots.get(process.name)
+            if known and process.incarnation <= known.record.incarnation_number:  # Else we are deposed.
+                ledger.fenced_pilots.append(process)
             return
         match message:
             case PilotHello():

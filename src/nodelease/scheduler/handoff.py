@@ -160,7 +160,9 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
             ledger.ask_node(replacement, claim)
             ledger.send("agent", replacement.name, Probe())
             ledger.reclaim_node(replacement, pilot, kill_time_s)
-            ledger.record_event("swapped", pilot.owner, [node, replacement], detail=f"{replacement.name} goes")
+            ledger.record_event(
+                "swapped", pilot.owner, [node, replacement], detail=f"{replacement.name} goes"
+            )
     ledger.changed_pilots[pilot.name] = pilot
 
 

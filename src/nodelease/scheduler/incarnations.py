@@ -81,7 +81,9 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
     host.heard_time_s, host.running = ledger.now_s, frozenset(report.running)
     timeouts = ledger.timeouts
     # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.
-    harmless_since_s = ledger.now_s - timeouts.outage_limit_s - timeouts.node_lease_s - timeouts.lease_margin_s
+    harmless_since_s = (
+        ledger.now_s - timeouts.outage_limit_s - timeouts.node_lease_s - timeouts.lease_margin_s
+    )
     for pilot in ledger.pilots.values():
         record = pilot.record
         current = record.incarnation

@@ -97,7 +97,9 @@ def _rescind_outdated_offers(ledger: Ledger, reservation: Reservation | None) ->
                 if offer.return_time_s is None:
                     is_valid = not is_reserved or node.record.home is not None
                 else:
-                    is_valid = is_reserved and bool(reservation and reservation.due_time_s >= offer.return_time_s)
+                    is_valid = is_reserved and bool(
+                        reservation and reservation.due_time_s >= offer.return_time_s
+                    )
                 if not is_valid:
                     ledger.rescind_offer(node)
 
@@ -183,7 +185,10 @@ def _reclaim_surplus(ledger: Ledger) -> None:
         promised = reservation.surplus_nodes if reservation else {}
         reserved = reservation.nodes if reservation else {}
         groups = [
-            ([n for n in nodes if n.name not in reserved and n.has_labels(pilot.record.spec.labels)], allowance)
+            (
+                [n for n in nodes if n.name not in reserved and n.has_labels(pilot.record.spec.labels)],
+                allowance,
+            )
             for nodes, allowance in list_reclaimable_nodes(ledger, is_urgent=False, promised=promised)
         ]
         for node in reclaim_cheapest_nodes(ledger, groups, count, f"for {pilot.owner}"):

@@ -4,7 +4,15 @@ import hashlib
 
 import msgspec
 
-from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Offer, PilotPhase, Release, Renew
+from nodelease.protocol.allocation import (
+    Allocation,
+    LeaseRenewed,
+    NodeGrant,
+    Offer,
+    PilotPhase,
+    Release,
+    Renew,
+)
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import PilotResize, PilotSpec

@@ -92,7 +92,9 @@ def select_nodes(
         for node in ledger.unowned_nodes.values()
         if is_candidate(node) and (claim.is_urgent or node.record.home is None)
     ]
-    nodes.sort(key=lambda n: (not n.is_clean, n.offer is not None, bool(n.record.claimant), n.name in reserved))
+    nodes.sort(
+        key=lambda n: (not n.is_clean, n.offer is not None, bool(n.record.claimant), n.name in reserved)
+    )
     if len(nodes) < count:
         nodes += [
             node
@@ -114,9 +116,7 @@ def select_nodes(
         ending = [
             node
             for node in ledger.nodes.values()
-            if node.record.owner is not None
-            and node.record.end_time_s <= latest_end_s
-            and is_candidate(node)
+            if node.record.owner is not None and node.record.end_time_s <= latest_end_s and is_candidate(node)
         ]
         chosen = set(selection.nodes)
         ending = sorted((node for node in ending if node not in chosen), key=lambda n: n.record.end_time_s)

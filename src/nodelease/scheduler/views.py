@@ -140,7 +140,9 @@ class LedgerView:
         matching = (event for event in newer if node is None or node in event.nodes)
         events = list(itertools.islice(matching, limit if after is None else None))[::-1][:limit]
         return [
-            resources.Event(e.sequence, self._convert_time(e.time_s), e.kind, e.owner, e.nodes, e.epoch, e.detail)
+            resources.Event(
+                e.sequence, self._convert_time(e.time_s), e.kind, e.owner, e.nodes, e.epoch, e.detail
+            )
             for e in events
         ]
 

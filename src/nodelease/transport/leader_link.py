@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from nodelease.config import SchedulerReplica
+from nodelease.protocol.allocation import PilotFenced
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import maintain_connection
@@ -42,5 +43,6 @@ class LeaderLink:
             if message.term < self._term:
                 return
             self._term, self._leader = message.term, connection
-        if connection is self._leader:
+        # A fenced pilot never gets an announcement, and its fencing is final whichever leader says so.
+        if connection is self._leader or isinstance(message, PilotFenced):
             self._on_message(message)

@@ -1,0 +1,95 @@
+"""A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
+
+from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
+from nodelease.protocol.message import Message
+from nodelease.protocol.node import AgentHello, AgentToScheduler
+from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
+from nodelease.scheduler.core import Output
+from nodelease.scheduler.leader import Leader
+from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.tls import Identity
+
+Hello = AgentHello | ServiceHello | PilotHello
+PeerKey = tuple[str, str]  # (role, name)
+
+
+class Peers:
+    def __init__(self) -> None:
+        self._leader: Leader | None = None
+        self._hellos: dict[Connection, Hello] = {}
+        self._connections: dict[PeerKey | PilotProcess, Connection] = {}
+        self._handlers = {
+            role: Handler(message_type, lambda _: None, self._handle_message, self._handle_close)
+            for role, message_type in (
+                ("agent", AgentToScheduler),
+                ("service", ServiceToScheduler | PilotToScheduler),
+            )
+        }
+
+    def select_handler(self, peer: Identity) -> Handler | None:
+        return self._handlers.get(peer.role)
+
+    def set_leader(self, leader: Leader | None) -> None:
+        self._leader = leader
+        for connection, hello in self._hellos.items():
+            self._dispatch(connection, hello, hello)
+
+    def deliver(self, output: Output) -> None:
+        if self._leader is None:
+            return
+        pilots = self._leader.scheduler.ledger.pilots
+        for role, name, message in output.messages:
+            key: PeerKey | PilotProcess = (role, name)
+            if role == "pilot":
+                key = PilotProcess(name, pilots[name].record.incarnation_number)
+            if connection := self._connections.get(key):
+                connection.send(message, "allocation" if isinstance(message, Allocation) else None)
+        for process in output.fenced_pilots:
+            if connection := self._connections.get(process):
+                connection.send(PilotFenced(), "fenced")
+
+    def _handle_message(self, connection: Connection, message: Message) -> None:
+        hello = self._hellos.get(connection)
+        if hello is None and isinstance(message, Hello):
+            if previous := self._connections.get(_get_key(connection, message)):
+                self._handle_close(previous)
+                previous.close()
+            self._hellos[connection] = message
+            self._connections[_get_key(connection, message)] = connection
+            self._dispatch(connection, message, message)
+        elif hello is None or isinstance(message, Hello):
+            connection.close()
+        else:
+            self._dispatch(connection, hello, message)
+
+    def _handle_close(self, connection: Connection) -> None:
+        if (hello := self._hellos.pop(connection, None)) is not None:
+            del self._connections[_get_key(connection, hello)]
+            self._dispatch(connection, hello, None)
+
+    def _dispatch(self, connection: Connection, hello: Hello, message: Message | None) -> None:
+        """Give the leader a message, or None for the end of the connection."""
+        leader = self._leader
+        if leader is None or not leader.has_authority:
+            return
+        scheduler, name, now_s = leader.scheduler, connection.peer.name, leader.clock.read_time_s()
+        if isinstance(hello, AgentHello):
+            if isinstance(message, AgentToScheduler):
+                scheduler.handle_agent_message(name, message, now_s)
+            else:
+                scheduler.handle_agent_disconnect(name, now_s)
+        elif isinstance(hello, PilotHello):
+            process = PilotProcess(hello.name, hello.incarnation)
+            if isinstance(message, PilotToScheduler):
+                scheduler.handle_pilot_message(process, message, now_s)
+            elif message is None:
+                scheduler.handle_pilot_disconnect(process, now_s)
+        elif isinstance(message, ServiceToScheduler):
+            scheduler.handle_service_message(name, message, now_s)
+        elif message is None:
+            scheduler.handle_service_disconnect(name, now_s)
+        leader.request_step()
+
+
+def _get_key(connection: Connection, hello: Hello) -> PeerKey | PilotProcess:
+    return PilotProcess(hello.name, hello.incarnation) if isinstance(hello, PilotHello) else connection.peer

@@ -1,0 +1,50 @@
+"""A scheduler replica: it follows, and leads whenever it wins the election."""
+
+import asyncio
+import logging
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.cluster_time import ClusterClock
+from nodelease.scheduler.leader import Leader
+from nodelease.scheduler.peers import Peers
+from nodelease.store.client import StoreClient
+from nodelease.store.election import Election, Leadership
+from nodelease.store.maintenance import run_maintenance
+
+_logger = logging.getLogger(__name__)
+
+
+class Replica:
+    def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
+        self.config, self.name = config, name
+        self.peers = Peers()
+        self.election = Election(client, name, config.timeouts.leader_timeout_s)
+        self.leader: Leader | None = None  # Set while this replica leads.
+        self._client = client
+        self._clock = ClusterClock()
+
+    async def run(self) -> None:
+        while True:
+            async with asyncio.TaskGroup() as group:
+                tracking = group.create_task(self._clock.track_leader(self._client))
+                leadership = await self.election.campaign()
+                tracking.cancel()
+            try:
+                await self._lead(leadership)
+            except* UnavailableError as errors:
+                _logger.warning("term %d ended: %s", leadership.writer.term, errors.exceptions[0])
+            finally:
+                self.leader = None
+                self.peers.set_leader(None)
+
+    async def _lead(self, leadership: Leadership) -> None:
+        self._clock.start_term(leadership)
+        leader = Leader(self.config, leadership.writer, self._clock)
+        await leader.recover(self._client)
+        _logger.info("term %d started", leadership.writer.term)
+        self.leader = leader
+        self.peers.set_leader(leader)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(run_maintenance(self._client, self.config))
+            await leader.run(self.peers.deliver)
