@@ -1,0 +1,83 @@
+"""The Unix account of an owner's processes, and starting a command under it."""
+
+import errno
+import os
+import pwd
+import shutil
+import signal
+
+from nodelease.agent.linux import PR_SET_DUMPABLE, set_process_option
+from nodelease.protocol.message import Command
+
+_DEFAULT_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}
+
+
+class Account:
+    """`user` under a root agent, and otherwise the agent's own account."""
+
+    def __init__(self, user: str) -> None:
+        self._is_root = os.geteuid() == 0
+        self._error = ""
+        self._entry: pwd.struct_passwd | None = None
+        try:
+            self._entry = pwd.getpwnam(user) if self._is_root else pwd.getpwuid(os.geteuid())
+        except (KeyError, ValueError):
+            if self._is_root:
+                self._error = f"{user=} has no account on this node"
+        self._base_environment = {
+            "PATH": os.environ.get("PATH", os.defpath),
+            "HOME": self._entry.pw_dir if self._entry else "/",
+            "USER": self._entry.pw_name if self._entry else str(os.geteuid()),
+            "LANG": os.environ.get("LANG", "C.UTF-8"),
+        }
+
+    def take_ownership(self, descriptor: int) -> int:
+        """Make the account the owner of an open file or directory, and return `descriptor`."""
+        if self._is_root and self._entry is not None and self._entry.pw_uid != 0:
+            os.fchown(descriptor, self._entry.pw_uid, self._entry.pw_gid)
+        return descriptor
+
+    def drop_privileges(self) -> None:
+        """Become the account for good. This clears the parent-death signal."""
+        if not self._is_root or self._entry is None or self._entry.pw_uid == 0:
+            return
+        try:
+            os.initgroups(self._entry.pw_name, self._entry.pw_gid)
+            os.setgid(self._entry.pw_gid)
+            os.setuid(self._entry.pw_uid)
+        except OSError as error:
+            self._error = f"cannot become user={self._entry.pw_name!r}: {error}"
+        set_process_option(
+            PR_SET_DUMPABLE, 0
+        )  # This process's memory is a copy of the agent's, with its key.
+
+    def spawn_command(self, command: Command, stdout_descriptor: int, stderr_descriptor: int) -> int:
+        """Start `command` in a new session and return its pid, or raise OSError or ValueError."""
+        if self._error:
+            raise ValueError(self._error)
+        if not command.argv:
+            raise ValueError("argv is empty")
+        environment = self._base_environment | command.environment
+        try:
+            os.chdir(command.working_directory)
+        except OSError as error:
+            raise ValueError(f"working_directory={command.working_directory!r}: {error.strerror}") from None
+        try:
+            program = command.argv[0]
+            path = program if "/" in program else shutil.which(program, path=environment["PATH"])
+            if path is None:
+                raise FileNotFoundError(errno.ENOENT, f"Not found in PATH={environment['PATH']}", program)
+            return os.posix_spawn(
+                path,
+                command.argv,
+                environment,
+                file_actions=[
+                    (os.POSIX_SPAWN_DUP2, stdout_descriptor, 1),
+                    (os.POSIX_SPAWN_DUP2, stderr_descriptor, 2),
+                ],
+                setsid=True,
+                setsigmask=(),
+                setsigdef=_DEFAULT_SIGNALS,
+            )
+        finally:
+            os.chdir("/")

@@ -1,0 +1,81 @@
+"""The messages between an agent and an init, and the non-blocking socket that carries them."""
+
+import socket
+import struct
+from typing import Any, Literal
+
+import msgspec
+
+from nodelease.agent.effects import ContainmentEffect
+from nodelease.protocol.attempts import AttemptId, Outcome, OutputChunk
+from nodelease.protocol.message import Message
+
+_LENGTH = struct.Struct("!I")
+_RECEIVE_BYTES = 2**16
+
+
+class ReadAttemptOutput(Message):
+    request_id: int
+    attempt_id: AttemptId
+    stream: Literal["stdout", "stderr"]
+    offset: int
+
+
+class RankStarted(Message):
+    is_started: bool  # False if `start_by_s` had passed.
+
+
+class AttemptEnded(Message):
+    outcome: Outcome
+
+
+AgentToInit = ContainmentEffect | ReadAttemptOutput
+InitToAgent = RankStarted | AttemptEnded | OutputChunk
+INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
+AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent)
+
+
+class Channel:
+    """Neither side ever blocks on the other, which may be stopped."""
+
+    def __init__(self, stream_socket: socket.socket, decoder: msgspec.msgpack.Decoder[Any]) -> None:
+        stream_socket.setblocking(False)
+        self.socket = stream_socket
+        self.is_at_end = False
+        self._decoder = decoder
+        self._received = bytearray()
+        self._unsent = bytearray()
+
+    def enqueue(self, message: Message) -> None:
+        payload = msgspec.msgpack.encode(message)
+        self._unsent += _LENGTH.pack(len(payload)) + payload
+
+    def flush(self) -> bool:
+        """Return whether nothing is left to send. Messages to a dead peer are dropped."""
+        try:
+            while self._unsent:
+                del self._unsent[: self.socket.send(self._unsent, socket.MSG_NOSIGNAL)]
+        except BlockingIOError:
+            return False
+        except ConnectionError:
+            self._unsent.clear()
+        return True
+
+    def receive(self) -> list[Any]:
+        """Return every complete message that has arrived."""
+        try:
+            while data := self.socket.recv(_RECEIVE_BYTES):
+                self._received += data
+            self.is_at_end = True
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self.is_at_end = True
+        messages = []
+        while len(self._received) >= _LENGTH.size:
+            frame_end = _LENGTH.size + _LENGTH.unpack_from(self._received)[0]
+            if len(self._received) < frame_end:
+                break
+            messages.append(self._decoder.decode(self._received[_LENGTH.size : frame_end]))
+            del self._received[:frame_end]
+        return messages

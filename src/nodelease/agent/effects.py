@@ -1,0 +1,75 @@
+"""What the fence asks its caller to do. The caller applies effects in order, before the next event."""
+
+from collections.abc import Hashable
+
+from msgspec import Struct
+
+from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind
+from nodelease.protocol.message import Command, Message
+from nodelease.protocol.node import NodeReport
+
+RANK_ATTEMPT_ID = AttemptId(0, 0)  # Identifies the command of a Grant. Attempts of tasks count from 1.
+
+
+class SendReport(Struct, frozen=True):
+    report: NodeReport
+
+
+class SendToPilot(Struct, frozen=True):
+    peer: Hashable
+    message: AgentToPilot
+
+
+class SetKillTimer(Struct, frozen=True):
+    """The kernel destroys the containment at `kill_at_s`, even if the agent is stopped."""
+
+    kill_at_s: float
+
+
+class SpoolOutcome(Struct, frozen=True):
+    """Stores an outcome that the containment did not live to store."""
+
+    queue_id: str
+    outcome: Outcome
+
+
+class DeleteOutcome(Struct, frozen=True):
+    outcome: Outcome
+
+
+class OpenContainment(Message):
+    """Assigns an empty containment to a grant. Nothing starts in it before the first `SetKillTimer`."""
+
+    epoch: int
+    user: str
+    queue_id: str
+    rank_output_path: str = ""
+
+
+class StartProcess(Message):
+    attempt_id: AttemptId
+    command: Command
+    start_by_s: float | None = None
+
+
+class KillAttempt(Message):
+    """The attempt's outcome has `kind`, unless it has already ended or been signalled."""
+
+    attempt_id: AttemptId
+    kind: OutcomeKind
+
+
+class SignalProcesses(Message):
+    """Signals every process. Attempts that have not ended yet become `reclaimed`."""
+
+    signal_number: int
+
+
+class CloseContainment(Message):
+    """Kills every process. Attempts that have not ended or been signalled yet get `kind`."""
+
+    kind: OutcomeKind
+
+
+ContainmentEffect = OpenContainment | StartProcess | KillAttempt | SignalProcesses | CloseContainment
+Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | ContainmentEffect

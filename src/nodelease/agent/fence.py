@@ -1,0 +1,397 @@
+"""The node's sans-I/O state machine: which epoch may start processes, and when the node is clean.
+
+Each `handle_*` method takes an event and the agent's clock, and returns effects. Deadlines that have passed
+apply before the event does, so an agent that was stopped cannot act on an expired grant when it resumes.
+"""
+
+import math
+from collections.abc import Hashable, Iterable
+
+from nodelease.agent.effects import (
+    RANK_ATTEMPT_ID,
+    CloseContainment,
+    DeleteOutcome,
+    Effect,
+    KillAttempt,
+    OpenContainment,
+    SendReport,
+    SendToPilot,
+    SetKillTimer,
+    SignalProcesses,
+    SpoolOutcome,
+)
+from nodelease.agent.ownership import Ownership
+from nodelease.config import Timeouts
+from nodelease.protocol.attempts import (
+    AgentToPilot,
+    Attach,
+    Attached,
+    AttemptId,
+    AttemptsEnded,
+    Authority,
+    Cancel,
+    ConfirmOutcomes,
+    Launch,
+    LeaseExtended,
+    Outcome,
+    OutcomeKind,
+    OwnershipEnded,
+    Rejected,
+    RejectReason,
+    RenewLease,
+)
+from nodelease.protocol.node import (
+    AgentState,
+    EndReason,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    RenewNode,
+    Revoke,
+    SchedulerToAgent,
+)
+
+CLEAN_TIMEOUT_S = 10.0  # A revoked node whose processes outlive SIGKILL this long is faulty.
+
+PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
+
+
+class Fence:
+    """Create it only when every process of an earlier agent of the node is proven dead."""
+
+    def __init__(
+        self,
+        name: str,
+        boot_id: str,
+        description: NodeDescription,
+        timeouts: Timeouts,
+        spooled_outcomes: Iterable[tuple[str, Outcome]] = (),
+    ) -> None:
+        self.epoch = 0
+        self._name = name
+        self._boot_id = boot_id
+        self._description = description
+        self._timeouts = timeouts
+        self._ownership: Ownership | None = None  # Of the latest applied Grant.
+        self._outcomes: dict[str, dict[AttemptId, Outcome]] = {}  # Unconfirmed, by queue.
+        self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
+        self._end_subscribers: dict[Hashable, None] = {}  # Peers that await `OwnershipEnded`.
+        self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
+        self._is_shutting_down = False
+        self._kernel_kill_at_s = math.inf
+        self._report_at_s = -math.inf
+        self._effects: list[Effect] = []
+        for queue_id, outcome in spooled_outcomes:
+            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
+
+    @property
+    def state(self) -> AgentState:
+        ownership = self._ownership
+        if ownership is None or (ownership.is_revoked and ownership.is_empty):
+            return "clean"
+        if ownership.is_revoked:
+            return "faulty" if ownership.is_faulty else "draining"
+        return "owned" if ownership.is_active else "ended"
+
+    def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
+        ownership = self._get_occupant()
+        return (
+            ownership is not None and ownership.grant.queue_id == queue_id and attempt_id in ownership.running
+        )
+
+    def get_timer(self) -> float:
+        """Return the time of the next `handle_timer`."""
+        times_s = [self._report_at_s]
+        ownership = self._get_occupant()
+        if ownership is not None and ownership.close_kind is None:
+            times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
+            times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
+            if not ownership.is_signalled:
+                times_s.append(ownership.signal_at_s)
+        elif ownership is not None and ownership.is_revoked and not ownership.is_faulty:
+            times_s.append(ownership.kill_at_s + CLEAN_TIMEOUT_S)
+        return min(times_s)
+
+    def handle_timer(self, now_s: float) -> list[Effect]:
+        return self._finish_step(now_s)
+
+    def handle_scheduler_message(self, message: SchedulerToAgent, now_s: float) -> list[Effect]:
+        self._apply_deadlines(now_s)
+        if isinstance(message, RenewNode):
+            if message.epoch == self.epoch:
+                self._renew_lease(message.lease_until_s)
+            return self._finish_step(now_s)
+        if isinstance(message, Grant):
+            self._apply_grant(message, now_s)
+        elif isinstance(message, Revoke):
+            self._apply_revoke(message, now_s)
+        self._apply_deadlines(now_s)
+        for key in [key for key in self._early_attaches if key[1] <= self.epoch]:
+            self._attach(key[0], self._early_attaches.pop(key), now_s)
+        self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_pilot_message(self, peer: Hashable, message: PilotCommand, now_s: float) -> list[Effect]:
+        """`peer` identifies the connection in `SendToPilot` and in `handle_disconnect`."""
+        self._apply_deadlines(now_s)
+        if isinstance(message, Attach):
+            self._attach(peer, message, now_s)
+        elif isinstance(message, ConfirmOutcomes):
+            self._confirm_outcomes(message)
+        elif (reason := self._apply_command(peer, message, now_s)) is not None:
+            attempt_id = message.attempt_id if isinstance(message, Launch) else None
+            self._reject(peer, message.authority, reason, attempt_id)
+        return self._finish_step(now_s)
+
+    def handle_disconnect(self, peer: Hashable) -> None:
+        self._sessions = {key: None for key in self._sessions if key[0] != peer}
+        self._early_attaches = {key: attach for key, attach in self._early_attaches.items() if key[0] != peer}
+        self._end_subscribers.pop(peer, None)
+
+    def handle_rank_start(self, is_started: bool, now_s: float) -> list[Effect]:
+        """The Grant's command was executed, or its `start_by_s` had passed."""
+        if (ownership := self._get_occupant()) is not None:
+            ownership.is_started = is_started
+            if not is_started:
+                ownership.running.clear()
+                self._end_grant(ownership, "start_missed", now_s)
+            self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_outcomes(self, outcomes: Iterable[Outcome], now_s: float) -> list[Effect]:
+        """The containment has spooled `outcomes`, and all processes of those attempts are dead."""
+        if (ownership := self._get_occupant()) is not None:
+            self._publish_outcomes(ownership, outcomes)
+        return self._finish_step(now_s)
+
+    def handle_containment_end(self, now_s: float, detail: str = "") -> list[Effect]:
+        """Every process of the containment is proven dead, and `handle_outcomes` has had all it spooled."""
+        self._apply_deadlines(now_s)
+        if (ownership := self._get_occupant()) is not None:
+            ownership.detail = detail
+            self._end_grant(ownership, "containment_lost", now_s)
+            ownership.is_empty = True
+            outcomes = [
+                Outcome(
+                    attempt_id,
+                    ownership.grant.epoch,
+                    attempt.kill_kind or ownership.close_kind or "lost",
+                    None,
+                    max(0.0, min(now_s, self._kernel_kill_at_s) - attempt.started_at_s),
+                )
+                for attempt_id, attempt in ownership.running.items()
+            ]
+            if ownership.grant.queue_id:
+                self._effects += (SpoolOutcome(ownership.grant.queue_id, outcome) for outcome in outcomes)
+            self._publish_outcomes(ownership, outcomes)
+            for peer in self._end_subscribers:
+                self._send(peer, OwnershipEnded(ownership.grant.epoch))
+            self._end_subscribers.clear()
+            self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_shutdown(self, now_s: float) -> list[Effect]:
+        """The agent is about to exit: kill every process, and apply no further Grant."""
+        self._apply_deadlines(now_s)
+        self._is_shutting_down = True
+        if (ownership := self._get_occupant()) is not None:
+            ownership.detail = "the agent is shutting down"
+            self._end_grant(ownership, "containment_lost", now_s)
+        self._request_report()
+        return self._finish_step(now_s)
+
+    def _get_occupant(self) -> Ownership | None:
+        """Return the ownership that may still have processes."""
+        return None if self._ownership is None or self._ownership.is_empty else self._ownership
+
+    def _get_current_ownership(self, epoch: int) -> Ownership | None:
+        ownership = self._ownership
+        return ownership if ownership is not None and epoch == ownership.grant.epoch == self.epoch else None
+
+    def _apply_grant(self, grant: Grant, now_s: float) -> None:
+        if grant.boot_id != self._boot_id:
+            return
+        if (ownership := self._get_current_ownership(grant.epoch)) is not None:
+            if grant.version > ownership.version:
+                ownership.version, ownership.end_by_s = grant.version, grant.end_by_s
+                ownership.raise_incarnation(grant.incarnation)
+            return
+        if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
+            return
+        self.epoch = grant.epoch
+        ownership = Ownership(grant, self._name, self._description, self._timeouts.return_margin_s)
+        self._ownership = ownership
+        rank = grant.rank_command
+        is_late = rank is not None and now_s > rank.start_by_s
+        ownership.end_reason = "start_missed" if is_late else _get_expiry_reason(ownership, now_s)
+        if ownership.end_reason is not None:
+            ownership.is_empty = True
+            return
+        self._kernel_kill_at_s = ownership.kernel_kill_at_s
+        self._effects += (
+            OpenContainment(grant.epoch, grant.user, grant.queue_id, rank.output_path if rank else ""),
+            SetKillTimer(self._kernel_kill_at_s),
+        )
+        if rank is not None:
+            self._effects.append(ownership.start_rank(rank, now_s))
+
+    def _apply_revoke(self, revoke: Revoke, now_s: float) -> None:
+        if revoke.epoch < self.epoch or self._get_current_ownership(revoke.epoch) is not None:
+            return
+        self.epoch = revoke.epoch
+        if (ownership := self._ownership) is not None:
+            ownership.is_revoked = True
+            ownership.kill_at_s = min(ownership.kill_at_s, max(revoke.kill_at_s, now_s))
+            if revoke.signal_at_s < min(revoke.kill_at_s, ownership.signal_at_s):
+                ownership.signal_at_s, ownership.signal_number = revoke.signal_at_s, revoke.signal_number
+
+    def _renew_lease(self, lease_until_s: float) -> None:
+        if self._ownership is not None and self._ownership.is_active:
+            self._ownership.lease_until_s = max(self._ownership.lease_until_s, lease_until_s)
+
+    def _attach(self, peer: Hashable, attach: Attach, now_s: float) -> None:
+        epoch = attach.authority.epoch
+        if epoch > self.epoch:
+            self._early_attaches[peer, epoch] = attach
+            return
+        if (ownership := self._get_current_ownership(epoch)) is not None:
+            is_other_queue = attach.queue_id != ownership.grant.queue_id
+            reason = "credential" if is_other_queue else ownership.accept_authority(attach.authority)
+            if reason is not None:
+                self._reject(peer, attach.authority, reason)
+                return
+        self._sessions[peer, attach.queue_id] = None
+        outcomes = list(self._outcomes.get(attach.queue_id, {}).values())
+        answer = Attached(epoch, self._boot_id, now_s, "ended", [], outcomes)
+        if (ownership := self._get_occupant()) is not None and ownership.grant.epoch == epoch:
+            self._end_subscribers[peer] = None
+            answer.state = "active" if ownership.is_active else "draining"
+            answer.running = [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
+        self._send(peer, answer)
+
+    def _apply_command(
+        self, peer: Hashable, command: Launch | Cancel | RenewLease, now_s: float
+    ) -> RejectReason | None:
+        ownership = self._get_current_ownership(command.authority.epoch)
+        if ownership is None:
+            return "epoch"
+        if (reason := ownership.accept_authority(command.authority)) is not None:
+            return reason
+        if not ownership.is_active:
+            return "ended"
+        if isinstance(command, RenewLease):
+            self._renew_lease(command.lease_until_s)
+            self._send(peer, LeaseExtended(self.epoch, now_s))
+        elif isinstance(command, Cancel):
+            self._kill_attempt(ownership, command.attempt_id, "cancelled")
+        elif command.attempt_id not in ownership.running and command.attempt_id not in self._outcomes.get(
+            ownership.grant.queue_id, ()
+        ):
+            if (effect := ownership.start_attempt(command, now_s)) is None:
+                return "resources"
+            self._effects.append(effect)
+        return None
+
+    def _kill_attempt(self, ownership: Ownership, attempt_id: AttemptId, kind: OutcomeKind) -> None:
+        if (attempt := ownership.running.get(attempt_id)) is not None:
+            attempt.kill_kind, attempt.time_out_at_s = attempt.kill_kind or kind, math.inf
+            self._effects.append(KillAttempt(attempt_id, kind))
+
+    def _confirm_outcomes(self, confirmation: ConfirmOutcomes) -> None:
+        outcomes = self._outcomes.get(confirmation.queue_id, {})
+        for attempt_id in confirmation.attempt_ids:
+            if (outcome := outcomes.pop(attempt_id, None)) is not None:
+                self._effects.append(DeleteOutcome(outcome))
+        if not outcomes:
+            self._outcomes.pop(confirmation.queue_id, None)
+
+    def _publish_outcomes(self, ownership: Ownership, outcomes: Iterable[Outcome]) -> None:
+        queue_id, new_outcomes = ownership.grant.queue_id, []
+        for outcome in outcomes:
+            if ownership.running.pop(outcome.attempt_id, None) is None:
+                continue
+            if queue_id or outcome.attempt_id != RANK_ATTEMPT_ID:
+                self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
+                new_outcomes.append(outcome)
+            elif outcome.kind == "exited":
+                ownership.exit_code = outcome.exit_code
+                self._request_report()
+        for peer, session_queue_id in self._sessions:
+            if new_outcomes and session_queue_id == queue_id:
+                self._send(peer, AttemptsEnded(new_outcomes))
+
+    def _apply_deadlines(self, now_s: float) -> None:
+        ownership = self._get_occupant()
+        if ownership is None:
+            return
+        if ownership.close_kind is not None:
+            if self.state == "draining" and now_s >= ownership.kill_at_s + CLEAN_TIMEOUT_S:
+                ownership.is_faulty = True
+                ownership.detail = f"processes are alive {CLEAN_TIMEOUT_S:g} s after SIGKILL"
+                self._request_report()
+        elif (reason := _get_expiry_reason(ownership, now_s)) is not None:
+            self._end_grant(ownership, reason, now_s)
+        elif ownership.is_revoked and (now_s >= ownership.kill_at_s or not ownership.running):
+            self._close_containment(ownership, "reclaimed", now_s)
+        else:
+            for attempt_id, attempt in ownership.running.items():
+                if now_s >= attempt.time_out_at_s:
+                    self._kill_attempt(ownership, attempt_id, "timed_out")
+            if now_s >= ownership.signal_at_s and not ownership.is_signalled:
+                ownership.is_signalled = True
+                self._effects.append(SignalProcesses(ownership.signal_number))
+
+    def _end_grant(self, ownership: Ownership, reason: EndReason, now_s: float) -> None:
+        if ownership.is_active:
+            ownership.end_reason = reason
+            self._request_report()
+        is_reclaimed = ownership.is_revoked or reason == "end_time"
+        self._close_containment(ownership, "reclaimed" if is_reclaimed else "lost", now_s)
+
+    def _close_containment(self, ownership: Ownership, kind: OutcomeKind, now_s: float) -> None:
+        if ownership.close_kind is None:
+            ownership.close_kind, ownership.kill_at_s = kind, now_s
+            self._effects.append(CloseContainment(kind))
+
+    def _reject(
+        self, peer: Hashable, authority: Authority, reason: RejectReason, attempt_id: AttemptId | None = None
+    ) -> None:
+        self._send(peer, Rejected(authority.epoch, authority.sequence, reason, attempt_id))
+
+    def _send(self, peer: Hashable, message: AgentToPilot) -> None:
+        self._effects.append(SendToPilot(peer, message))
+
+    def _request_report(self) -> None:
+        self._report_at_s = -math.inf
+
+    def _finish_step(self, now_s: float) -> list[Effect]:
+        self._apply_deadlines(now_s)
+        ownership = self._get_occupant()
+        if ownership is not None and ownership.kernel_kill_at_s != self._kernel_kill_at_s:
+            is_postponed = ownership.kernel_kill_at_s > self._kernel_kill_at_s
+            if ownership.close_kind is None or not is_postponed:
+                self._kernel_kill_at_s = ownership.kernel_kill_at_s
+                self._effects.append(SetKillTimer(self._kernel_kill_at_s))
+        if now_s >= self._report_at_s:
+            self._report_at_s = now_s + self._timeouts.heartbeat_interval_s
+            self._effects.append(SendReport(self._create_report(now_s)))
+        effects, self._effects = self._effects, []
+        return effects
+
+    def _create_report(self, now_s: float) -> NodeReport:
+        report = NodeReport(self.epoch, self.state, now_s)
+        if (ownership := self._ownership) is not None:
+            # The result of the Grant's command stays in the report until the next Grant.
+            report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
+            if not ownership.is_revoked:
+                report.version, report.end_reason = ownership.version, ownership.end_reason
+            if report.state != "clean":
+                report.detail = ownership.detail
+                report.lease_until_s = ownership.lease_until_s if ownership.lease_until_s < math.inf else None
+        return report
+
+
+def _get_expiry_reason(ownership: Ownership, now_s: float) -> EndReason | None:
+    if now_s < min(ownership.lease_until_s, ownership.end_at_s):
+        return None
+    return "lease_expired" if ownership.lease_until_s < ownership.end_at_s else "end_time"

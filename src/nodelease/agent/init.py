@@ -1,0 +1,314 @@
+"""Process 1 of a containment: it starts, reaps and kills the owner's processes, and spools outcomes."""
+
+import contextlib
+import itertools
+import logging
+import os
+import select
+import signal
+import socket
+from dataclasses import dataclass, field
+from typing import assert_never
+
+from nodelease.agent import linux
+from nodelease.agent.account import Account
+from nodelease.agent.channel import (
+    INIT_DECODER,
+    AgentToInit,
+    AttemptEnded,
+    Channel,
+    RankStarted,
+    ReadAttemptOutput,
+)
+from nodelease.agent.effects import (
+    CloseContainment,
+    KillAttempt,
+    OpenContainment,
+    SignalProcesses,
+    StartProcess,
+)
+from nodelease.agent.output import OutputCapture, OutputDirectory
+from nodelease.agent.process_tags import read_tags, set_attempt_tag
+from nodelease.agent.spool import Spool, write_outcome
+from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
+from nodelease.protocol.clock import read_clock_s
+
+EXEC_FAILURE_EXIT_CODE = 127
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Attempt:
+    attempt_id: AttemptId
+    tag: int
+    started_at_s: float
+    pid: int = 0
+    captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
+    pipes: list[int] = field(default_factory=list)
+    signal_kind: OutcomeKind | None = None  # Set by a signal that it can handle.
+    kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
+    exit_code: int | None = None
+    duration_s: float = 0.0
+
+    def get_kind(self) -> OutcomeKind:
+        # SIGKILL reaches the main process first, so any other status means that it had already ended.
+        return self.signal_kind or (self.kill_kind if self.exit_code == -signal.SIGKILL else None) or "exited"
+
+
+def bind_to_keeper(keeper_socket: socket.socket) -> None:
+    """Have the kernel kill this process when the keeper dies. Exit if that has already happened.
+
+    getppid() is always 0 here. A dying process closes its sockets before its children are signalled, so
+    if the socket is still open after prctl, the signal is yet to come.
+    """
+    linux.set_process_option(linux.PR_SET_PDEATHSIG, signal.SIGKILL)
+    poller = select.poll()
+    poller.register(keeper_socket, select.POLLHUP)
+    if poller.poll(0):
+        os._exit(1)
+
+
+def run_init(
+    agent_socket: socket.socket, keeper_socket: socket.socket, spool: Spool, output_directory: str
+) -> None:
+    bind_to_keeper(keeper_socket)
+    if os.getpid() != 1:
+        raise RuntimeError(f"the init has pid {os.getpid()}, so it is not in a new PID namespace")
+    linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
+    # A container runtime that masks parts of /proc forbids the mount. The host's /proc then stays visible.
+    with contextlib.suppress(PermissionError):
+        linux.mount_private_proc()
+    _list_children()  # Fails now, and not after a launch, on a kernel without CONFIG_PROC_CHILDREN.
+    keeper_socket.send(b"\0")  # Ready.
+    if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
+        return
+    channel = Channel(agent_socket, INIT_DECODER)
+    poller = select.poll()
+    poller.register(agent_socket, select.POLLIN)
+    while not (commands := channel.receive()):
+        if channel.is_at_end:
+            return
+        poller.poll()
+    init = _Init(channel, commands[0], spool, output_directory)
+    bind_to_keeper(keeper_socket)
+    init.run(commands[1:])
+
+
+def _list_children() -> list[int]:
+    """Return pids as /proc numbers them."""
+    with open("/proc/thread-self/children", "rb") as file:
+        return [int(pid) for pid in file.read().split()]
+
+
+def _read_local_pid(proc_pid: int) -> int:
+    """Return the pid in this namespace of a child that /proc numbers `proc_pid`."""
+    if os.readlink("/proc/self") == "1":
+        return proc_pid
+    with open(f"/proc/{proc_pid}/status", "rb") as file:
+        return int(file.read().partition(b"\nNSpid:")[2].partition(b"\n")[0].split()[-1])
+
+
+def _send_signal(pid: int, signal_number: int) -> None:
+    with contextlib.suppress(OSError):
+        os.kill(pid, signal_number)
+
+
+class _Init:
+    def __init__(self, channel: Channel, grant: OpenContainment, spool: Spool, output_directory: str) -> None:
+        self._channel = channel
+        self._grant = grant
+        self._account = Account(grant.user)
+        self._tags = itertools.count(1)
+        self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
+        self._ending: list[_Attempt] = []  # The main process is reaped; descendants may remain.
+        self._captures: dict[int, OutputCapture] = {}  # By pipe.
+        self._is_closing = False
+        self._poller = select.poll()
+        self._spool_descriptor: int | None = None
+        self._rank_output_descriptor: int | None = None
+        self._output_directory = OutputDirectory(
+            os.path.join(output_directory, "tasks", grant.queue_id), None
+        )
+        self._open_files(spool)
+        self._account.drop_privileges()
+
+    def run(self, commands: list[AgentToInit]) -> None:
+        wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        self._poller.register(wakeup_reader, select.POLLIN)
+        while not self._channel.is_at_end:
+            for command in commands:
+                self._apply_command(command)
+            commands = []
+            self._reap_children()
+            self._finish_attempts()
+            is_flushed = self._channel.flush()
+            if self._is_closing and not self._running and not self._ending:
+                return  # The agent reads from the spool what the socket did not take.
+            self._poller.register(self._channel.socket, select.POLLIN | (0 if is_flushed else select.POLLOUT))
+            for descriptor, events in self._poller.poll():
+                if descriptor == wakeup_reader:
+                    os.read(wakeup_reader, 4096)
+                elif descriptor not in self._captures:
+                    commands = self._channel.receive()
+                elif not self._captures[descriptor].read_pipe(descriptor) and events & select.POLLHUP:
+                    self._poller.unregister(descriptor)
+
+    def _open_files(self, spool: Spool) -> None:
+        """Open, while still privileged, what the owner's account could not create. No failure is fatal."""
+        grant, take_ownership = self._grant, self._account.take_ownership
+        try:
+            if grant.queue_id:
+                self._spool_descriptor = take_ownership(spool.open_epoch_directory(grant.epoch))
+        except OSError as error:
+            _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
+        try:
+            if grant.rank_output_path:
+                os.makedirs(os.path.dirname(grant.rank_output_path), exist_ok=True)
+                flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_NOFOLLOW
+                self._rank_output_descriptor = take_ownership(os.open(grant.rank_output_path, flags, 0o600))
+            elif grant.queue_id:
+                path = self._output_directory.path
+                os.makedirs(path, mode=0o700, exist_ok=True)
+                descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+                self._output_directory = OutputDirectory(path, take_ownership(descriptor))
+        except OSError as error:
+            _logger.warning("cannot open the output: %s", error, extra={"epoch": grant.epoch})
+
+    def _apply_command(self, command: AgentToInit) -> None:
+        match command:
+            case StartProcess():
+                self._start_attempt(command)
+            case KillAttempt():
+                for attempt in self._running.values():
+                    if attempt.attempt_id == command.attempt_id:
+                        self._kill_main_process(attempt, command.kind)
+            case SignalProcesses():
+                self._reap_children()
+                for attempt in self._running.values():
+                    attempt.signal_kind = attempt.kill_kind or "reclaimed"
+                _send_signal(-1, command.signal_number)
+            case CloseContainment():
+                self._is_closing = True
+                for attempt in self._running.values():
+                    self._kill_main_process(attempt, command.kind)
+                _send_signal(-1, signal.SIGKILL)
+            case ReadAttemptOutput():
+                self._channel.enqueue(OutputChunk(command.request_id, self._read_output(command)))
+            case OpenContainment():
+                raise RuntimeError(f"the containment of epoch {self._grant.epoch} got {command}")
+            case _:
+                assert_never(command)
+
+    def _start_attempt(self, start: StartProcess) -> None:
+        attempt = _Attempt(start.attempt_id, next(self._tags), read_clock_s())
+        if start.start_by_s is not None and attempt.started_at_s > start.start_by_s:
+            self._channel.enqueue(RankStarted(False))
+            return
+        writers: list[int] = []
+        try:
+            for stream in ("stdout", "stderr"):
+                writers.append(self._open_stream(attempt, stream))
+            set_attempt_tag(attempt.tag)
+            attempt.pid = self._account.spawn_command(start.command, *writers)
+            self._running[attempt.pid] = attempt
+        except (OSError, ValueError) as error:
+            if writers:
+                notice = f"nodelease: cannot start the command: {error}"[:1000] + "\n"
+                with contextlib.suppress(OSError):
+                    os.write(writers[-1], notice.encode(errors="replace"))
+            attempt.exit_code = EXEC_FAILURE_EXIT_CODE
+            self._ending.append(attempt)
+        for writer in writers:
+            os.close(writer)
+        if start.start_by_s is not None:
+            self._channel.enqueue(RankStarted(True))
+
+    def _open_stream(self, attempt: _Attempt, stream: str) -> int:
+        """Return the descriptor to which the attempt writes `stream`."""
+        if not self._grant.queue_id:
+            if self._rank_output_descriptor is None:
+                return os.open(os.devnull, os.O_WRONLY)
+            return os.dup(self._rank_output_descriptor)
+        reader, writer = os.pipe()
+        os.set_blocking(reader, False)
+        file_name = f"{attempt.attempt_id.task_id}.{attempt.attempt_id.attempt}.{stream}"
+        self._captures[reader] = attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
+        attempt.pipes.append(reader)
+        self._poller.register(reader, select.POLLIN)
+        return writer
+
+    def _read_output(self, request: ReadAttemptOutput) -> bytes | None:
+        for attempt in (*self._running.values(), *self._ending):
+            if attempt.attempt_id == request.attempt_id and request.stream in attempt.captures:
+                return attempt.captures[request.stream].read_chunk(min(max(0, request.offset), 2**62))
+        return None
+
+    def _kill_main_process(self, attempt: _Attempt, kind: OutcomeKind) -> None:
+        attempt.kill_kind = attempt.kill_kind or kind
+        _send_signal(attempt.pid, signal.SIGKILL)
+
+    def _reap_children(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while (child := os.waitpid(-1, os.WNOHANG))[0]:
+                if (attempt := self._running.pop(child[0], None)) is not None:
+                    attempt.exit_code = os.waitstatus_to_exitcode(child[1])
+                    attempt.duration_s = read_clock_s() - attempt.started_at_s
+                    self._ending.append(attempt)
+                    _send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
+
+    def _kill_orphans(self) -> set[int | None]:
+        """Kill each adopted process that belongs to no running attempt, and return their attempt tags.
+
+        Every descendant of an ended attempt is such a process or descends from one. Killing one makes its
+        children ours, and its SIGCHLD brings the next pass.
+        """
+        orphan_tags: set[int | None] = set()
+        children = _list_children()
+        if len(children) > len(self._running):
+            running_tags = {attempt.tag for attempt in self._running.values()}
+            for proc_pid in children:
+                if (pid := _read_local_pid(proc_pid)) not in self._running:
+                    tag = tags[0] if (tags := read_tags(proc_pid)) is not None else None
+                    if tag not in running_tags:
+                        orphan_tags.add(tag)
+                        _send_signal(pid, signal.SIGKILL)
+        return orphan_tags
+
+    def _finish_attempts(self) -> None:
+        if not self._ending:
+            return
+        orphan_tags = self._kill_orphans()
+        if not orphan_tags <= {attempt.tag for attempt in self._ending}:
+            return  # A process that changed its tag may belong to any of them.
+        finished = [attempt for attempt in self._ending if attempt.tag not in orphan_tags]
+        self._ending = [attempt for attempt in self._ending if attempt.tag in orphan_tags]
+        for attempt in sorted(finished, key=lambda attempt: attempt.get_kind() != "exited"):
+            self._publish_outcome(attempt)
+
+    def _publish_outcome(self, attempt: _Attempt) -> None:
+        for pipe in attempt.pipes:
+            capture = self._captures.pop(pipe)
+            while capture.read_pipe(pipe):
+                pass
+            with contextlib.suppress(KeyError):
+                self._poller.unregister(pipe)
+            os.close(pipe)
+        outputs = {stream: capture.finish() for stream, capture in attempt.captures.items()}
+        outcome = Outcome(
+            attempt.attempt_id,
+            self._grant.epoch,
+            attempt.get_kind(),
+            attempt.exit_code,
+            attempt.duration_s,
+            outputs.get("stdout"),
+            outputs.get("stderr"),
+        )
+        if self._spool_descriptor is not None:
+            try:
+                write_outcome(self._spool_descriptor, self._grant.queue_id, outcome)
+            except OSError as error:
+                _logger.warning("cannot spool the outcome of %s: %s", attempt.attempt_id, error)
+        self._channel.enqueue(AttemptEnded(outcome))

@@ -1,0 +1,79 @@
+"""The Linux calls that Python 3.11 does not expose."""
+
+import ctypes
+import os
+import signal
+import time
+
+CLONE_NEWNS = 0x00020000
+CLONE_NEWUSER = 0x10000000
+CLONE_NEWPID = 0x20000000
+PR_SET_PDEATHSIG = 1
+PR_SET_DUMPABLE = 4
+PR_SET_NAME = 15
+PR_SET_CHILD_SUBREAPER = 36
+
+_MS_NOSUID_NODEV_NOEXEC = 0xE
+_MS_REC_SLAVE = 0x4000 | 0x80000
+_SIGEV_SIGNAL = 0
+_TIMER_ABSTIME = 1
+_MAX_TIMER_S = 2.0**32
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_librt = ctypes.CDLL("librt.so.1", use_errno=True)  # Has the timer calls before glibc 2.34.
+
+
+class _SignalEvent(ctypes.Structure):
+    _fields_ = (
+        ("value", ctypes.c_void_p),
+        ("signal_number", ctypes.c_int),
+        ("notify", ctypes.c_int),
+        ("padding", ctypes.c_char * 48),
+    )
+
+
+def _check_result(call_name: str, result: int) -> None:
+    if result != 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"{call_name}: {os.strerror(error_number)}")
+
+
+def unshare_namespaces(flags: int) -> None:
+    _check_result("unshare", _libc.unshare(flags))
+
+
+def set_process_option(option: int, value: int | bytes) -> None:
+    argument = value if isinstance(value, bytes) else ctypes.c_ulong(value)
+    zero = ctypes.c_ulong(0)
+    _check_result("prctl", _libc.prctl(option, argument, zero, zero, zero))
+
+
+def bind_to_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when its parent dies. Exit if that has already happened."""
+    set_process_option(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def mount_private_proc() -> None:
+    """Mount the caller's PID namespace on /proc. The host's later mounts still propagate inward."""
+    unshare_namespaces(CLONE_NEWNS)
+    _check_result("mount", _libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC_SLAVE), None))
+    flags = ctypes.c_ulong(_MS_NOSUID_NODEV_NOEXEC)
+    _check_result("mount", _libc.mount(b"proc", b"/proc", b"proc", flags, None))
+
+
+class KillTimer:
+    """A kernel timer that sends SIGKILL to the calling process, even while that is stopped."""
+
+    def __init__(self) -> None:
+        self._timer_id = ctypes.c_void_p()
+        event = _SignalEvent(signal_number=signal.SIGKILL, notify=_SIGEV_SIGNAL)
+        result = _librt.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(self._timer_id))
+        _check_result("timer_create", result)
+
+    def set_deadline(self, kill_at_s: float) -> None:
+        # An expiry time of zero would disarm the timer.
+        seconds, nanoseconds = divmod(max(1, int(min(max(kill_at_s, 0.0), _MAX_TIMER_S) * 1e9)), 10**9)
+        timer_spec = (ctypes.c_long * 4)(0, 0, seconds, nanoseconds)
+        _check_result("timer_settime", _librt.timer_settime(self._timer_id, _TIMER_ABSTIME, timer_spec, None))

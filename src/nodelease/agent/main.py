@@ -1,0 +1,95 @@
+"""The entry point of a node agent."""
+
+import asyncio
+import contextlib
+import importlib
+import os
+import pwd
+import signal
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from nodelease.agent import linux
+from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.process_tags import compute_daemon_tag
+from nodelease.agent.service import AgentService
+from nodelease.agent.spool import Spool
+from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
+from nodelease.config import SiteConfig
+from nodelease.daemon import run_daemon
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.node import NodeDescription
+from nodelease.transport.connection import Handler
+from nodelease.transport.endpoints import split_address, start_listener
+from nodelease.transport.tls import Identity, create_context
+
+
+@dataclass(frozen=True)
+class AgentOptions:
+    name: str
+    address: str  # "host:port" to listen on for pilots; port 0 selects a free port.
+    run_directory: Path  # On a local disk.
+    slots: int
+    memory_mb: int = 0  # 0: memory is not accounted.
+    gpus: int = 0
+    labels: dict[str, str] = field(default_factory=dict)
+    advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
+
+    def __post_init__(self) -> None:
+        validate_name("name", self.name)
+        split_address(self.address)
+        if split_address(self.advertised_address or self.address)[0] in ("0.0.0.0", "::"):
+            raise InvalidInputError(
+                f"pilots cannot connect to address={self.advertised_address or self.address!r}; "
+                "set advertised_address to this node's HOST:PORT"
+            )
+        for parameter, minimum in (("slots", 1), ("memory_mb", 0), ("gpus", 0)):
+            if (value := getattr(self, parameter)) < minimum:
+                raise InvalidInputError(f"{parameter}={value} is less than {minimum}")
+
+
+def preload() -> None:
+    """Load what an agent would load on first use, so that agents forked from this process share it."""
+    for module_name in ("encodings.idna", "concurrent.futures.thread"):
+        importlib.import_module(module_name)
+    with contextlib.suppress(KeyError):
+        pwd.getpwuid(os.geteuid())
+
+
+def run_agent(config: SiteConfig, options: AgentOptions) -> None:
+    """Serve the node until SIGTERM or SIGINT, then kill its processes and return."""
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
+    run_daemon(lambda: _serve_node(config, options))
+
+
+async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
+    identity = Identity("agent", options.name)
+    server_context = create_context(config.tls_directory, identity, is_server=True)
+    client_context = create_context(config.tls_directory, identity, is_server=False)
+    daemon_tag = compute_daemon_tag(config.tls_directory, identity)
+    linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
+    service: AgentService | None = None
+
+    def select_handler(peer: Identity) -> Handler | None:
+        return service.pilot_handler if service is not None and peer.role == "service" else None
+
+    async with lock_run_directory(options.run_directory):
+        # The port is bound first, so that an agent that is still running keeps its processes.
+        listener = await start_listener(options.address, server_context, select_handler)
+        await kill_predecessor_processes(daemon_tag)
+        host, _, port = (options.advertised_address or options.address).rpartition(":")
+        address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
+        description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
+        output_directory = os.path.abspath(config.output_directory)
+        settings = ContainmentSettings(daemon_tag, Spool(options.run_directory), output_directory)
+        service = AgentService(options.name, description, config.timeouts, settings)
+        await service.start()
+        link_task = asyncio.create_task(service.link.run(config.scheduler, client_context))
+        try:
+            done, _ = await asyncio.wait((link_task, service.failure), return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+        finally:
+            await service.stop()
+            link_task.cancel()
+            listener.close()

@@ -1,0 +1,82 @@
+"""Capture of one output stream of an attempt: in memory while it is small, then in a file."""
+
+import contextlib
+import os
+from dataclasses import dataclass
+
+from nodelease.protocol.attempts import Output
+
+MAX_INLINE_BYTES = 4096
+MAX_CHUNK_BYTES = 2**20
+_PIPE_READ_BYTES = 2**16
+
+
+@dataclass(frozen=True, slots=True)
+class OutputDirectory:
+    path: str
+    descriptor: int | None  # Opened before the init gave up its privileges; None if that failed.
+
+
+class OutputCapture:
+    def __init__(self, directory: OutputDirectory, file_name: str) -> None:
+        self._directory = directory
+        self._file_name = file_name
+        self._inline = b""
+        self._file_descriptor: int | None = None
+        self._error: OSError | None = None
+
+    def read_pipe(self, pipe_descriptor: int) -> bool:
+        """Capture one read from a non-blocking pipe, and return whether it had data."""
+        try:
+            data = os.read(pipe_descriptor, _PIPE_READ_BYTES)
+        except BlockingIOError:
+            return False
+        self.append(data)
+        return bool(data)
+
+    def append(self, data: bytes) -> None:
+        if self._error is not None:
+            return
+        try:
+            if self._file_descriptor is None:
+                data = self._inline + data
+                self._inline = data[:MAX_INLINE_BYTES]
+                if len(data) <= MAX_INLINE_BYTES:
+                    return
+                self._file_descriptor = self._create_file()
+            while data:
+                data = data[os.write(self._file_descriptor, data) :]
+        except OSError as error:
+            self._error = error
+
+    def read_chunk(self, offset: int) -> bytes:
+        if self._file_descriptor is not None:
+            with contextlib.suppress(OSError):
+                return os.pread(self._file_descriptor, MAX_CHUNK_BYTES, offset)
+        return self._inline[offset:]
+
+    def finish(self) -> Output | None:
+        """Return the output. If its file could not be written, return its beginning and the cause."""
+        path = os.path.join(self._directory.path, self._file_name)
+        if self._file_descriptor is not None:
+            try:
+                with open(self._file_descriptor, "rb", buffering=0) as file:
+                    os.fsync(file)
+                if self._directory.descriptor is not None:
+                    os.fsync(self._directory.descriptor)
+            except OSError as error:
+                self._error = error
+        if self._error is not None:
+            notice = f"\nnodelease: output truncated; cannot write {path}: {self._error.strerror}\n"
+            return Output(inline=self._inline + notice.encode())
+        if self._file_descriptor is not None:
+            return Output(path=path)
+        return Output(inline=self._inline) if self._inline else None
+
+    def _create_file(self) -> int:
+        flags = os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW
+        if self._directory.descriptor is not None:
+            return os.open(self._file_name, flags, 0o600, dir_fd=self._directory.descriptor)
+        # Root may have no access to a shared file system to which the owner has.
+        os.makedirs(self._directory.path, mode=0o700, exist_ok=True)
+        return os.open(os.path.join(self._directory.path, self._file_name), flags, 0o600)

@@ -1,0 +1,126 @@
+"""The state of one applied Grant: its deadlines, its pilot's authority and its running attempts."""
+
+import hmac
+import math
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from nodelease.agent.effects import RANK_ATTEMPT_ID, StartProcess
+from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankCommand
+
+# The agent closes the containment this long before the kernel timer would, so that output is collected.
+ORDERLY_END_LEAD_S = 0.1
+# A containment that was asked to close is destroyed after this long.
+CLOSE_TIMEOUT_S = 2.0
+
+
+@dataclass(slots=True)
+class RunningAttempt:
+    started_at_s: float
+    slots: int = 0
+    memory_mb: int = 0
+    gpu_indices: tuple[int, ...] = ()
+    time_out_at_s: float = math.inf
+    kill_kind: OutcomeKind | None = None  # Why it was first signalled.
+
+
+class Ownership:
+    def __init__(self, grant: Grant, node_name: str, node: NodeDescription, return_margin_s: float) -> None:
+        self.grant = grant
+        self.version = grant.version
+        self.end_by_s = grant.end_by_s
+        self.lease_until_s = math.inf if grant.lease_until_s is None else grant.lease_until_s
+        self.running: dict[AttemptId, RunningAttempt] = {}
+        self.is_started = False
+        self.exit_code: int | None = None
+        self.end_reason: EndReason | None = None
+        self.detail = ""
+        self.is_revoked = False
+        self.signal_at_s = math.inf
+        self.signal_number = 0
+        self.is_signalled = False
+        self.kill_at_s = math.inf
+        self.close_kind: OutcomeKind | None = None  # Set once the containment is asked to close.
+        self.is_empty = False  # Every process is proven dead, and none can start.
+        self.is_faulty = False
+        self._node_name = node_name
+        self._node = node
+        self._end_margin_s = return_margin_s if grant.is_loan else 0.0
+        self._incarnation = grant.incarnation
+        self._sequence = -math.inf
+
+    @property
+    def is_active(self) -> bool:
+        return not self.is_revoked and self.end_reason is None
+
+    @property
+    def end_at_s(self) -> float:
+        """When the agent closes the containment for the walltime or the return time."""
+        return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S
+
+    @property
+    def kernel_kill_at_s(self) -> float:
+        return min(self.lease_until_s, self.end_by_s - self._end_margin_s, self.kill_at_s + CLOSE_TIMEOUT_S)
+
+    def raise_incarnation(self, incarnation: int) -> None:
+        if incarnation > self._incarnation:
+            self._incarnation, self._sequence = incarnation, -math.inf
+
+    def accept_authority(self, authority: Authority) -> RejectReason | None:
+        """Consume the sequence number of a command of this epoch, or return why it is rejected."""
+        if not self.grant.queue_id or not hmac.compare_digest(authority.credential, self.grant.credential):
+            return "credential"
+        if authority.incarnation < self._incarnation:
+            return "incarnation"
+        self.raise_incarnation(authority.incarnation)
+        if authority.sequence <= self._sequence:
+            return "sequence"
+        self._sequence = authority.sequence
+        return None
+
+    def start_attempt(self, launch: Launch, now_s: float) -> StartProcess | None:
+        """Reserve the resources of `launch`, or return None if they are not free."""
+        node, running = self._node, self.running.values()
+        used_gpus = {index for attempt in running for index in attempt.gpu_indices}
+        free_gpus = [index for index in range(node.gpus) if index not in used_gpus]
+        free_memory_mb = (node.memory_mb or math.inf) - sum(attempt.memory_mb for attempt in running)
+        if not (
+            0 < launch.slots <= node.slots - sum(attempt.slots for attempt in running)
+            and 0 <= launch.memory_mb <= free_memory_mb
+            and 0 <= launch.gpus <= len(free_gpus)
+        ):
+            return None
+        attempt = RunningAttempt(now_s, launch.slots, launch.memory_mb, tuple(free_gpus[: launch.gpus]))
+        if launch.time_limit_s is not None:
+            attempt.time_out_at_s = now_s + launch.time_limit_s
+        self.running[launch.attempt_id] = attempt
+        variables = {
+            "NODELEASE_TASK_ID": str(launch.attempt_id.task_id),
+            "NODELEASE_ATTEMPT": str(launch.attempt_id.attempt),
+        }
+        if launch.array_index is not None:
+            variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
+        return StartProcess(launch.attempt_id, self._add_variables(launch.command, variables, attempt))
+
+    def start_rank(self, rank: RankCommand, now_s: float) -> StartProcess:
+        attempt = RunningAttempt(now_s, self._node.slots, 0, tuple(range(self._node.gpus)))
+        self.running[RANK_ATTEMPT_ID] = attempt
+        variables = {
+            "NODELEASE_RANK": str(rank.rank),
+            "NODELEASE_NODE_COUNT": str(rank.node_count),
+            "NODELEASE_NODELIST": rank.node_list,
+        }
+        command = self._add_variables(rank.command, variables, attempt)
+        return StartProcess(RANK_ATTEMPT_ID, command, rank.start_by_s)
+
+    def _add_variables(self, command: Command, variables: dict[str, str], attempt: RunningAttempt) -> Command:
+        environment = command.environment | variables
+        environment["NODELEASE_NODE"] = self._node_name
+        environment["NODELEASE_OWNER"] = self.grant.owner
+        environment["NODELEASE_EPOCH"] = str(self.grant.epoch)
+        if self._node.gpus:
+            environment["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, attempt.gpu_indices))
+        return replace(command, environment=environment)

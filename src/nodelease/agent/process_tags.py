@@ -1,0 +1,55 @@
+"""Attribution of processes through RLIMIT_LOCKS, which Linux inherits but does not enforce.
+
+The limit survives fork, exec, setsid and an emptied environment. Its hard value is the *daemon tag*, which
+names the node or the service host. Its soft value is the *attempt tag*.
+"""
+
+import hashlib
+import os
+import resource
+
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.transport.tls import Identity
+
+RLIMIT_LOCKS = 10
+_MIN_DAEMON_TAG = 2**40  # Above every attempt tag.
+_MAX_DAEMON_TAG = 2**62
+
+
+def compute_daemon_tag(tls_directory: str, identity: Identity) -> int:
+    """Return a tag that is the same after a restart, and differs between clusters on one machine."""
+    _, hard_limit = resource.getrlimit(RLIMIT_LOCKS)
+    max_tag = hard_limit if 0 <= hard_limit < _MAX_DAEMON_TAG else _MAX_DAEMON_TAG
+    if max_tag < 2 * _MIN_DAEMON_TAG:
+        raise InvalidInputError(f"the hard RLIMIT_LOCKS is {hard_limit}; set it to unlimited (ulimit -Hx)")
+    digest = hashlib.sha256(repr((os.path.realpath(tls_directory), *identity)).encode()).digest()
+    return _MIN_DAEMON_TAG + int.from_bytes(digest) % (max_tag - _MIN_DAEMON_TAG)
+
+
+def set_daemon_tag(tag: int) -> None:
+    resource.setrlimit(RLIMIT_LOCKS, (tag, tag))
+
+
+def set_attempt_tag(tag: int) -> None:
+    """Tag the children that this process starts from now on."""
+    resource.setrlimit(RLIMIT_LOCKS, (tag, resource.getrlimit(RLIMIT_LOCKS)[1]))
+
+
+def read_tags(pid: int) -> tuple[int, int] | None:
+    """Return (attempt tag, daemon tag) from /proc, which also shows them for processes of other users."""
+    try:
+        with open(f"/proc/{pid}/limits", "rb") as file:
+            soft_limit, hard_limit = file.read().partition(b"Max file locks")[2].split()[:2]
+        return int(soft_limit), int(hard_limit)
+    except (OSError, ValueError):
+        return None
+
+
+def has_daemon_tag(pid: int, tag: int) -> bool:
+    try:
+        return resource.prlimit(pid, RLIMIT_LOCKS)[1] == tag
+    except ProcessLookupError:
+        return False
+    except PermissionError:
+        # Only a root agent has processes of other users; it gets here if it lacks CAP_SYS_RESOURCE.
+        return os.geteuid() == 0 and (tags := read_tags(pid)) is not None and tags[1] == tag

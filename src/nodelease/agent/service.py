@@ -1,0 +1,193 @@
+"""Connects the fence to the scheduler, the pilots, the containment and the spool."""
+
+import asyncio
+import itertools
+import logging
+import math
+import random
+import uuid
+from typing import cast
+
+from nodelease.agent.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
+from nodelease.agent.containment import Containment
+from nodelease.agent.effects import (
+    DeleteOutcome,
+    Effect,
+    OpenContainment,
+    SendReport,
+    SendToPilot,
+    SetKillTimer,
+    SpoolOutcome,
+)
+from nodelease.agent.fence import Fence
+from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.config import Timeouts
+from nodelease.protocol.attempts import OutputChunk, PilotToAgent, ReadOutput
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.leader_link import LeaderLink
+
+# The next spare is created this long after a Grant, at random, when the handoff no longer needs the CPU.
+SPARE_DELAY_RANGE_S = (0.5, 2.0)
+_TIMER_RESOLUTION_S = 0.001
+
+_logger = logging.getLogger(__name__)
+
+
+class AgentService:
+    def __init__(
+        self, name: str, description: NodeDescription, timeouts: Timeouts, settings: ContainmentSettings
+    ) -> None:
+        boot_id = uuid.uuid4().hex
+        self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
+        self.pilot_handler = Handler(
+            PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
+        )
+        self._settings = settings
+        self._spool = settings.spool
+        self._fence = Fence(name, boot_id, description, timeouts, self._spool.read_outcomes())
+        self._loop = asyncio.get_running_loop()
+        self._containment: Containment | None = None  # Of `_containment_epoch`, until it is proven empty.
+        self._containment_epoch: int | None = None
+        self._spare: Containment | None = None
+        self._containment_tasks: set[asyncio.Task[None]] = set()
+        self._output_requests: dict[int, tuple[Connection, int]] = {}
+        self._request_ids = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = math.inf
+        self._logged_state = (0, "clean")
+        self._is_stopping = False
+        self.failure: asyncio.Future[None] = self._loop.create_future()  # Gets an unexpected exception.
+
+    async def start(self) -> None:
+        """Create the first spare, which shows that this machine supports the containment."""
+        self._spare = spare = self._create_containment()
+        await spare.is_settled.wait()
+        if spare.error:
+            raise NodeleaseError(
+                f"{spare.error}; run the agent as root, or allow unprivileged user namespaces "
+                "(sysctl user.max_user_namespaces)"
+            )
+        self._handle_timer()
+
+    async def stop(self) -> None:
+        """Kill every process, and send the outcomes and a last report to the peers that are connected."""
+        self._is_stopping = True
+        self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
+        if self._spare is not None:
+            self._spare.kill()
+        if self._containment_tasks:
+            await asyncio.wait(self._containment_tasks, timeout=2 * CLOSE_TIMEOUT_S)
+        await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
+
+    def _handle_scheduler(self, message: SchedulerToAgent) -> None:
+        self._receive_pending_outcomes()
+        self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
+
+    def _handle_pilot(self, connection: Connection, message: PilotToAgent) -> None:
+        if not isinstance(message, ReadOutput):
+            self._apply_effects(self._fence.handle_pilot_message(connection, message, read_clock_s()))
+        elif self._containment is not None and self._fence.is_running(message.queue_id, message.attempt_id):
+            request_id = next(self._request_ids)
+            self._output_requests[request_id] = (connection, message.request_id)
+            request = ReadAttemptOutput(request_id, message.attempt_id, message.stream, message.offset)
+            self._containment.send(request)
+        else:
+            connection.send(OutputChunk(message.request_id, None))
+
+    def _handle_disconnect(self, connection: Connection) -> None:
+        self._fence.handle_disconnect(connection)
+
+    def _handle_timer(self) -> None:
+        self._timer_at_s = math.inf
+        self._receive_pending_outcomes()
+        self._apply_effects(self._fence.handle_timer(read_clock_s()))
+
+    def _receive_pending_outcomes(self) -> None:
+        """An agent that resumes after a stop must report a command's exit, not its later walltime."""
+        if self._containment is not None:
+            self._containment.receive_messages()
+
+    def _handle_init_messages(self, messages: list[InitToAgent]) -> None:
+        outcomes = []
+        for message in messages:
+            if isinstance(message, AttemptEnded):
+                outcomes.append(message.outcome)
+            elif isinstance(message, RankStarted):
+                self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
+            else:
+                self._answer_output_request(message.request_id, message.data)
+        self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
+
+    def _answer_output_request(self, request_id: int, data: bytes | None) -> None:
+        connection, pilot_request_id = self._output_requests.pop(request_id)
+        connection.send(OutputChunk(pilot_request_id, data))
+
+    def _handle_containment_end(self, containment: Containment) -> None:
+        if containment is self._spare:
+            self._spare = None
+        if containment is not self._containment or (epoch := self._containment_epoch) is None:
+            return
+        self._containment = self._containment_epoch = None
+        for request_id in list(self._output_requests):
+            self._answer_output_request(request_id, None)
+        outcomes = [outcome for _, outcome in self._spool.read_outcomes(epoch)]
+        self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
+        self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
+        self._spool.prune_epoch_directory(epoch)
+
+    def _apply_effects(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            match effect:
+                case SendReport():
+                    self._send_report(effect.report)
+                case SendToPilot():
+                    cast(Connection, effect.peer).send(effect.message)
+                case SpoolOutcome():
+                    self._spool.add_outcome(effect.queue_id, effect.outcome)
+                case DeleteOutcome():
+                    self._spool.delete_outcome(effect.outcome)
+                    if effect.outcome.epoch != self._containment_epoch:
+                        self._spool.prune_epoch_directory(effect.outcome.epoch)
+                case OpenContainment():
+                    self._containment, self._spare = self._spare or self._create_containment(), None
+                    self._containment_epoch = effect.epoch
+                    self._containment.send(effect)
+                    self._loop.call_later(random.uniform(*SPARE_DELAY_RANGE_S), self._create_spare)
+                case _ if self._containment is None:
+                    pass  # It has already ended.
+                case SetKillTimer():
+                    self._containment.set_kill_timer(effect.kill_at_s)
+                case _:
+                    self._containment.send(effect)
+        if (timer_at_s := self._fence.get_timer()) < self._timer_at_s:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_at_s = timer_at_s
+            delay_s = max(timer_at_s - read_clock_s(), _TIMER_RESOLUTION_S)
+            self._timer = self._loop.call_later(delay_s, self._handle_timer)
+
+    def _send_report(self, report: NodeReport) -> None:
+        self.link.send(report, "report")
+        if (report.epoch, report.state) != self._logged_state:
+            self._logged_state = (report.epoch, report.state)
+            fields = {"epoch": report.epoch, "end_reason": report.end_reason, "detail": report.detail}
+            _logger.info("the node is %s", report.state, extra=fields)
+
+    def _create_spare(self) -> None:
+        if self._spare is None and not self._is_stopping:
+            self._spare = self._create_containment()
+
+    def _create_containment(self) -> Containment:
+        containment = Containment(self._settings, self._handle_init_messages, self._handle_containment_end)
+        self._containment_tasks.add(containment.task)
+        containment.task.add_done_callback(self._finish_containment_task)
+        return containment
+
+    def _finish_containment_task(self, task: asyncio.Task[None]) -> None:
+        self._containment_tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None and not self.failure.done():
+            self.failure.set_exception(error)

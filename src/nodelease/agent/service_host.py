@@ -1,0 +1,160 @@
+"""The service host: it runs the pilot processes that the scheduler assigns to this machine."""
+
+import asyncio
+import logging
+import math
+import os
+import subprocess
+import sys
+import uuid
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from nodelease.agent.linux import bind_to_parent
+from nodelease.agent.process_tags import compute_daemon_tag, set_daemon_tag
+from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
+from nodelease.config import SiteConfig, load_site_config
+from nodelease.daemon import run_daemon
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.service_host import (
+    PilotProcess,
+    RunPilots,
+    SchedulerToService,
+    ServiceHello,
+    ServiceReport,
+)
+from nodelease.transport.leader_link import LeaderLink
+from nodelease.transport.tls import Identity, create_context
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Child:
+    process: subprocess.Popen[bytes]
+    kill_at_s: float = math.inf  # Finite while the scheduler does not list it.
+
+
+def run_service_host(config_path: Path, name: str, host: str, run_directory: Path) -> None:
+    """Run pilots, whose task API listens on `host`, until SIGTERM or SIGINT; then kill them and return."""
+    validate_name("name", name)
+    config = load_site_config(config_path)
+    command = [sys.executable, "-m", "nodelease.pilot", "--config", str(config_path.absolute())]
+    command += ["--service-host", name, "--host", host]
+    run_daemon(ServiceHost(config, name, command, run_directory.absolute()).serve)
+
+
+class ServiceHost:
+    def __init__(self, config: SiteConfig, name: str, pilot_command: list[str], run_directory: Path) -> None:
+        self._config = config
+        self._identity = Identity("service", name)
+        self._pilot_command = pilot_command
+        self._run_directory = run_directory
+        self._daemon_tag = compute_daemon_tag(config.tls_directory, self._identity)
+        self._boot_id = uuid.uuid4().hex
+        self._link = LeaderLink(ServiceHello(self._boot_id), SchedulerToService, self._handle_message)
+        self._children: dict[PilotProcess, _Child] = {}
+        self._used: set[PilotProcess] = set()  # Started or terminated, so never started again.
+        self._listed: list[PilotProcess] = []
+
+    async def serve(self) -> None:
+        context = create_context(self._config.tls_directory, self._identity, is_server=False)
+        async with lock_run_directory(self._run_directory):
+            await kill_predecessor_processes(self._daemon_tag)
+            self._write_pilot_list()
+            try:
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self._link.run(self._config.scheduler, context))
+                    group.create_task(self._send_heartbeats())
+            finally:
+                for child in self._children.values():
+                    child.process.kill()
+                while self._children:
+                    self._children.popitem()[1].process.wait()
+                self._write_pilot_list()
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            await asyncio.sleep(self._config.timeouts.heartbeat_interval_s)
+            self._kill_expired_pilots()
+            self._send_report()
+
+    def _handle_message(self, message: SchedulerToService) -> None:
+        if isinstance(message, RunPilots) and message.boot_id == self._boot_id:
+            self._listed = [*message.pilots, *message.terminated]
+            self._used.update(message.terminated)
+            for pilot, child in self._children.items():
+                if pilot in message.terminated:
+                    child.kill_at_s = -math.inf
+                elif pilot in message.pilots:
+                    child.kill_at_s = math.inf
+                else:
+                    kill_at_s = read_clock_s() + self._config.timeouts.outage_limit_s
+                    child.kill_at_s = min(child.kill_at_s, kill_at_s)
+            self._kill_expired_pilots()
+            for pilot in message.pilots:
+                if pilot not in self._used:
+                    self._used.add(pilot)
+                    self._start_pilot(pilot)
+        self._send_report()
+
+    def _kill_expired_pilots(self) -> None:
+        for child in self._children.values():
+            if read_clock_s() >= child.kill_at_s:
+                child.process.kill()
+
+    def _start_pilot(self, pilot: PilotProcess) -> None:
+        host_pid = os.getpid()
+
+        def prepare_child() -> None:
+            set_daemon_tag(self._daemon_tag)
+            bind_to_parent(host_pid)
+
+        try:
+            self._run_directory.mkdir(parents=True, exist_ok=True)
+            with open(self._run_directory / f"pilot-{pilot.name}.log", "ab") as log_file:
+                process = subprocess.Popen(
+                    [*self._pilot_command, "--name", pilot.name, "--incarnation", str(pilot.incarnation)],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log_file,
+                    stderr=log_file,
+                    cwd=self._run_directory,
+                    start_new_session=True,
+                    preexec_fn=prepare_child,
+                )
+        except (OSError, subprocess.SubprocessError) as error:
+            _logger.error("cannot start %s: %s", pilot, error)
+            return
+        self._children[pilot] = _Child(process)
+        pidfd = os.pidfd_open(process.pid)
+        asyncio.get_running_loop().add_reader(pidfd, self._reap_pilot, pilot, pidfd)
+        _logger.info("started %s", pilot, extra={"pid": process.pid})
+        self._write_pilot_list()
+
+    def _reap_pilot(self, pilot: PilotProcess, pidfd: int) -> None:
+        asyncio.get_running_loop().remove_reader(pidfd)
+        os.close(pidfd)
+        if (child := self._children.pop(pilot, None)) is not None:
+            _logger.info("%s exited", pilot, extra={"exit_code": child.process.wait()})
+            self._write_pilot_list()
+            self._send_report()
+
+    def _send_report(self) -> None:
+        exited = [pilot for pilot in self._listed if pilot not in self._children]
+        self._link.send(ServiceReport(list(self._children), exited), "report")
+
+    def _write_pilot_list(self) -> None:
+        entries = [
+            {"name": pilot.name, "incarnation": pilot.incarnation, "pid": child.process.pid}
+            for pilot, child in self._children.items()
+        ]
+        temporary_path = self._run_directory / "pilots.json.tmp"
+        try:
+            self._run_directory.mkdir(parents=True, exist_ok=True)
+            temporary_path.write_bytes(msgspec.json.encode(entries))
+            temporary_path.replace(self._run_directory / "pilots.json")
+        except OSError as error:
+            _logger.warning("cannot write pilots.json: %s", error)

@@ -1,0 +1,76 @@
+"""`nodelease agent`: the daemon of a compute node or of a service host."""
+
+import os
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import LabelOption, SiteConfigOption, parse_assignments
+
+DEFAULT_PORT = 7430
+
+app = typer.Typer(help="Run the daemon of a compute node or a service host.", no_args_is_help=True)
+
+
+@app.command("run")
+def run_agent_daemon(
+    config_path: SiteConfigOption,
+    run_directory: Annotated[
+        Path, typer.Option(metavar="DIR", help="Holds the lock and unconfirmed outcomes. Use a local disk.")
+    ],
+    name: Annotated[
+        str | None, typer.Option(help="The name in the certificate. Default: the short host name.")
+    ] = None,
+    address: Annotated[
+        str | None,
+        typer.Option(metavar="HOST:PORT", help=f"Where to listen. Default: the host name:{DEFAULT_PORT}."),
+    ] = None,
+    advertised_address: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="Where pilots connect. Default: --address.")
+    ] = None,
+    slots: Annotated[int | None, typer.Option(help="Default: the number of usable cores.")] = None,
+    memory_mb: Annotated[int, typer.Option(help="Memory that tasks can reserve. 0: not accounted.")] = 0,
+    gpus: Annotated[int, typer.Option(help="GPUs that tasks can reserve, numbered from 0.")] = 0,
+    label: LabelOption = None,
+    is_service: Annotated[bool, typer.Option("--service", help="Run pilots instead of tasks.")] = False,
+    host: Annotated[
+        str | None,
+        typer.Option(help="With --service: where pilots serve their task API. Default: the host name."),
+    ] = None,
+) -> None:
+    """Run an agent in the foreground. SIGTERM kills its processes and ends it."""
+    from nodelease.agent.main import AgentOptions, run_agent
+    from nodelease.agent.service_host import run_service_host
+    from nodelease.config import load_site_config
+    from nodelease.protocol.errors import InvalidInputError
+
+    node_options = {
+        "--address": address,
+        "--advertised-address": advertised_address,
+        "--slots": slots,
+        "--memory-mb": memory_mb,
+        "--gpus": gpus,
+        "--label": label,
+    }
+    for option, value in (node_options if is_service else {"--host": host}).items():
+        if value:
+            condition = "with" if is_service else "without"
+            raise InvalidInputError(f"{option}={value!r} has no effect {condition} --service")
+    host_name = socket.gethostname()
+    name = host_name.partition(".")[0] if name is None else name
+    if is_service:
+        run_service_host(config_path, name, host or host_name, run_directory)
+        return
+    options = AgentOptions(
+        name,
+        address or f"{host_name}:{DEFAULT_PORT}",
+        run_directory,
+        len(os.sched_getaffinity(0)) if slots is None else slots,
+        memory_mb,
+        gpus,
+        parse_assignments("--label", label),
+        advertised_address,
+    )
+    run_agent(load_site_config(config_path), options)
