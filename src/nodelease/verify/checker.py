@@ -1,0 +1,195 @@
+"""The gate: checks the promises against the probes' evidence and the clients' history, and nothing else."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from nodelease.protocol.tasks import Task
+from nodelease.verify.evidence import Evidence, Execution
+from nodelease.verify.history import History, UrgentCall
+
+ANSWER_TOLERANCE_S = 0.1  # For the client's own thread to be scheduled.
+EXIT_TOLERANCE_S = 2.0  # From a probe's end record until its agent has seen the exit.
+
+ViolationKind = Literal[
+    "overlap",
+    "stale_launch",
+    "concurrent_attempts",
+    "lost_task",
+    "duplicate_result",
+    "wrong_result",
+    "repeated_task",
+    "unanswered_request",
+    "wrong_answer",
+    "late_return",
+]
+
+
+@dataclass(frozen=True)
+class Violation:
+    kind: ViolationKind
+    detail: str
+
+
+@dataclass(frozen=True)
+class Verdict:
+    violations: list[Violation]
+    task_count: int
+    requeued_task_count: int
+    request_count: int
+    returned_node_count: int
+
+    @property
+    def is_passed(self) -> bool:
+        return not self.violations
+
+    def format_summary(self) -> str:
+        if self.is_passed:
+            return (
+                f"PASSED ({self.task_count} tasks, {self.request_count} urgent requests, "
+                f"{self.returned_node_count} loaned nodes): no overlap of owners, no task lost or "
+                "recorded twice, no unanswered request, no late return"
+            )
+        counts = Counter(violation.kind for violation in self.violations)
+        examples = {violation.kind: violation.detail for violation in reversed(self.violations)}
+        return "FAILED" + "".join(f"\n  {count} {kind}: {examples[kind]}" for kind, count in counts.items())
+
+
+def check_gate(evidence: Evidence, history: History) -> Verdict:
+    evidence.read_new_records()
+    return Verdict(
+        violations=[
+            *_check_ownership(evidence),
+            *_check_tasks(evidence, history),
+            *(
+                violation
+                for call in history.urgent_calls
+                for violation in _check_call(call, evidence, history)
+            ),
+            *_check_loans(evidence, history),
+        ],
+        task_count=sum(map(len, history.accepted_task_ids.values())),
+        requeued_task_count=sum(len(attempts) > 1 for attempts in evidence.group_attempts().values()),
+        request_count=len(history.urgent_calls),
+        returned_node_count=sum(
+            loan.is_alive_after_return is not None for loan in history.loaned_nodes.values()
+        ),
+    )
+
+
+def _check_ownership(evidence: Evidence) -> Iterator[Violation]:
+    latest_ownerships: dict[str, tuple[int, str]] = {}
+    for record in evidence.records:
+        epoch, owner = latest_ownerships.setdefault(record.node, (record.epoch, record.owner))
+        if record.epoch > epoch:
+            latest_ownerships[record.node] = (record.epoch, record.owner)
+        elif (record.epoch, record.owner) != (epoch, owner):
+            kind: ViolationKind = "stale_launch" if record.kind == "start" else "overlap"
+            yield Violation(kind, f"{record} was written after a record of {owner}@{epoch}")
+        if record.kind == "start" and record.detail != record.owner:
+            yield Violation("stale_launch", f"{record} ran with NODELEASE_OWNER={record.detail}")
+        elif record.kind == "overlap":
+            yield Violation("overlap", f"{record} found a live process of {record.detail}")
+        elif record.kind == "concurrent_attempt":
+            yield Violation("concurrent_attempts", f"{record} found a live process of another attempt")
+
+
+def _check_tasks(evidence: Evidence, history: History) -> Iterator[Violation]:
+    attempts = evidence.group_attempts()
+    for owner, accepted_ids in history.accepted_task_ids.items():
+        listings = history.task_listings.get(owner, [])
+        results: dict[int, Task] = {}
+        for listing in listings:
+            for task_id, count in Counter(task.id for task in listing).items():
+                if count > 1:
+                    yield Violation("duplicate_result", f"{owner} lists {task_id=} {count} times")
+            for task in listing:
+                if results.get(task.id, task) != task:
+                    yield Violation("duplicate_result", f"{owner} changed {results[task.id]} to {task}")
+                if task.state not in ("queued", "running"):
+                    results[task.id] = task
+        final_tasks = {task.id: task for task in listings[-1]} if listings else {}
+        for task_id in final_tasks.keys() - set(accepted_ids):
+            yield Violation("duplicate_result", f"{owner} lists {task_id=}, which is in no receipt")
+        for task_id, count in Counter(accepted_ids).items():
+            if count > 1:
+                yield Violation("lost_task", f"{owner} gave {task_id=} to {count} tasks")
+            if task_id in final_tasks and task_id in results:
+                yield from _check_result(owner, results[task_id], attempts.get((owner, task_id), []), history)
+            else:
+                yield Violation(
+                    "lost_task", f"{owner} has no result of {task_id=}: {final_tasks.get(task_id)}"
+                )
+
+
+def _check_result(owner: str, task: Task, attempts: list[Execution], history: History) -> Iterator[Violation]:
+    if not attempts:
+        yield Violation("lost_task", f"{owner} recorded {task}, which never ran")
+        return
+    *earlier_attempts, last = attempts
+    expected_result = ("failed" if last.exit_code else "succeeded", last.exit_code, last.attempt, last.node)
+    result = (task.state, task.exit_code, task.attempt_count, task.node)
+    if last.ended_at_s is None or last.is_signalled or result != expected_result:
+        yield Violation("wrong_result", f"{owner} recorded {task}, but its last attempt is {last}")
+    if len({attempt.attempt for attempt in attempts}) < len(attempts):
+        yield Violation("repeated_task", f"an attempt number was started twice: {attempts}")
+    for attempt in earlier_attempts:
+        if attempt.ended_at_s is None or attempt.is_signalled:
+            continue
+        if not _is_kill_possible(history, attempt.node, attempt.ended_at_s):
+            yield Violation("repeated_task", f"{attempt} completed undisturbed, but was run again as {last}")
+
+
+def _is_kill_possible(history: History, node: str, ended_at_s: float) -> bool:
+    """Return whether a kill may have come between a probe's end record and its exit."""
+    periods = [(call.sent_at_s, call.answered_at_s) for call in history.urgent_calls]
+    periods += [(fault.start_at_s, fault.end_at_s) for fault in history.interruptions if node in fault.nodes]
+    periods += [
+        (loan.return_at_s - EXIT_TOLERANCE_S, loan.return_at_s)
+        for loan in history.loaned_nodes.values()
+        if loan.node == node
+    ]
+    return any(start_s - EXIT_TOLERANCE_S <= ended_at_s <= end_s for start_s, end_s in periods)
+
+
+def _check_call(call: UrgentCall, evidence: Evidence, history: History) -> Iterator[Violation]:
+    name = f"request {call.id} ({call.status})"
+    if call.status == "pending" or call.answered_at_s > call.deadline_at_s + ANSWER_TOLERANCE_S:
+        elapsed_s = call.answered_at_s - call.sent_at_s
+        yield Violation("unanswered_request", f"{name}: {elapsed_s=:.2f} with {call.deadline_s=}")
+    if call.status in ("granted", "refused") and call.final_status not in (None, call.status):
+        yield Violation("wrong_answer", f"{name} was later reported as {call.final_status}")
+    ranks = evidence.executions_by_owner.get(call.owner, [])
+    started_nodes = {rank.node for rank in ranks}
+    if len(started_nodes) < len(ranks):
+        yield Violation("wrong_answer", f"{name} started {len(ranks)} times on {len(started_nodes)} nodes")
+    if late_nodes := [rank.node for rank in ranks if rank.started_at_s > call.deadline_at_s]:
+        yield Violation("wrong_answer", f"{name} started after its deadline on {late_nodes[:5]}")
+    if "refused" in (call.status, call.final_status) and ranks:
+        yield Violation("wrong_answer", f"{name} is refused, but started on {len(ranks)} nodes")
+    if call.status == "refused" and (call.secured_node_count >= call.node_count or not call.reason):
+        yield Violation("wrong_answer", f"{name} has {call.secured_node_count=} and {call.reason=}")
+    if call.status == "granted":
+        if not len(set(call.nodes)) == len(call.nodes) == call.node_count:
+            yield Violation("wrong_answer", f"{name} has {len(set(call.nodes))} of {call.node_count} nodes")
+        interrupted_nodes = {
+            node
+            for fault in history.interruptions
+            if fault.start_at_s <= call.deadline_at_s and fault.end_at_s >= call.sent_at_s
+            for node in fault.nodes
+        }
+        if missing_nodes := set(call.nodes) - started_nodes - interrupted_nodes:
+            yield Violation("wrong_answer", f"{name} did not start on {sorted(missing_nodes)[:5]}")
+        if other_nodes := started_nodes - set(call.nodes):
+            yield Violation("wrong_answer", f"{name} also started on {sorted(other_nodes)[:5]}")
+
+
+def _check_loans(evidence: Evidence, history: History) -> Iterator[Violation]:
+    for loan in history.loaned_nodes.values():
+        if loan.is_alive_after_return:
+            yield Violation("late_return", f"{loan} held its lock after the return time")
+    for record in evidence.records:
+        record_loan = history.loaned_nodes.get((record.node, record.epoch))
+        if record_loan is not None and record.time_s > record_loan.return_at_s:
+            yield Violation("late_return", f"{record} was written after the return time of {record_loan}")

@@ -1,0 +1,158 @@
+"""The directory in which probes leave their evidence.
+
+records.jsonl           one `Record` for each line, in the order of the appends
+nodes/NODE/OWNER@EPOCH  every process of that ownership holds a shared lock on it
+nodes/NODE/current      the first line is the ownership that started a process last
+tasks/OWNER.TASK_ID     every process of an attempt holds an exclusive lock on it
+wakeup, finished        a FIFO and a marker that end all probes early
+
+The directory lives for one run and is read by the version that wrote it.
+"""
+
+import fcntl
+import os
+import shutil
+import threading
+from collections.abc import Iterable
+from importlib import resources
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from nodelease.protocol.errors import NodeleaseError
+
+CLOCK_RESOLUTION_S = 0.01  # Probes read /proc/uptime, which is `read_clock_s()` rounded down.
+
+Variant = Literal["plain", "ignores_sigterm", "exits_on_sigterm", "leaves_daemon", "fails"]
+RecordKind = Literal["start", "end", "signal", "overlap", "concurrent_attempt"]
+TaskKey = tuple[str, int]  # (owner, task id)
+
+
+class Record(Struct, array_like=True, frozen=True, gc=False):
+    kind: RecordKind
+    time_s: float
+    node: str
+    owner: str
+    epoch: int
+    task_id: int  # -1 for an urgent or batch command.
+    attempt: int
+    detail: str  # start: NODELEASE_OWNER. end: the exit code. overlap: the other ownership.
+
+
+class Execution(Struct, gc=False):
+    """One run of the probe. Without `ended_at_s` it is still running, or it was killed."""
+
+    node: str
+    owner: str
+    epoch: int
+    task_id: int
+    attempt: int
+    started_at_s: float
+    ended_at_s: float | None = None
+    exit_code: int | None = None
+    is_signalled: bool = False
+
+    @property
+    def is_task(self) -> bool:
+        return self.task_id >= 0
+
+
+class Evidence:
+    """Creates the directory, and indexes the records. `read_new_records` is safe in any thread."""
+
+    def __init__(self, directory: Path, nodes: Iterable[str]) -> None:
+        missing_programs = [name for name in ("bash", "flock", "setsid") if shutil.which(name) is None]
+        if missing_programs:
+            raise NodeleaseError(f"the probe needs {missing_programs} on PATH; install bash and util-linux")
+        self.directory = directory.absolute()
+        self.records: list[Record] = []
+        self.executions: list[Execution] = []
+        self.executions_by_owner: dict[str, list[Execution]] = {}
+        self.executions_by_node: dict[str, list[Execution]] = {node: [] for node in nodes}
+        self.completed_task_ids: dict[str, set[int]] = {}
+        self._open_executions: dict[tuple[str, str, int, int, int], Execution] = {}
+        self._bash_path = str(shutil.which("bash"))
+        self._lock = threading.Lock()
+        self._offset = 0
+        (self.directory / "tasks").mkdir(parents=True)
+        for node in self.executions_by_node:
+            (self.directory / "nodes" / node).mkdir(parents=True)
+            (self.directory / "nodes" / node / "current").touch()
+        (self.directory / "records.jsonl").touch()
+        (self.directory / "probe.sh").write_text(
+            resources.files(__package__).joinpath("probe.sh").read_text()
+        )
+        os.mkfifo(self.directory / "wakeup")
+        self._wakeup_descriptor = os.open(self.directory / "wakeup", os.O_RDWR | os.O_NONBLOCK)
+
+    def close(self) -> None:
+        os.close(self._wakeup_descriptor)
+
+    def create_command(self, owner: str, duration_s: float, variant: Variant = "plain") -> tuple[str, ...]:
+        arguments = (str(self.directory), owner, variant, f"{max(duration_s, 0.001):.3f}")
+        return (self._bash_path, str(self.directory / "probe.sh"), *arguments)
+
+    def finish_probes(self) -> None:
+        """Make every running and future probe complete without waiting for its duration."""
+        (self.directory / "finished").touch()
+        os.write(self._wakeup_descriptor, b"\n" * 65536)
+
+    def is_ownership_alive(self, node: str, owner: str, epoch: int) -> bool:
+        """Return whether a probe of this ownership, or a descendant of one, exists."""
+        node_directory = self.directory / "nodes" / node
+        mutex_descriptor = os.open(node_directory, os.O_RDONLY)
+        try:
+            fcntl.flock(mutex_descriptor, fcntl.LOCK_EX)  # A probe must not mistake this test for a process.
+            with (node_directory / f"{owner}@{epoch}").open("rb") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(lock_file, fcntl.LOCK_UN)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            return False
+        finally:
+            os.close(mutex_descriptor)
+        return False
+
+    def read_new_records(self) -> None:
+        with self._lock, (self.directory / "records.jsonl").open("rb") as records_file:
+            records_file.seek(self._offset)
+            data = records_file.read()
+            data = data[: data.rfind(b"\n") + 1]
+            self._offset += len(data)
+            for record in msgspec.json.Decoder(Record).decode_lines(data):
+                self.add_record(record)
+
+    def add_record(self, record: Record) -> None:
+        self.records.append(record)
+        key = (record.node, record.owner, record.epoch, record.task_id, record.attempt)
+        if record.kind == "start":
+            execution = self._open_executions[key] = Execution(*key, record.time_s)
+            self.executions.append(execution)
+            self.executions_by_owner.setdefault(record.owner, []).append(execution)
+            self.executions_by_node[record.node].append(execution)
+        elif record.kind == "end":
+            self._open_executions[key].ended_at_s = record.time_s
+            self._open_executions[key].exit_code = int(record.detail)
+            self.completed_task_ids.setdefault(record.owner, set()).add(record.task_id)
+        elif record.kind == "signal":
+            self._open_executions[key].is_signalled = True
+
+    def count_running_tasks(self, node: str) -> int:
+        """Return the attempts without an end record in the latest ownership of `node`."""
+        running_count = 0
+        executions = self.executions_by_node[node]
+        for execution in reversed(executions):
+            if execution.epoch != executions[-1].epoch:
+                break
+            running_count += execution.is_task and execution.ended_at_s is None
+        return running_count
+
+    def group_attempts(self) -> dict[TaskKey, list[Execution]]:
+        attempts: dict[TaskKey, list[Execution]] = {}
+        for execution in self.executions:
+            if execution.is_task:
+                attempts.setdefault((execution.owner, execution.task_id), []).append(execution)
+        return attempts

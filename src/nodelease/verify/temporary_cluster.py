@@ -1,0 +1,35 @@
+"""A local cluster that exists for one run."""
+
+import contextlib
+import signal
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from nodelease.local.cluster import LocalCluster
+
+_EXIT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+
+@contextlib.contextmanager
+def start_temporary_cluster(node_count: int, slots: int) -> Iterator[tuple[LocalCluster, Path]]:
+    """Yield the cluster and an unused path for evidence. Only the main thread may call this.
+
+    SIGINT, SIGTERM and SIGHUP raise `KeyboardInterrupt`. No signal interrupts the clean-up.
+    """
+
+    def ignore_signals() -> None:
+        for signal_number in _EXIT_SIGNALS:
+            signal.signal(signal_number, signal.SIG_IGN)
+
+    def raise_interrupt(*_: object) -> None:
+        ignore_signals()
+        raise KeyboardInterrupt
+
+    with contextlib.ExitStack() as stack:
+        for signal_number in _EXIT_SIGNALS:
+            stack.callback(signal.signal, signal_number, signal.signal(signal_number, raise_interrupt))
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="nodelease-")))
+        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", node_count, slots))
+        stack.callback(ignore_signals)
+        yield cluster, directory / "evidence"

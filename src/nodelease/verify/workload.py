@@ -1,0 +1,205 @@
+"""The workload that the demo, the benchmarks and the tests share. It uses only the SDK."""
+
+import contextlib
+import random
+import threading
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Self
+
+from nodelease import Client, WaitTimeoutError
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError
+from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.tasks import TaskSpec
+from nodelease.verify.checker import Verdict, check_gate
+from nodelease.verify.evidence import Evidence, Variant
+from nodelease.verify.history import History, Interruption, UrgentCall
+from nodelease.verify.loans import observe_loans
+from nodelease.verify.waiting import start_thread, wait_until
+
+CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
+FEED_INTERVAL_S = 0.2
+VARIANT_WEIGHTS: Mapping[Variant, float] = {
+    "plain": 0.75,
+    "ignores_sigterm": 0.08,
+    "exits_on_sigterm": 0.08,
+    "leaves_daemon": 0.07,
+    "fails": 0.02,
+}
+
+
+def compute_pilot_sizes(node_count: int, pilot_count: int) -> list[int]:
+    """Split `node_count` in descending sizes; the largest pilot is about six times the smallest."""
+    if not 1 <= pilot_count <= node_count:
+        raise InvalidInputError(f"{pilot_count=} is not between 1 and {node_count=}")
+    weights = [6 ** (-index / max(pilot_count - 1, 1)) for index in range(pilot_count)]
+    sizes = [1 + int((node_count - pilot_count) * weight / sum(weights)) for weight in weights]
+    remainder = node_count - sum(sizes)
+    return [size + (index < remainder) for index, size in enumerate(sizes)]
+
+
+class Workload:
+    """Keeps pilots supplied with probe tasks, sends urgent requests, and records every answer.
+
+    Tasks take `task_duration_s`, or a log-normal time with that mean if `duration_sigma` is positive.
+    The first task of each slot is cut at a random point, so the tasks' ages are in steady state after
+    one duration.
+    """
+
+    def __init__(
+        self,
+        config_path: Path,
+        evidence_directory: Path,
+        *,
+        task_duration_s: float,
+        duration_sigma: float = 0.0,
+        variant_weights: Mapping[Variant, float] = VARIANT_WEIGHTS,
+    ) -> None:
+        self.client = Client(config_path, timeout_s=CLIENT_TIMEOUT_S)
+        nodes = self.client.list_nodes()
+        self.slots = nodes[0].slots
+        self.evidence = Evidence(evidence_directory, (node.name for node in nodes))
+        self.history = History()
+        self.pilots: list[str] = []
+        self._config_path = config_path
+        self._task_duration_s = task_duration_s
+        self._duration_sigma = duration_sigma
+        self._variant_weights = variant_weights
+        self._is_feeding_stopped = threading.Event()
+        self._is_closed = threading.Event()
+        self._feeders: list[Future[None]] = []
+        self._loan_observer: Future[None] | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_feeding_stopped.set()
+        self._is_closed.set()
+        self.evidence.close()
+        self.client.close()
+
+    def start_pilot(self, name: str, node_count: int, *, max_nodes: int | None = None) -> None:
+        self.client.start_pilot(name, node_count, max_nodes=max_nodes)
+        self.pilots.append(name)
+        self.history.accepted_task_ids[format_owner("pilot", name)] = []
+        slot_count = (max_nodes or node_count) * self.slots
+        self._feeders.append(start_thread(lambda: self._feed_pilot(name, slot_count)))
+
+    def fill_cluster(self, pilot_count: int, timeout_s: float = 180.0) -> None:
+        """Give every node to one of `pilot_count` uneven pilots, and wait until they are busy."""
+        for index, size in enumerate(compute_pilot_sizes(len(self.evidence.executions_by_node), pilot_count)):
+            self.start_pilot(f"pilot{index + 1:02d}", size)
+        self.wait_until_busy(timeout_s)
+
+    def wait_until_busy(self, timeout_s: float = 60.0, node_count: int | None = None) -> None:
+        """Wait until `node_count` nodes, by default all, run tasks on 98% of their slots."""
+        nodes = self.evidence.executions_by_node
+        expected_count = int(0.98 * self.slots * (node_count or len(nodes)))
+
+        def is_busy() -> bool:
+            self._raise_feeder_errors()
+            self.evidence.read_new_records()
+            return sum(map(self.evidence.count_running_tasks, nodes)) >= expected_count
+
+        wait_until(is_busy, timeout_s, f"{expected_count} running tasks")
+
+    def request_urgent(
+        self, node_count: int, *, deadline_s: float = 30.0, grace_s: float = 0.0, duration_s: float = 0.5
+    ) -> UrgentCall:
+        """Send one request whose command is a probe. Only one thread may use `client` at a time."""
+        call = UrgentCall(f"scan{len(self.history.urgent_calls) + 1}", node_count, deadline_s, read_clock_s())
+        self.history.urgent_calls.append(call)
+        answer = self.client.request_urgent(
+            list(self.evidence.create_command(call.owner, duration_s)),
+            nodes=node_count,
+            deadline_s=deadline_s,
+            walltime_s=duration_s + 60,
+            grace_s=grace_s,
+            id=call.id,
+        )
+        call.answered_at_s = read_clock_s()
+        call.status, call.nodes, call.reason = answer.status, answer.nodes, answer.reason
+        call.secured_node_count = answer.secured_node_count
+        call.reclaimed_node_counts = answer.reclaimed_node_counts
+        return call
+
+    def start_loan_observer(self) -> None:
+        """Record every loan from now on, and test its locks at its return time."""
+
+        def run_observer() -> None:
+            with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
+                observe_loans(client, self.evidence, self.history, self._is_closed)
+
+        self._loan_observer = start_thread(run_observer)
+
+    @contextlib.contextmanager
+    def record_interruption(self, nodes: list[str]) -> Iterator[None]:
+        """Mark the period in which the caller kills or cuts off the processes of `nodes`."""
+        interruption = Interruption(frozenset(nodes), read_clock_s())
+        self.history.interruptions.append(interruption)
+        yield
+        interruption.end_at_s = read_clock_s()
+
+    def record_task_listings(self) -> None:
+        """List all tasks. The checker requires each result to be the same in every later listing."""
+        for pilot in self.pilots:
+            listings = self.history.task_listings.setdefault(format_owner("pilot", pilot), [])
+            listings.append(self.client.list_tasks(pilot))
+
+    def finish(self, timeout_s: float = 120.0) -> Verdict:
+        """Stop submitting, let all probes complete, collect the results and check the gate."""
+        self._is_feeding_stopped.set()
+        for feeder in self._feeders:
+            feeder.result()
+        self.record_task_listings()
+        self.evidence.finish_probes()
+        deadline_s = read_clock_s() + timeout_s
+        for pilot in self.pilots:
+            with contextlib.suppress(WaitTimeoutError):  # The checker reports each unfinished task.
+                self.client.wait_for_tasks(pilot, timeout_s=max(deadline_s - read_clock_s(), 0.1))
+        self.record_task_listings()
+        for call in self.history.urgent_calls:
+            try:
+                call.final_status = self.client.get_urgent(call.id).status
+            except NotFoundError:
+                call.final_status = "not_found"
+        self._is_closed.set()
+        if self._loan_observer is not None:
+            self._loan_observer.result()
+        return check_gate(self.evidence, self.history)
+
+    def _raise_feeder_errors(self) -> None:
+        for feeder in self._feeders:
+            if feeder.done():
+                feeder.result()
+
+    def _feed_pilot(self, pilot: str, slot_count: int) -> None:
+        """Keep between 1.5 and 2 unfinished tasks for each slot."""
+        owner = format_owner("pilot", pilot)
+        accepted_ids = self.history.accepted_task_ids[owner]
+        generator = random.Random()
+        with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
+            while not self._is_feeding_stopped.is_set():
+                self.evidence.read_new_records()
+                unfinished_count = len(accepted_ids) - len(self.evidence.completed_task_ids.get(owner, ()))
+                if unfinished_count <= 1.5 * slot_count:
+                    indexes = range(len(accepted_ids), len(accepted_ids) + 2 * slot_count - unfinished_count)
+                    tasks = [self._create_task(owner, generator, index < slot_count) for index in indexes]
+                    receipt = client.submit_tasks(pilot, tasks, key=f"from-{indexes.start}")
+                    task_ids = [id for first, last in receipt.id_ranges for id in range(first, last + 1)]
+                    if len(task_ids) != len(tasks):
+                        raise NodeleaseError(f"{pilot=} answered {len(tasks)} tasks with {receipt}")
+                    accepted_ids += task_ids
+                self._is_feeding_stopped.wait(FEED_INTERVAL_S)
+
+    def _create_task(self, owner: str, generator: random.Random, is_first_of_slot: bool) -> TaskSpec:
+        sigma = self._duration_sigma
+        duration_s = self._task_duration_s * generator.lognormvariate(-(sigma**2) / 2, sigma)
+        if is_first_of_slot:
+            duration_s *= generator.uniform(0.001, 1.0)
+        [variant] = generator.choices(list(self._variant_weights), list(self._variant_weights.values()))
+        command = self.evidence.create_command(owner, duration_s, variant)
+        return TaskSpec(command=command, estimate_s=duration_s, working_directory="/")

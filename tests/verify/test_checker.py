@@ -1,0 +1,127 @@
+"""The checker and the metrics on constructed evidence: a correct run, and one defect at a time."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from nodelease.protocol.tasks import Task
+from nodelease.verify.checker import check_gate
+from nodelease.verify.evidence import Evidence, Record
+from nodelease.verify.history import History, LoanedNode, UrgentCall
+from nodelease.verify.metrics import Waste, measure_regrowth, measure_start_latency, measure_waste
+
+PILOT, URGENT = "pilot:a", "urgent:u"
+
+
+def create_record(kind, time_s, node, owner, epoch, task_id=-1, attempt=1):
+    return Record(
+        kind, time_s, node, owner, epoch, task_id, attempt, {"start": owner, "end": "0"}.get(kind, "")
+    )
+
+
+class Run:
+    """Task 1 completes on n2. Task 2 is killed on n1 for a request, and completes there afterwards."""
+
+    def __init__(self):
+        self.records = [
+            create_record("start", 0, "n2", PILOT, 1, 1),
+            create_record("start", 8, "n1", PILOT, 2, 2),
+            create_record("start", 11, "n1", URGENT, 4),
+            create_record("end", 12, "n1", URGENT, 4),
+            create_record("start", 12.5, "n1", PILOT, 6, 2, 2),
+            create_record("end", 20, "n2", PILOT, 1, 1),
+            create_record("end", 30, "n1", PILOT, 6, 2, 2),
+        ]
+        self.tasks = [Task(1, "succeeded", 0, 1, "n2"), Task(2, "succeeded", 0, 2, "n1")]
+        self.call = UrgentCall("u", 1, 5, 10, 11, "granted", ["n1"], 1, final_status="granted")
+        self.loan = LoanedNode("n2", PILOT, 1, 25, False)
+        self.history = History({PILOT: [1, 2]}, {PILOT: [self.tasks]}, [self.call], {("n2", 1): self.loan})
+
+    def create_evidence(self, directory):
+        evidence = Evidence(directory / "evidence", ["n1", "n2"])
+        evidence.close()
+        for record in sorted(self.records, key=lambda record: record.time_s):
+            evidence.add_record(record)
+        return evidence
+
+
+def repeat_completed_task(run):
+    run.records += [create_record(kind, 21, "n2", PILOT, 1, 1, 2) for kind in ("start", "end")]
+    run.tasks[0].attempt_count = 2
+    run.history.loaned_nodes.clear()
+
+
+DEFECTS = {  # Test ID: (inject_defect, expected_kind)
+    "write_after_handoff": (
+        lambda run: run.records.append(create_record("signal", 11.5, "n1", PILOT, 2, 2)),
+        "overlap",
+    ),
+    "wrong_owner_label": (
+        lambda run: run.records.append(replace(run.records.pop(0), detail=URGENT)),
+        "stale_launch",
+    ),
+    "task_not_listed": (lambda run: run.tasks.pop(), "lost_task"),
+    "task_still_queued": (lambda run: setattr(run.tasks[0], "state", "queued"), "lost_task"),
+    "task_listed_twice": (lambda run: run.tasks.append(run.tasks[0]), "duplicate_result"),
+    "task_in_no_receipt": (
+        lambda run: run.tasks.append(Task(3, "succeeded", 0, 1, "n1")),
+        "duplicate_result",
+    ),
+    "result_changed": (
+        lambda run: run.history.task_listings[PILOT].insert(0, [Task(1, "failed", 1, 1, "n2")]),
+        "duplicate_result",
+    ),
+    "result_without_end": (lambda run: run.records.pop(), "wrong_result"),
+    "result_after_signal": (
+        lambda run: run.records.append(create_record("signal", 19, "n2", PILOT, 1, 1)),
+        "wrong_result",
+    ),
+    "wrong_exit_code": (lambda run: setattr(run.tasks[0], "exit_code", 3), "wrong_result"),
+    "completed_task_repeated": (repeat_completed_task, "repeated_task"),
+    "late_answer": (lambda run: setattr(run.call, "answered_at_s", 15.5), "unanswered_request"),
+    "no_answer": (lambda run: setattr(run.call, "answered_at_s", math.inf), "unanswered_request"),
+    "answer_changed": (lambda run: setattr(run.call, "final_status", "not_found"), "wrong_answer"),
+    "refused_but_started": (
+        lambda run: vars(run.call).update(
+            status="refused", final_status="refused", secured_node_count=0, reason="r"
+        ),
+        "wrong_answer",
+    ),
+    "granted_but_not_started": (
+        lambda run: vars(run.call).update(nodes=["n1", "n2"], node_count=2),
+        "wrong_answer",
+    ),
+    "start_after_deadline": (
+        lambda run: vars(run.call).update(deadline_s=0.5, answered_at_s=10.4),
+        "wrong_answer",
+    ),
+    "lock_after_return": (lambda run: setattr(run.loan, "is_alive_after_return", True), "late_return"),
+    "record_after_return": (lambda run: setattr(run.loan, "return_at_s", 19.9), "late_return"),
+}
+
+
+def test_correct_run_passes(tmp_path):
+    run = Run()
+    verdict = check_gate(run.create_evidence(tmp_path), run.history)
+    assert (verdict.violations, verdict.task_count, verdict.requeued_task_count) == ([], 2, 1)
+
+
+@pytest.mark.parametrize(("inject_defect", "expected_kind"), DEFECTS.values(), ids=DEFECTS)
+def test_defect_fails_the_gate(tmp_path, inject_defect, expected_kind):
+    run = Run()
+    inject_defect(run)
+    verdict = check_gate(run.create_evidence(tmp_path), run.history)
+    assert {violation.kind for violation in verdict.violations} == {expected_kind}
+    assert expected_kind in verdict.format_summary()
+
+
+def test_metrics_of_one_request(tmp_path):
+    run = Run()
+    evidence = run.create_evidence(tmp_path)
+    assert measure_start_latency(evidence, run.call) == pytest.approx(1.01)
+    assert measure_regrowth(evidence, run.call) == 0.5
+    # The victim ran from 8 until the command started at 11. The tasks' ages at the request are 10 and 2.
+    assert measure_waste(evidence, [run.call], slots=1) == [Waste(1, 3.0, 6.0)]
+    run.call.status = "refused"
+    assert measure_start_latency(evidence, run.call) == math.inf
