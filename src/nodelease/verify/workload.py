@@ -81,8 +81,10 @@ class Workload:
         self.evidence.close()
         self.client.close()
 
-    def start_pilot(self, name: str, node_count: int, *, max_nodes: int | None = None) -> None:
-        self.client.start_pilot(name, node_count, max_nodes=max_nodes)
+    def start_pilot(
+        self, name: str, node_count: int, *, min_nodes: int = 0, max_nodes: int | None = None
+    ) -> None:
+        self.client.start_pilot(name, node_count, min_nodes=min_nodes, max_nodes=max_nodes)
         self.pilots.append(name)
         self.history.accepted_task_ids[format_owner("pilot", name)] = []
         slot_count = (max_nodes or node_count) * self.slots
@@ -149,11 +151,14 @@ class Workload:
             listings = self.history.task_listings.setdefault(format_owner("pilot", pilot), [])
             listings.append(self.client.list_tasks(pilot))
 
-    def finish(self, timeout_s: float = 120.0) -> Verdict:
-        """Stop submitting, let all probes complete, collect the results and check the gate."""
+    def stop_submitting(self) -> None:
         self._is_feeding_stopped.set()
         for feeder in self._feeders:
             feeder.result()
+
+    def finish(self, timeout_s: float = 120.0) -> Verdict:
+        """Stop submitting, let all probes complete, collect the results and check the gate."""
+        self.stop_submitting()
         self.record_task_listings()
         self.evidence.finish_probes()
         deadline_s = read_clock_s() + timeout_s

@@ -1,0 +1,75 @@
+"""Changes that tests apply inside a cluster's daemons, through sitecustomize."""
+
+import os
+
+import msgspec
+from msgspec.structs import replace
+
+from nodelease.protocol.attempts import Launch
+
+
+def record_launches(directory):
+    """Write each `Launch` that a pilot sends, with the agent's address, to a file in `directory`."""
+    from nodelease.transport.connection import Connection
+
+    send = Connection.send
+
+    def record_and_send(self, message, *arguments, **options):
+        if isinstance(message, Launch) and self._transport is not None:
+            host, port = self._transport.get_extra_info("peername")
+            with open(os.path.join(directory, f"{self.peer.name}.jsonl"), "ab") as file:
+                file.write(msgspec.json.encode((f"{host}:{port}", message)) + b"\n")
+        send(self, message, *arguments, **options)
+
+    Connection.send = record_and_send
+
+
+def disable_fence():
+    """Bug: the agent starts a launch of an earlier epoch."""
+    from nodelease.agent.fence import Fence
+
+    apply_command = Fence._apply_command
+
+    def apply_without_check(self, peer, command, now_s):
+        ownership = self._get_occupant()
+        if ownership is None or not isinstance(command, Launch) or command.authority.epoch == self.epoch:
+            return apply_command(self, peer, command, now_s)
+        ownership._node = replace(ownership._node, slots=1000)
+        self._effects.append(ownership.start_attempt(command, now_s))
+        return None
+
+    Fence._apply_command = apply_without_check
+
+
+def miss_daemons():
+    """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
+    from nodelease.agent import ownership
+    from nodelease.agent.containment import Containment
+    from nodelease.agent.effects import CloseContainment
+    from nodelease.agent.init import _Init
+
+    send = Containment.send
+
+    def send_without_closing(self, command):
+        if isinstance(command, CloseContainment):
+            self._loop.call_soon(self._on_end, self)
+        else:
+            send(self, command)
+
+    Containment.send = send_without_closing
+    _Init._kill_orphans = lambda self: set()
+    ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
+
+
+def drop_reclaimed_tasks():
+    """Bug: the pilot never dispatches a task again after its node was reclaimed."""
+    from nodelease.pilot.queue import TaskQueue
+
+    end_attempt = TaskQueue._end_attempt
+
+    def end_without_requeue(self, outcome):
+        end_attempt(self, outcome)
+        if outcome.kind == "reclaimed":
+            self.tasks[outcome.attempt_id.task_id].phase = "admitted"
+
+    TaskQueue._end_attempt = end_without_requeue

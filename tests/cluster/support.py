@@ -1,0 +1,54 @@
+"""Sizes, assertions and process faults that the cluster tests share."""
+
+import contextlib
+import os
+import signal
+
+from nodelease.verify.waiting import wait_until
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+LONG_TASK_DURATION_S = 100_000.0  # Such tasks run until they are killed or the workload finishes.
+
+
+def assert_gate_passes(workload):
+    verdict = workload.finish()
+    assert verdict.is_passed, verdict.format_summary()
+    return verdict
+
+
+def assert_granted(call):
+    assert (call.status, call.secured_node_count) == ("granted", call.node_count), call
+
+
+def list_repeated_tasks(workload):
+    workload.evidence.read_new_records()
+    return [attempts for attempts in workload.evidence.group_attempts().values() if len(attempts) > 1]
+
+
+def wait_for_ranks(workload, call):
+    """Return the probes of a granted request once all have started."""
+
+    def get_ranks():
+        workload.evidence.read_new_records()
+        ranks = workload.evidence.executions_by_owner.get(call.owner, [])
+        return ranks if len(ranks) >= call.node_count else None
+
+    return wait_until(get_ranks, 30, f"the ranks of {call.id}")
+
+
+@contextlib.contextmanager
+def inject_fault(cluster, processes, signal_number):
+    """Send SIGKILL or SIGSTOP to `processes`; afterwards restart or resume them. The scheduler restarts pilots."""
+    assert processes
+    pidfds = [os.pidfd_open(process.pid) for process in processes]
+    try:
+        for pidfd in pidfds:
+            signal.pidfd_send_signal(pidfd, signal_number)
+        yield
+    finally:
+        for pidfd in pidfds:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(pidfd, signal.SIGCONT)
+            os.close(pidfd)
+    if signal_number == signal.SIGKILL:
+        cluster.start_processes([process.name for process in processes if process.role != "pilot"])
