@@ -38,7 +38,7 @@ def wait_for_ranks(workload, call):
 
 @contextlib.contextmanager
 def inject_fault(cluster, processes, signal_number):
-    """Send SIGKILL or SIGSTOP to `processes`; afterwards restart or resume them. The scheduler restarts pilots."""
+    """Send SIGKILL or SIGSTOP; afterwards resume `processes`, or restart all of them but pilots."""
     assert processes
     pidfds = [os.pidfd_open(process.pid) for process in processes]
     try:

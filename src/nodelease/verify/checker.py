@@ -128,9 +128,14 @@ def _check_result(owner: str, task: Task, attempts: list[Execution], history: Hi
         yield Violation("lost_task", f"{owner} recorded {task}, which never ran")
         return
     *earlier_attempts, last = attempts
-    expected_result = ("failed" if last.exit_code else "succeeded", last.exit_code, last.attempt, last.node)
-    result = (task.state, task.exit_code, task.attempt_count, task.node)
-    if last.ended_at_s is None or last.is_signalled or result != expected_result:
+    expected_result = ("failed" if last.exit_code else "succeeded", last.exit_code, last.node)
+    if (
+        last.ended_at_s is None
+        or last.is_signalled
+        or (task.state, task.exit_code, task.node) != expected_result
+        # Attempt numbers may skip, and an attempt may be killed before its start record.
+        or not len(attempts) <= task.attempt_count <= last.attempt
+    ):
         yield Violation("wrong_result", f"{owner} recorded {task}, but its last attempt is {last}")
     if len({attempt.attempt for attempt in attempts}) < len(attempts):
         yield Violation("repeated_task", f"an attempt number was started twice: {attempts}")
