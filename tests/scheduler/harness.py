@@ -1,0 +1,191 @@
+"""The scheduler on virtual time, with model agents and scripted pilots."""
+
+import itertools
+import math
+
+from nodelease.config import Policy, SiteConfig, Timeouts
+from nodelease.protocol.allocation import Accept, Allocation, NodeCost, OfferOutcome, PilotHello, Renew
+from nodelease.protocol.message import Command, LeaderAnnouncement
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, Revoke
+from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
+from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.records import decode_records, encode_record
+from nodelease.scheduler.views import LedgerView
+
+START_TIME_S = 1000.0
+NEVER_S = 1e9
+COMMAND = Command(("true",))
+TIMEOUTS = Timeouts(
+    node_timeout_s=NEVER_S, pilot_lease_s=NEVER_S, outage_limit_s=NEVER_S, substitution_timeout_s=0.75
+)
+
+
+class ModelAgent:
+    """Empties at once on a Revoke, unless it is stuck or muted."""
+
+    def __init__(self, boot_id):
+        self.boot_id = boot_id
+        self.epoch = self.version = 0
+        self.grant = self.exit_code = None
+        self.is_muted = self.is_stuck = False
+        self.revocations = []
+
+    def apply_message(self, message):
+        if isinstance(message, Revoke) and message.epoch > self.epoch:
+            self.revocations.append(message)
+            self.epoch, self.version, self.grant, self.exit_code = message.epoch, 0, None, None
+        elif isinstance(message, Grant) and message.boot_id == self.boot_id:
+            if message.epoch > self.epoch:
+                assert self.grant is None and not self.is_stuck, f"{message} reached a node that is not clean"
+            if (message.epoch, message.version) > (self.epoch, self.version):
+                self.epoch, self.version, self.grant = message.epoch, message.version, message
+
+    def build_report(self, now_s):
+        state = "owned" if self.grant else "draining" if self.is_stuck else "clean"
+        is_started = bool(self.grant and self.grant.rank_command)
+        return NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
+
+
+class Cluster:
+    def __init__(self, node_count, **policy):
+        policy.setdefault("urgent_headroom_nodes", 0)
+        self.config = SiteConfig(
+            store=[],
+            scheduler=[],
+            tls_directory="",
+            output_directory="/",
+            timeouts=TIMEOUTS,
+            policy=Policy(**policy),
+        )
+        self.now_s = START_TIME_S
+        self.store = {}
+        self.agents = {f"n{index:02d}": ModelAgent("boot1") for index in range(node_count)}
+        self.processes = {}
+        self.allocations = {}
+        self.outcomes = []
+        self.demands = {}
+        self.accepts_offers = True
+        self._terms = itertools.count(1)
+        self._ids = itertools.count(1)
+        self.elect_leader()
+
+    @property
+    def view(self):
+        return LedgerView(self.scheduler.ledger, 0.0)
+
+    def elect_leader(self):
+        """Start a new term from the stored records alone."""
+        self.scheduler = Scheduler(self.config, next(self._terms), decode_records(self.store), self.now_s)
+        for name in self.agents:
+            self.connect_agent(name)
+        self.scheduler.handle_service_message("host", ServiceHello("boot"), self.now_s)
+        for process in self.processes.values():
+            self._connect_pilot(process)
+        self.advance_time(0.1)
+
+    def connect_agent(self, name):
+        hello = AgentHello(self.agents[name].boot_id, NodeDescription("host:1", slots=2))
+        self.scheduler.handle_agent_message(name, hello, self.now_s)
+
+    def send_report(self, name):
+        self.scheduler.handle_agent_message(name, self.agents[name].build_report(self.now_s), self.now_s)
+
+    def send_as_pilot(self, name, message):
+        self.scheduler.handle_pilot_message(self.processes[name], message, self.now_s)
+
+    def advance_time(self, duration_s):
+        end_time_s = self.now_s + duration_s
+        while True:
+            while self._run_step():
+                pass
+            next_time_s = self.scheduler.get_next_step_time()
+            if next_time_s > end_time_s:
+                self.now_s = end_time_s
+                return
+            self.now_s = max(self.now_s, next_time_s)
+
+    def _run_step(self):
+        output = self.scheduler.run_step(self.now_s)
+        for key in output.deleted_keys:
+            self.store.pop(key, None)
+        self.store.update((record.key, encode_record(record)) for record in output.records)
+        for role, name, message in output.messages:
+            getattr(self, f"_deliver_to_{role}")(name, message)
+        return bool(output.messages)
+
+    def _deliver_to_agent(self, name, message):
+        agent = self.agents[name]
+        if not agent.is_muted and isinstance(message, LeaderAnnouncement | Grant | Revoke | Probe):
+            agent.apply_message(message)
+            self.send_report(name)
+
+    def _deliver_to_service(self, name, message):
+        if isinstance(message, RunPilots):
+            for process in message.pilots:
+                if self.processes.get(process.name) != process:
+                    self.processes[process.name] = process
+                    self._connect_pilot(process)
+        report = ServiceReport([PilotProcess(p.name, p.incarnation) for p in self.processes.values()], [])
+        self.scheduler.handle_service_message(name, report, self.now_s)
+
+    def _connect_pilot(self, process):
+        self.send_as_pilot(process.name, PilotHello(process.name, process.incarnation, "https://pilot"))
+        self.send_as_pilot(process.name, Renew(0.0, self.demands[process.name]))
+
+    def _deliver_to_pilot(self, name, message):
+        if isinstance(message, OfferOutcome):
+            self.outcomes.append(message)
+        elif isinstance(message, Allocation):
+            self.allocations[name] = message
+            for offer in message.offers if self.accepts_offers else ():
+                self.send_as_pilot(name, Accept(offer.id, offer.nodes))
+
+    def start_pilot(self, name, nodes, demand=None, **fields):
+        spec = PilotSpec(name=name, nodes=nodes, **fields)
+        self.demands[name] = spec.node_limit if demand is None else demand
+        pilot = self.scheduler.submit_pilot(spec, "user", name.encode().ljust(16), self.now_s)
+        self.advance_time(0.1)
+        return pilot
+
+    def publish_costs(self, name, ages_s, remaining_s=None):
+        """Give each node one task of the stated age, which ends after `remaining_s[node]` if that is set."""
+        costs = []
+        for node, age_s in ages_s.items():
+            start_time_s, time_left_s = self.now_s - age_s, (remaining_s or {}).get(node)
+            ends = [] if time_left_s is None else [(start_time_s, self.now_s + time_left_s, 1)]
+            costs.append(NodeCost(node, 1, start_time_s, 0.0, ends))
+        self.send_as_pilot(name, Renew(0.0, self.demands[name], costs))
+
+    def request_urgent(self, nodes, **fields):
+        fields = {"id": f"u{next(self._ids)}", "deadline_s": 60, "walltime_s": 100, "grace_s": 0} | fields
+        spec = UrgentSpec(nodes=nodes, command=COMMAND, **fields)
+        self.scheduler.request_urgent(spec, Principal("user", "admin"), self.now_s)
+        self.advance_time(0)
+        return spec.id
+
+    def submit_job(self, nodes, walltime_s, **fields):
+        spec = JobSpec(
+            id=f"j{next(self._ids)}", nodes=nodes, walltime_s=walltime_s, command=COMMAND, **fields
+        )
+        self.scheduler.submit_job(spec, "user", self.now_s)
+        self.advance_time(0.1)
+        return spec.id
+
+    def get_run(self, run_id):
+        return self.view.build_run(self.scheduler.get_run("urgent" if run_id[0] == "u" else "job", run_id))
+
+    def finish_run(self, run_id, exit_code=0):
+        for name in self.get_run(run_id).nodes:
+            self.agents[name].exit_code = exit_code
+            self.send_report(name)
+        self.advance_time(0.1)
+
+    def list_nodes_of(self, owner):
+        """Return the nodes of `owner` according to the agents, not the ledger."""
+        return [name for name, agent in self.agents.items() if agent.grant and agent.grant.owner == owner]
+
+    def get_loans(self):
+        """Return the return time of each loaned node according to its agent."""
+        grants = ((name, agent.grant) for name, agent in self.agents.items())
+        return {name: math.ceil(grant.end_by_s) for name, grant in grants if grant and grant.is_loan}

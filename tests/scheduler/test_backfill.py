@@ -1,0 +1,96 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.scheduler.harness import Cluster
+
+NODE_COUNT = 10
+
+
+def test_short_job_backfills_and_long_job_waits():
+    cluster = Cluster(4)
+    cluster.submit_job(2, 100)
+    big_job = cluster.submit_job(4, 50)
+    long_job, short_job = cluster.submit_job(2, 200), cluster.submit_job(2, 50)
+    assert [cluster.get_run(job).state for job in (big_job, long_job, short_job)] == [
+        "queued",
+        "queued",
+        "running",
+    ]
+    assert cluster.get_run(big_job).reserved_nodes == ["n00", "n01", "n02", "n03"]
+
+
+def test_higher_priority_starts_first():
+    cluster = Cluster(2)
+    cluster.submit_job(2, 10)
+    low_job, high_job = cluster.submit_job(2, 10), cluster.submit_job(2, 10, priority=1)
+    cluster.advance_time(11)
+    assert (cluster.get_run(low_job).state, cluster.get_run(high_job).state) == ("queued", "running")
+
+
+def test_job_reclaims_only_what_a_pilot_holds_above_its_nodes():
+    cluster = Cluster(4)
+    cluster.start_pilot("a", 2, max_nodes=4)
+    assert len(cluster.list_nodes_of("pilot:a")) == 4
+    first_job, second_job = cluster.submit_job(2, 100), cluster.submit_job(1, 100)
+    cluster.advance_time(3)
+    assert (cluster.get_run(first_job).state, cluster.get_run(second_job).state) == ("running", "queued")
+
+
+def test_shrunk_pilot_regrows_before_a_waiting_job():
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2, walltime_s=500)
+    request_id, job = cluster.request_urgent(2), cluster.submit_job(2, 10)
+    assert cluster.get_run(job).planned_start_time == pytest.approx(cluster.now_s + 502, abs=1)
+    cluster.finish_run(request_id)
+    assert cluster.list_nodes_of("pilot:a") == ["n00", "n01"]
+
+
+@pytest.mark.parametrize(("limits_jobs", "state"), [(False, "running"), (True, "queued")])
+def test_headroom_can_limit_jobs(limits_jobs, state):
+    cluster = Cluster(4, urgent_headroom_nodes=2, headroom_limits_jobs=limits_jobs)
+    assert cluster.get_run(cluster.submit_job(3, 100)).state == state
+
+
+submissions = st.lists(
+    st.tuples(
+        st.sampled_from(["job", "job", "pilot"]),
+        st.integers(1, NODE_COUNT),  # Nodes.
+        st.integers(5, 300),  # Walltime.
+        st.integers(0, 60),  # Time until the next submission.
+        st.booleans(),  # A running job ends early.
+    ),
+    max_size=12,
+)
+
+
+@settings(max_examples=150, deadline=None)
+@given(submissions, st.integers(0, 4))
+def test_no_backfill_loan_or_growth_delays_a_planned_start(submissions, headroom):
+    cluster = Cluster(NODE_COUNT, urgent_headroom_nodes=headroom)
+    cluster.start_pilot("borrower", 1, max_nodes=NODE_COUNT, walltime_s=400)
+    jobs, earliest_plans = [], {}
+
+    def advance_time(duration_s):
+        for _ in range(0, duration_s + 1, 5):
+            for job in map(cluster.get_run, jobs):
+                if job.planned_start_time is not None:
+                    earliest_plans[job.id] = min(job.planned_start_time, earliest_plans.get(job.id, 1e18))
+            cluster.advance_time(5)
+
+    for index, (kind, node_count, walltime_s, delay_s, ends_early) in enumerate(submissions):
+        if kind == "job":
+            jobs.append(cluster.submit_job(node_count, walltime_s))
+        else:
+            cluster.start_pilot(f"p{index}", node_count, max_nodes=NODE_COUNT, walltime_s=walltime_s)
+        advance_time(delay_s)
+        running_jobs = [job for job in jobs if cluster.get_run(job).state == "running"]
+        if ends_early and running_jobs:
+            cluster.finish_run(running_jobs[0])
+    advance_time(600)
+    cluster.advance_time(sum(submission[2] + 5 for submission in submissions))
+
+    for job in map(cluster.get_run, jobs):
+        assert job.start_time is not None, f"{job.id} never started"
+        assert job.start_time <= earliest_plans.get(job.id, job.start_time)
+        assert job.end_time <= job.start_time + job.walltime_s + 0.01

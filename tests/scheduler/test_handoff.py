@@ -1,0 +1,158 @@
+import pytest
+
+from nodelease.protocol.allocation import Propose, Release
+from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.resources import NodeSelection, PilotResize
+from tests.scheduler.harness import Cluster, ModelAgent
+
+
+@pytest.fixture
+def cluster():
+    """Pilot a has n00-n03 and pilot b has n04-n05."""
+    cluster = Cluster(6)
+    cluster.start_pilot("a", 4, notice_s=1)
+    cluster.start_pilot("b", 2, notice_s=1)
+    return cluster
+
+
+def publish_late_ends(cluster):
+    """Make n00 the cheapest node, if the scheduler waits 10 s for its task."""
+    cluster.publish_costs("a", dict.fromkeys(["n00", "n01", "n02", "n03"], 100), {"n00": 10})
+    cluster.publish_costs("b", dict.fromkeys(["n04", "n05"], 100))
+
+
+def test_request_takes_the_cheapest_nodes_and_returns_them(cluster):
+    cluster.publish_costs("a", {"n00": 50, "n01": 2, "n02": 40, "n03": 30})
+    cluster.publish_costs("b", {"n04": 60, "n05": 1})
+    request_id = cluster.request_urgent(2)
+    request = cluster.get_run(request_id)
+    assert (request.status, request.nodes) == ("granted", ["n01", "n05"])
+    assert request.estimated_waste_slot_s == pytest.approx(3)
+    assert cluster.list_nodes_of(f"urgent:{request_id}") == ["n01", "n05"]
+    cluster.finish_run(request_id)
+    assert cluster.get_run(request_id).state == "succeeded"
+    assert cluster.list_nodes_of("pilot:a") == ["n00", "n01", "n02", "n03"]
+    assert cluster.list_nodes_of("pilot:b") == ["n04", "n05"]
+
+
+def test_free_nodes_go_before_pilots_nodes():
+    cluster = Cluster(4)
+    cluster.start_pilot("a", 2)
+    assert cluster.get_run(cluster.request_urgent(2)).nodes == ["n02", "n03"]
+
+
+@pytest.mark.parametrize(("min_nodes", "status", "node_count"), [(None, "refused", 0), (3, "granted", 3)])
+def test_pilot_minimum_limits_a_request(min_nodes, status, node_count):
+    cluster = Cluster(5)
+    cluster.start_pilot("a", 5, min_nodes=2)
+    request = cluster.get_run(cluster.request_urgent(4, min_nodes=min_nodes))
+    assert (request.status, request.secured_node_count) == (status, 3)
+    assert len(cluster.list_nodes_of("pilot:a")) == 5 - node_count
+
+
+def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
+    cluster = Cluster(2)
+    cluster.submit_job(2, walltime_s=20)
+    request_id = cluster.request_urgent(2, deadline_s=30)
+    assert cluster.get_run(cluster.request_urgent(1, deadline_s=30)).status == "refused"
+    cluster.advance_time(19)
+    assert cluster.get_run(request_id).status == "pending"
+    cluster.advance_time(1)
+    assert cluster.get_run(request_id).status == "granted"
+
+
+@pytest.mark.parametrize("fault", ["is_muted", "is_stuck"])
+def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault):
+    setattr(cluster.agents["n00"], fault, True)
+    request_id = cluster.request_urgent(2)
+    assert cluster.get_run(request_id).status == "pending"
+    cluster.advance_time(0.8)
+    assert cluster.get_run(request_id).nodes == ["n01", "n02"]
+    assert cluster.view.list_nodes()[0].state == "quarantined"
+    setattr(cluster.agents["n00"], fault, False)
+    cluster.connect_agent("n00")
+    cluster.advance_time(0.1)
+    assert "n00" in cluster.list_nodes_of("pilot:a")
+
+
+def test_request_without_substitutes_is_refused_before_its_deadline(cluster):
+    cluster.agents["n00"].is_muted = True
+    request_id = cluster.request_urgent(6, deadline_s=20)
+    cluster.advance_time(19.5)
+    request = cluster.get_run(request_id)
+    assert (request.status, request.secured_node_count) == ("refused", 5)
+    assert cluster.list_nodes_of("pilot:b") == ["n04", "n05"]
+
+
+def test_scheduler_waits_only_when_that_saves_work(cluster):
+    publish_late_ends(cluster)
+    request_id = cluster.request_urgent(1, deadline_s=120, grace_s=20)
+    [grant] = [grant for grant in cluster.allocations["a"].nodes if grant.reclaim_time_s]
+    assert (grant.node, grant.reclaim_time_s) == ("n00", cluster.now_s + 10)
+    assert (
+        cluster.get_run(cluster.request_urgent(1)).status == "granted"
+    )  # It does not wait behind the first.
+    cluster.send_as_pilot("a", Release({"n00": grant.epoch}, "drained"))
+    cluster.advance_time(0)
+    assert cluster.get_run(request_id).nodes == ["n00"]
+
+
+def test_pilot_can_propose_another_node_but_cannot_delay(cluster):
+    publish_late_ends(cluster)
+    request_id = cluster.request_urgent(1, deadline_s=120, grace_s=20)
+    cluster.send_as_pilot("a", Propose({"n00": "n04"}))  # Not its own node.
+    cluster.send_as_pilot("a", Propose({"n00": "n02"}))
+    cluster.advance_time(10)
+    assert cluster.get_run(request_id).nodes == ["n02"]
+    assert cluster.list_nodes_of("pilot:a") == ["n00", "n01", "n03"]
+
+
+def test_new_leader_resumes_the_intent_with_the_first_deadline(cluster):
+    publish_late_ends(cluster)
+    request_id = cluster.request_urgent(1, deadline_s=120, grace_s=20)
+    deadline_time = cluster.get_run(request_id).deadline_time
+    cluster.elect_leader()
+    cluster.request_urgent(1, id=request_id, deadline_s=120, grace_s=20)
+    cluster.advance_time(10)
+    request = cluster.get_run(request_id)
+    assert (request.nodes, request.deadline_time) == (["n00"], deadline_time)
+    with pytest.raises(ConflictError, match=request_id):
+        cluster.request_urgent(2, id=request_id)
+
+
+def test_request_that_arrives_after_its_deadline_kills_nothing(cluster):
+    request_id = cluster.request_urgent(1, deadline_s=5, sent_cluster_time_s=cluster.now_s - 6)
+    assert cluster.get_run(request_id).status == "refused"
+    assert all(len(agent.revocations) == 1 for agent in cluster.agents.values())
+
+
+def test_restarted_agent_fails_its_rank(cluster):
+    request_id = cluster.request_urgent(1)
+    [name] = cluster.get_run(request_id).nodes
+    cluster.agents[name] = ModelAgent("boot2")
+    cluster.connect_agent(name)
+    cluster.advance_time(0.1)
+    request = cluster.get_run(request_id)
+    assert (request.status, request.state, request.ranks[0].state) == ("granted", "failed", "lost")
+    assert name in cluster.list_nodes_of("pilot:a")
+
+
+def test_resize_shrinks_and_grows_a_pilot(cluster):
+    pilot = cluster.scheduler.get_pilot("a")
+    for node_count in (1, 3):
+        cluster.scheduler.resize_pilot(pilot, PilotResize(nodes=node_count), cluster.now_s)
+        cluster.advance_time(2)
+        assert len(cluster.list_nodes_of("pilot:a")) == node_count
+    with pytest.raises(InvalidInputError, match="min_nodes=4 is greater than nodes=3"):
+        cluster.scheduler.resize_pilot(pilot, PilotResize(min_nodes=4), cluster.now_s)
+
+
+def test_drained_node_goes_to_nobody_until_it_is_resumed(cluster):
+    selection = NodeSelection(nodes=["n04"], grace_s=0)
+    cluster.scheduler.drain_nodes(selection, cluster.now_s)
+    cluster.advance_time(1)
+    assert cluster.list_nodes_of("pilot:b") == ["n05"]
+    assert cluster.get_run(cluster.request_urgent(6)).secured_node_count == 5
+    cluster.scheduler.resume_nodes(selection, cluster.now_s)
+    cluster.advance_time(1)
+    assert cluster.list_nodes_of("pilot:b") == ["n04", "n05"]

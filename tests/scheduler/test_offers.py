@@ -1,0 +1,159 @@
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
+
+from nodelease.protocol.allocation import Accept
+from tests.scheduler.harness import Cluster
+
+
+def create_waiting_cluster(*demands, headroom=0, accepts_offers=True):
+    """Return a cluster in which a job holds one node for 1,000 s and six idle nodes wait for the next."""
+    cluster = Cluster(7 + len(demands), urgent_headroom_nodes=headroom)
+    cluster.accepts_offers = accepts_offers
+    cluster.blocker = cluster.request_urgent(1, walltime_s=1000)
+    for index in range(len(demands)):
+        cluster.start_pilot(f"p{index}", 1, demand=1, min_nodes=1, max_nodes=7)
+    cluster.big_job = cluster.submit_job(7, 10)
+    for index, demand in enumerate(demands):
+        cluster.demands[f"p{index}"] = demand
+        cluster.publish_costs(f"p{index}", {})
+    cluster.advance_time(0.1)
+    return cluster
+
+
+def count_loans(cluster):
+    return {loan.pilot: len(loan.nodes) for loan in cluster.view.list_loans()}
+
+
+def test_loans_are_shared_evenly_up_to_each_backlog():
+    assert count_loans(create_waiting_cluster(7, 7)) == {"p0": 3, "p1": 3}
+    assert count_loans(create_waiting_cluster(2, 7, 1)) == {"p0": 1, "p1": 5}
+
+
+def test_loans_leave_the_headroom():
+    cluster = create_waiting_cluster(7, headroom=4)
+    assert count_loans(cluster) == {"p0": 2}
+    assert cluster.view.build_status("").urgent_available_node_count == 4
+
+
+def test_lapsed_offer_goes_to_the_next_pilot():
+    cluster = create_waiting_cluster(7, 1, accepts_offers=False)
+    [offer] = cluster.allocations["p0"].offers
+    cluster.demands["p1"] = 7
+    cluster.publish_costs("p1", {})
+    cluster.advance_time(2.1)
+    assert cluster.allocations["p1"].offers[0].nodes == offer.nodes
+    cluster.send_as_pilot("p0", Accept(offer.id, offer.nodes))
+    cluster.advance_time(0)
+    assert (cluster.outcomes[-1].confirmed, cluster.outcomes[-1].rescinded) == ([], offer.nodes)
+
+
+def test_loan_stays_firm_when_the_blocker_ends_early():
+    cluster = create_waiting_cluster(7)
+    loans, planned_start_time = cluster.get_loans(), cluster.get_run(cluster.big_job).planned_start_time
+    cluster.finish_run(cluster.blocker)
+    assert cluster.get_run(cluster.request_urgent(2)).secured_node_count == 1
+    cluster.advance_time(990)
+    assert loans.items() <= cluster.get_loans().items()
+    cluster.advance_time(12)
+    assert cluster.get_run(cluster.big_job).start_time <= planned_start_time
+
+
+def test_loan_is_extended_within_its_epoch_when_the_plan_moves_later():
+    cluster = create_waiting_cluster(7)
+    loans = cluster.get_loans()
+    epochs = {name: cluster.agents[name].epoch for name in loans}
+    cluster.scheduler.extend_run(cluster.scheduler.get_run("urgent", cluster.blocker), 1500, cluster.now_s)
+    cluster.advance_time(0.1)
+    assert len(loans) == 6
+    assert all(499 <= cluster.get_loans()[name] - return_time <= 501 for name, return_time in loans.items())
+    assert {name: cluster.agents[name].epoch for name in loans} == epochs
+
+
+def test_pilot_below_its_nodes_reclaims_another_pilots_surplus():
+    cluster = Cluster(4)
+    cluster.start_pilot("a", 2, demand=0)
+    cluster.start_pilot("b", 2, max_nodes=4)
+    cluster.accepts_offers = False
+    cluster.finish_run(cluster.request_urgent(2))
+    cluster.advance_time(2)  # The offer to a lapses, so b may have the nodes.
+    cluster.accepts_offers = True
+    [offer] = cluster.allocations["b"].offers
+    cluster.send_as_pilot("b", Accept(offer.id, offer.nodes))
+    cluster.advance_time(10)
+    assert len(cluster.list_nodes_of("pilot:b")) == 4
+    cluster.demands["a"] = 2
+    cluster.publish_costs("a", {})
+    cluster.advance_time(3)
+    assert len(cluster.list_nodes_of("pilot:a")) == len(cluster.list_nodes_of("pilot:b")) == 2
+
+
+class OfferMachine(RuleBasedStateMachine):
+    """Answers, repeats and delays offers among urgent requests and failovers."""
+
+    HEADROOM = 2
+
+    def __init__(self):
+        super().__init__()
+        self.cluster = create_waiting_cluster(7, 7, headroom=self.HEADROOM, accepts_offers=False)
+        self.offers = {}
+        self.confirmed_nodes = {}
+        self.loans = {}
+        self.requests = []
+
+    @precondition(lambda self: self.offers)
+    @rule(data=st.data())
+    def answer_offer(self, data):
+        pilot, offer = self.offers[data.draw(st.sampled_from(sorted(self.offers)))]
+        nodes = data.draw(st.lists(st.sampled_from(offer.nodes), unique=True))
+        is_repeat = offer.id in self.confirmed_nodes
+        self.cluster.send_as_pilot(pilot, Accept(offer.id, nodes))
+        self.cluster.advance_time(0)
+        outcome = self.cluster.outcomes[-1]
+        assert outcome.offer_id == offer.id
+        assert self.confirmed_nodes.setdefault(offer.id, outcome.confirmed) == outcome.confirmed
+        assert set(outcome.rescinded) == set(nodes) - set(outcome.confirmed)
+        if outcome.confirmed and not is_repeat:
+            assert set(outcome.confirmed) <= set(nodes)
+            assert set(outcome.confirmed) <= set(self.cluster.list_nodes_of(f"pilot:{pilot}"))
+            if offer.return_time_s is not None:
+                assert self.cluster.view.build_status("").urgent_available_node_count >= self.HEADROOM
+                self.loans.update((node, (pilot, offer.return_time_s)) for node in outcome.confirmed)
+
+    @rule(node_count=st.integers(1, 6), walltime_s=st.sampled_from([10, 2000]))
+    def request_urgent(self, node_count, walltime_s):
+        self.requests.append(self.cluster.request_urgent(node_count, walltime_s=walltime_s, deadline_s=5))
+
+    @precondition(lambda self: self.requests)
+    @rule()
+    def release_urgent(self):
+        scheduler = self.cluster.scheduler
+        scheduler.cancel_run(scheduler.get_run("urgent", self.requests.pop()), self.cluster.now_s)
+        self.cluster.advance_time(0)
+
+    @rule(duration_s=st.sampled_from([0.03, 1, 3, 400]))
+    def advance_time(self, duration_s):
+        self.cluster.advance_time(duration_s)
+
+    @rule()
+    def elect_leader(self):
+        self.cluster.elect_leader()
+
+    @invariant()
+    def check_loans(self):
+        cluster = self.cluster
+        for pilot, allocation in cluster.allocations.items():
+            for offer in allocation.offers:
+                self.offers.setdefault(offer.id, (pilot, offer))
+        expected = {node: loan for node, loan in self.loans.items() if loan[1] > cluster.now_s}
+        ledger_loans = {
+            n: (loan.pilot, loan.return_time) for loan in cluster.view.list_loans() for n in loan.nodes
+        }
+        assert ledger_loans == {node: (pilot, round(time_s, 3)) for node, (pilot, time_s) in expected.items()}
+        assert cluster.get_loans().keys() == expected.keys()
+        pilots_loans = {g.node for a in cluster.allocations.values() for g in a.nodes if g.is_loan}
+        assert pilots_loans == expected.keys()
+
+
+TestOfferMachine = OfferMachine.TestCase
+TestOfferMachine.settings = settings(max_examples=100, stateful_step_count=30, deadline=None)
