@@ -92,12 +92,8 @@ class Dispatcher:
 
     @property
     def is_settled(self) -> bool:
-        return not (
-            self.is_active
-            or self.held_task_ids
-            or self.queue.counts["running"]
-            or self.queue.committed_position < self.queue.position
-        )
+        queue = self.queue
+        return not (self.is_active or self.held_task_ids or queue.counts["running"] or queue.is_dirty)
 
     def take_effects(self) -> list[Send | Connect]:
         effects, self._effects = self._effects, []
@@ -334,6 +330,8 @@ class Dispatcher:
                 self._mark_changed(session)
                 self._close_if_unused(session)
         if outcomes:
+            # An unknown outcome may be a successor's, and only a later commit rules that out.
+            self.queue.append_barrier()
             attempt_ids = [outcome.attempt_id for outcome in outcomes]
             self._confirmations.append((self.queue.position, node, attempt_ids))
 

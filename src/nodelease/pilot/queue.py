@@ -47,19 +47,30 @@ class TaskQueue:
         self.next_id = 1
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
-        self.position = 0  # The number of records that this process has appended.
+        self.position = 0  # The number of records and barriers that this process has appended.
         self.committed_position = 0
+        self._record_position = 0
         self._first_ids: list[int] = []
         self._durations = DurationModel()
         self._unwritten_records: list[Record] = []
+
+    @property
+    def is_dirty(self) -> bool:
+        """Whether a record is not committed yet."""
+        return self.committed_position < self._record_position
 
     def append(self, record: Record) -> None:
         self.apply(record)
         self._unwritten_records.append(record)
         self.position += 1
+        self._record_position = self.position
+
+    def append_barrier(self) -> None:
+        """Require a commit even without a record. It proves that no later incarnation has the queue yet."""
+        self.position += 1
 
     def take_records(self) -> list[Record]:
-        """Return the records to write next. The last of them is at `position`."""
+        """Return the records to write next. Their commit reaches `position`."""
         records, self._unwritten_records = self._unwritten_records, []
         return records
 

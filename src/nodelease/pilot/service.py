@@ -13,7 +13,7 @@ from nodelease.pilot import submissions, views
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
-from nodelease.pilot.log import QueueLog, open_log
+from nodelease.pilot.log import QueueLog
 from nodelease.pilot.output import read_output
 from nodelease.pilot.queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
@@ -96,16 +96,12 @@ class PilotService:
         return self._get_allocation().user
 
     async def run_query(self, query: Callable[[Dispatcher], ValueT]) -> ValueT:
-        """Return the value of `query` once the state that it has seen is committed."""
+        """Return the value of `query`, or raise its error, once a commit proves what it has seen."""
         dispatcher = self._get_dispatcher()
-        value = query(dispatcher)
-        queue, position = dispatcher.queue, dispatcher.queue.position
-        self._schedule_advance()
-        if not await self._wait_until(lambda: queue.committed_position >= position, RESPONSE_TIMEOUT_S):
-            raise UnavailableError(
-                f"pilot {self.name}: the store has not committed in {RESPONSE_TIMEOUT_S} s"
-            )
-        return value
+        try:
+            return query(dispatcher)
+        finally:
+            await self._wait_for_commit(dispatcher.queue)
 
     async def submit_tasks(self, submission: Submission) -> Receipt:
         return await self.run_query(
@@ -115,10 +111,12 @@ class PilotService:
         )
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
-        dispatcher = self._get_dispatcher()
-        submissions.cancel_tasks(dispatcher.queue, selection)
-        dispatcher.handle_cancellation()
-        return await self.run_query(views.summarize_tasks)
+        def cancel_and_summarize(dispatcher: Dispatcher) -> TaskSummary:
+            submissions.cancel_tasks(dispatcher.queue, selection)
+            dispatcher.handle_cancellation()
+            return views.summarize_tasks(dispatcher)
+
+        return await self.run_query(cancel_and_summarize)
 
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._get_dispatcher().queue.counts
@@ -129,7 +127,7 @@ class PilotService:
         self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int
     ) -> bytes:
         """Return a chunk of the output of `attempt`, which defaults to the latest."""
-        task = views.get_task_status(self._get_dispatcher().queue, task_id)
+        task = await self.run_query(lambda dispatcher: views.get_task_status(dispatcher.queue, task_id))
         if (placement := task.placement) is not None and attempt in (None, task.attempt):
             attempt_id = AttemptId(task_id, task.attempt)
             data = await self._read_running_output(placement[0], attempt_id, stream, offset)
@@ -146,6 +144,15 @@ class PilotService:
             raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
         return await read_output(output, offset, self._config.output_directory)
+
+    async def _wait_for_commit(self, queue: TaskQueue) -> None:
+        queue.append_barrier()
+        position = queue.position
+        self._schedule_advance()
+        if not await self._wait_until(lambda: queue.committed_position >= position, RESPONSE_TIMEOUT_S):
+            raise UnavailableError(
+                f"pilot {self.name}: the store has not committed in {RESPONSE_TIMEOUT_S} s"
+            )
 
     async def _read_running_output(
         self, node: str, attempt_id: AttemptId, stream: Literal["stdout", "stderr"], offset: int
@@ -226,6 +233,7 @@ class PilotService:
         log, queue = await self._recover_queue(self._get_allocation().queue_id)
         dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s())
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
+        self._task_group.create_task(self._seal_segments(log))
         while True:
             self._advance()
             await self._wait_until(lambda: queue.position > queue.committed_position)
@@ -233,15 +241,23 @@ class PilotService:
             await log.write_batch(queue.take_records())
             dispatcher.handle_commit(position)
 
+    async def _seal_segments(self, log: QueueLog) -> None:
+        while True:
+            await log.seal_segment()
+
     async def _recover_queue(self, queue_id: str) -> tuple[QueueLog, TaskQueue]:
-        log, records = await open_log(self._store_client, queue_id, self._incarnation)
+        log = await QueueLog.open(
+            self._store_client, queue_id, self._incarnation, self._config.archive_directory
+        )
         queue = TaskQueue()
-        gc.disable()  # Replay creates no garbage, and each collection would scan all that is replayed.
+        record_numbers = itertools.count(1)
+        gc.disable()  # Replay creates no cycles to free, and each collection would scan all that is replayed.
         try:
-            for index, record in enumerate(records, 1):
-                queue.apply(record)
-                if index % REPLAY_CHUNK_RECORDS == 0:
-                    await asyncio.sleep(0)
+            async for records in log.read_batches():
+                for record in records:
+                    queue.apply(record)
+                    if next(record_numbers) % REPLAY_CHUNK_RECORDS == 0:
+                        await asyncio.sleep(0)
         finally:
             gc.freeze()
             gc.enable()

@@ -1,0 +1,114 @@
+import re
+import tracemalloc
+
+import pytest
+
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.submissions import cancel_tasks, submit_tasks
+from nodelease.pilot.views import describe_task, list_tasks
+from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
+from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
+from tests.pilot.world import World, create_task
+
+
+def submit(queue, *specs, key="key", **options):
+    return submit_tasks(queue, Submission(key=key, tasks=list(specs)), **options)
+
+
+def test_large_array_takes_one_record_and_little_memory():
+    queue = TaskQueue()
+    tracemalloc.start()
+    submit(queue, create_task(1, 10_000_000))
+    cancel_tasks(queue, TaskSelection(id_ranges=[(9_999_999, 10_000_005)]))
+    page = list_tasks(queue, 0, 10, "cancelled")
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert [task.id for task in page.tasks] == [9_999_999, 10_000_000]
+    assert (queue.position, queue.counts["queued"]) == (2, 9_999_998)
+    assert peak_bytes < 100_000
+
+
+def test_array_indexes_follow_the_ranges_across_pages():
+    queue = TaskQueue()
+    submit(queue, TaskSpec(command=("true",)), TaskSpec(command=("true",), array=((10, 15, 2), (0, 0, 1))))
+    first_page = list_tasks(queue, 0, 3, None)
+    second_page = list_tasks(queue, first_page.next_after, 3, None)
+    assert [task.array_index for task in first_page.tasks + second_page.tasks] == [None, 10, 12, 14, 0]
+    assert second_page.next_after is None
+
+
+def test_submission_key_is_idempotent_even_when_the_store_is_full():
+    queue = TaskQueue()
+    assert submit(queue, create_task(1, 3)) == Receipt(3, [(1, 3)], False)
+    assert submit(queue, create_task(1, 3), store_usage_fraction=0.9) == Receipt(3, [(1, 3)], True)
+    with pytest.raises(ConflictError, match="key='key'"):
+        submit(queue, create_task(2, 3))
+    with pytest.raises(RefusedError, match="store_quota_mb"):
+        submit(queue, create_task(1), key="other", store_usage_fraction=0.9)
+    assert queue.position == 1
+
+
+def test_entry_key_is_idempotent_across_submissions():
+    queue = TaskQueue()
+    submit(queue, create_task(1, key="a"), key="first")
+    receipt = submit(queue, create_task(2, key="b"), create_task(1, key="a"), key="second")
+    assert receipt == Receipt(2, [(2, 2), (1, 1)], False)
+    with pytest.raises(ConflictError, match=r"tasks\[1\].key='a'"):
+        submit(queue, create_task(1), create_task(5, key="a"), key="third")
+    assert queue.counts["queued"] == 2
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"command": ()}, "command=[]"),
+        ({"command": ("a\0",)}, "command=['a\\x00']"),
+        ({"array": ((5, 1, 1),)}, "array contains (first=5, last=1, step=1)"),
+        ({"array": ((1, 5, 0),)}, "array contains (first=1, last=5, step=0)"),
+        ({"array": ((1, 5, 1), (5, 9, 1))}, "array contains the index 5 twice"),
+        ({"environment": {"A=B": "c"}}, "environment has the invalid variable 'A=B'"),
+        ({"after": (1,)}, "after contains 1"),
+        ({"key": "self", "after": ("self",)}, "after contains 'self'"),
+    ],
+)
+def test_invalid_entry_rejects_the_whole_submission(fields, expected_message):
+    queue = TaskQueue()
+    with pytest.raises(InvalidInputError, match=re.escape(f"tasks[1].{expected_message}")):
+        submit(queue, create_task(1), TaskSpec(**{"command": ("true",)} | fields))
+    assert (queue.position, queue.next_id) == (0, 1)
+
+
+def test_cancel_of_an_unknown_task_changes_nothing():
+    queue = TaskQueue()
+    submit(queue, create_task(1, 3))
+    with pytest.raises(NotFoundError, match="highest task id is 3"):
+        cancel_tasks(queue, TaskSelection(id_ranges=[(1, 1), (4, 4)]))
+    assert queue.counts["queued"] == 3
+
+
+def test_dependents_start_after_success_and_are_cancelled_after_failure():
+    world = World()
+    world.grant()
+    world.submit(
+        create_task(1, 2, key="good"),
+        create_task(0.1, exit_code=1, key="bad"),
+        create_task(0.1, after=("good",)),
+        create_task(0.1, 2, key="middle", after=("good", "bad")),
+        create_task(0.1, after=("middle",)),
+    )
+    world.run_until_finished()
+    world.submit(create_task(0.1, after=(3,)), create_task(0.1, after=(4, "good")))
+    world.run_until_finished()
+    assert world.list_started_ids() == [1, 2, 3, 4, 9]
+    assert world.starts[3][0] > world.starts[1][0] + 1
+    assert [describe_task(world.queue, task_id).reason for task_id in (6, 7, 8)] == [
+        f"dependency {dependency} did not succeed" for dependency in ("'bad'", "'middle'", "3")
+    ]
+
+
+def test_long_dependency_chain_is_cancelled_without_recursion():
+    queue = TaskQueue()
+    chain = [create_task(1, key=str(index), after=(str(index - 1),)) for index in range(1, 5000)]
+    submit(queue, create_task(1, key="0"), *chain)
+    cancel_tasks(queue, TaskSelection(id_ranges=[(1, 1)]))
+    assert queue.counts["cancelled"] == 5000

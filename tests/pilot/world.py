@@ -1,0 +1,298 @@
+"""Pilot incarnations and the agents' real fences on virtual time, with a model of everything else."""
+
+import math
+from collections import Counter, deque
+from dataclasses import dataclass, field
+
+import msgspec
+from nodelease.agent import effects
+from nodelease.agent.fence import Fence
+
+from nodelease.config import Policy, Timeouts
+from nodelease.pilot.core import PilotCore
+from nodelease.pilot.dispatcher import Send
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Record
+from nodelease.pilot.submissions import cancel_tasks, submit_tasks
+from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Release, Renew
+from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.node import Grant, NodeDescription, RenewNode, Revoke
+from nodelease.protocol.resources import PilotSpec
+from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
+
+STEP_S = 0.1
+TIMEOUTS = Timeouts(
+    leader_timeout_s=0.25,
+    heartbeat_interval_s=1,
+    node_timeout_s=3,
+    node_lease_s=6,
+    lease_margin_s=1,
+    pilot_lease_s=3,
+    outage_limit_s=20,
+)
+
+
+def create_task(duration_s, count=1, exit_code=0, **fields):
+    array = ((1, count, 1),) if count > 1 else ()
+    return TaskSpec(command=("sleep", str(duration_s), str(exit_code)), array=array, **fields)
+
+
+class Node:
+    """An agent with simulated processes. The kernel timer and the processes also run while it is cut off."""
+
+    def __init__(self, world, name, description):
+        self.world, self.name, self.description = world, name, description
+        self.is_cut_off = False
+        self.spool = {}
+        self.processes = {}  # Attempt id to (start time, end time, exit code).
+        self.boot_count = 0
+        self.restart()
+
+    def restart(self):
+        self.processes.clear()
+        self.boot_count += 1
+        self.boot_id = f"boot{self.boot_count}"
+        spooled = [("queue", outcome) for outcome in self.spool.values()]
+        self.fence = Fence(self.name, self.boot_id, self.description, TIMEOUTS, spooled)
+
+    def send(self, message):
+        self.apply(self.fence.handle_scheduler_message(message, self.world.now_s))
+
+    def step(self):
+        now_s = self.world.now_s
+        self.end_processes([key for key, process in self.processes.items() if process[1] <= now_s], "exited")
+        self.apply(self.fence.handle_timer(now_s))
+
+    def end_processes(self, attempt_ids, kind):
+        outcomes = []
+        for attempt_id in attempt_ids:
+            started_at_s, _, exit_code = self.processes.pop(attempt_id)
+            outcome = Outcome(attempt_id, self.epoch, kind, exit_code, self.world.now_s - started_at_s)
+            self.spool[attempt_id] = outcome
+            outcomes.append(outcome)
+            self.world.completions[attempt_id.task_id] += kind == "exited"
+        self.apply(self.fence.handle_outcomes(outcomes, self.world.now_s))
+
+    def apply(self, fence_effects):
+        for effect in fence_effects:
+            match effect:
+                case effects.SendToPilot():
+                    effect.peer.to_pilot.append(effect.message)
+                case effects.OpenContainment():
+                    self.epoch = effect.epoch
+                case effects.StartProcess():
+                    self.world.record_start(self.name, effect.attempt_id)
+                    _, duration_s, exit_code = effect.command.argv
+                    now_s = self.world.now_s
+                    self.processes[effect.attempt_id] = (now_s, now_s + float(duration_s), int(exit_code))
+                case effects.KillAttempt() if effect.attempt_id in self.processes:
+                    self.end_processes([effect.attempt_id], effect.kind)
+                case effects.CloseContainment():
+                    self.end_processes(list(self.processes), effect.kind)
+                    self.apply(self.fence.handle_containment_end(self.world.now_s))
+                case effects.DeleteOutcome():
+                    self.spool.pop(effect.outcome.attempt_id, None)
+
+
+@dataclass(eq=False)
+class Link:
+    to_agent: deque = field(default_factory=deque)
+    to_pilot: deque = field(default_factory=deque)
+
+
+class Incarnation:
+    def __init__(self, number):
+        self.core = PilotCore(number, TIMEOUTS, Policy(idle_release_s=2))
+        self.links = {}
+        self.dialed_nodes = set()
+        self.is_paused = False
+        self.batch = None  # (encoded records, position) of the commit in flight.
+
+
+class World:
+    def __init__(self, node_count=2, slots=2, **description_fields):
+        self.now_s = 1000.0
+        description = NodeDescription("host:1", slots, **description_fields)
+        self.nodes = {f"n{index}": Node(self, f"n{index}", description) for index in range(node_count)}
+        self.grants = {}
+        self.unfenced_nodes = set()
+        self.phase = "active"
+        self.is_contended = False
+        self.are_predecessors_dead = True
+        self.is_store_available = self.is_scheduler_available = True
+        self.batches = []
+        self.incarnations = []
+        self.scheduler_inbox = []
+        self.starts = []  # (time, node, attempt id)
+        self.completions = Counter()
+        self.counter = 0
+        self.start_incarnation()
+
+    @property
+    def pilot(self):
+        return self.incarnations[-1]
+
+    @property
+    def dispatcher(self):
+        return self.pilot.core.dispatcher
+
+    @property
+    def queue(self):
+        return self.dispatcher.queue
+
+    def take_number(self):
+        self.counter += 1
+        return self.counter
+
+    def replay_log(self):
+        queue = TaskQueue()
+        for batch in self.batches:
+            for record in msgspec.msgpack.decode(batch, type=list[Record]):
+                queue.apply(record)
+        return queue
+
+    def start_incarnation(self, *, is_predecessor_killed=True):
+        """A predecessor that survives commits nothing, but still reaches the agents."""
+        if is_predecessor_killed:
+            self.incarnations.clear()
+        self.are_predecessors_dead = is_predecessor_killed
+        self.incarnations.append(Incarnation(self.take_number()))
+        self.publish_allocation()
+        self.pilot.core.adopt_queue(self.replay_log(), self.pilot.core.negotiator.allocation, self.now_s)
+
+    def submit(self, *specs):
+        submission = Submission(key=str(self.take_number()), tasks=list(specs))
+        receipt = submit_tasks(self.queue, submission)
+        self.commit_now()
+        return receipt
+
+    def cancel(self, *id_ranges):
+        cancel_tasks(self.queue, TaskSelection(id_ranges=list(id_ranges) or None))
+        self.dispatcher.handle_cancellation()
+        self.commit_now()
+
+    def commit_now(self):
+        self.step_log()
+        self.step_log()
+
+    def grant(self, *names, loan_s=None):
+        for name in names or list(self.nodes):
+            node, epoch = self.nodes[name], self.take_number()
+            end_s, is_loan = self.now_s + (loan_s or 1e6), loan_s is not None
+            self.grants[name] = NodeGrant(name, epoch, node.boot_id, b"key", node.description, end_s, is_loan)
+            lease_until_s = self.now_s + TIMEOUTS.node_lease_s
+            node.send(Grant(epoch, 1, node.boot_id, "p", "u", end_s, is_loan, lease_until_s, "queue", b"key"))
+        self.publish_allocation()
+
+    def reclaim(self, name, grace_s):
+        self.grants[name] = msgspec.structs.replace(self.grants[name], reclaim_time_s=self.now_s + grace_s)
+        self.publish_allocation()
+
+    def revoke(self, name):
+        self.grants.pop(name, None)
+        self.unfenced_nodes.add(name)
+        self.publish_allocation()
+
+    def restart_node(self, name):
+        self.break_links(name)
+        self.nodes[name].restart()
+        self.revoke(name)
+
+    def break_links(self, name):
+        for incarnation in self.incarnations:
+            if incarnation.links.pop(name, None) is not None:
+                incarnation.core.dispatcher.handle_connection(name, is_open=False)
+
+    def publish_allocation(self):
+        allocation = Allocation(
+            (1, self.take_number()),
+            self.now_s,
+            self.phase,
+            "queue",
+            "u",
+            PilotSpec(name="p", nodes=len(self.nodes)),
+            list(self.grants.values()),
+            [],
+            self.is_contended,
+            self.are_predecessors_dead,
+        )
+        self.pilot.core.negotiator.handle_message(allocation, self.now_s)
+
+    def record_start(self, node_name, attempt_id):
+        running_ids = [key.task_id for node in self.nodes.values() for key in node.processes]
+        assert attempt_id.task_id not in running_ids, f"two attempts overlap: {attempt_id}"
+        assert all(attempt_id != start[2] for start in self.starts), f"{attempt_id} started twice"
+        self.starts.append((self.now_s, node_name, attempt_id))
+
+    def list_started_ids(self):
+        return [attempt_id.task_id for _, _, attempt_id in self.starts]
+
+    def list_messages(self, message_type):
+        return [message for message in self.scheduler_inbox if isinstance(message, message_type)]
+
+    def run_for(self, duration_s):
+        for _ in range(round(duration_s / STEP_S)):
+            self.step()
+
+    def run_until(self, condition, timeout_s=300):
+        deadline_s = self.now_s + timeout_s
+        while not condition():
+            assert self.now_s < deadline_s, f"timed out with {self.queue.counts}"
+            self.step()
+
+    def run_until_finished(self):
+        self.run_until(lambda: not self.queue.counts["queued"] and not self.queue.counts["running"])
+
+    def step(self, get_delivery_count=lambda: math.inf):
+        self.now_s += STEP_S
+        for name, node in self.nodes.items():
+            node.step()
+            if self.is_scheduler_available and not node.is_cut_off:
+                if name in self.unfenced_nodes:
+                    self.unfenced_nodes.remove(name)
+                    node.send(Revoke(self.take_number(), self.now_s, self.now_s))
+                elif name in self.grants:
+                    node.send(RenewNode(self.grants[name].epoch, self.now_s + TIMEOUTS.node_lease_s))
+        for incarnation in self.incarnations:
+            if not incarnation.is_paused:
+                self.step_incarnation(incarnation, get_delivery_count)
+        if self.is_store_available and not self.pilot.is_paused:
+            self.step_log()
+
+    def step_log(self):
+        if self.pilot.batch is not None:
+            self.batches.append(self.pilot.batch[0])
+            self.dispatcher.handle_commit(self.pilot.batch[1])
+        self.pilot.batch = (msgspec.msgpack.encode(self.queue.take_records()), self.queue.position)
+
+    def step_incarnation(self, incarnation, get_delivery_count):
+        dispatcher = incarnation.core.dispatcher
+        for name, node in self.nodes.items():
+            if node.is_cut_off:
+                continue
+            if name in incarnation.dialed_nodes and name not in incarnation.links:
+                incarnation.links[name] = Link()
+                dispatcher.handle_connection(name, is_open=True)
+            if (link := incarnation.links.get(name)) is not None:
+                for _ in range(min(len(link.to_agent), get_delivery_count())):
+                    node.apply(node.fence.handle_pilot_message(link, link.to_agent.popleft(), self.now_s))
+                for _ in range(min(len(link.to_pilot), get_delivery_count())):
+                    dispatcher.handle_message(name, link.to_pilot.popleft(), self.now_s)
+        messages, agent_effects = incarnation.core.advance(self.now_s)
+        for effect in agent_effects:
+            if not isinstance(effect, Send):
+                incarnation.dialed_nodes.add(effect.node)
+            elif effect.node in incarnation.links:
+                incarnation.links[effect.node].to_agent.append(effect.message)
+        if incarnation is self.pilot and self.is_scheduler_available:
+            for message in messages:
+                self.handle_pilot_message(message)
+
+    def handle_pilot_message(self, message):
+        self.scheduler_inbox.append(message)
+        if isinstance(message, Renew):
+            self.pilot.core.negotiator.handle_message(LeaseRenewed(message.clock_s, self.now_s), self.now_s)
+        elif isinstance(message, Release):
+            for name, epoch in message.nodes.items():
+                if name in self.grants and self.grants[name].epoch == epoch:
+                    self.revoke(name)
