@@ -9,6 +9,7 @@ wakeup, finished        a FIFO and a marker that end all probes early
 The directory lives for one run and is read by the version that wrote it.
 """
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -97,7 +98,8 @@ class Evidence:
     def finish_probes(self) -> None:
         """Make every running and future probe complete without waiting for its duration."""
         (self.directory / "finished").touch()
-        os.write(self._wakeup_descriptor, b"\n" * 65536)
+        with contextlib.suppress(BlockingIOError):  # The FIFO is full from an earlier call.
+            os.write(self._wakeup_descriptor, b"\n" * 65536)
 
     def is_ownership_alive(self, node: str, owner: str, epoch: int) -> bool:
         """Return whether a probe of this ownership, or a descendant of one, exists."""
