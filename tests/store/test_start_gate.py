@@ -144,8 +144,45 @@ async def test_member_is_replaced_on_another_address(store):
     store.write_config(["a", "b", "d"])
     store.start_members("d")
     await assert_key_count(store, 10)
+
+    store.write_config(["a", "b", "c"])  # The replaced member returns with its old configuration.
+    for _ in ("old disk", "empty disk"):
+        result = store.run_command("run", *store.get_member_options("c"))
+        assert result.returncode == 2
+        assert "omits members of the running store" in result.stdout
+        store.erase_disk("c")
+    store.write_config(["a", "b", "d"])
     store.kill_members("a")
     await write_keys(store, 10, 20)  # Requires the vote of d.
+
+
+async def test_acknowledged_commits_survive_faults_under_load(store):
+    acknowledged_count = 0
+    async with store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        stop = asyncio.Event()
+
+        async def commit_until_stopped():
+            nonlocal acknowledged_count
+            while not stop.is_set():
+                await writer.commit({"counter": b"", f"key/{acknowledged_count}": b""})
+                acknowledged_count += 1
+
+        commits = asyncio.create_task(commit_until_stopped())
+        for killed_count, damage_disk in itertools.product((1, 2, 3), (store.revert_disk, store.erase_disk)):
+            leader = await store.wait_for_members()
+            if damage_disk == store.revert_disk:
+                await save_old_disk(store, leader)
+            await asyncio.sleep(0.3)
+            names = [leader, *(name for name in store.names if name != leader)][:killed_count]
+            store.kill_members(*names)
+            damage_disk(leader)
+            store.start_members(*names)
+        await store.wait_for_members()
+        stop.set()
+        await commits
+        assert (await client.get_entry(b"counter")).version == acknowledged_count > 0
+    await assert_key_count(store, acknowledged_count)
 
 
 async def test_recover_starts_a_member_when_another_is_lost(store):

@@ -171,7 +171,7 @@ class StartGate:
             await _transfer_leadership(client, leader)
             return True
         if entry is None:
-            entry = self._find_retired_entry(response.members)
+            entry = await self._find_retired_entry(response.members, disk)
         if entry is not None:
             await leader.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=entry.ID), timeout=CALL_TIMEOUT_S)
         await self._join_as_learner(client, leader)
@@ -180,14 +180,27 @@ class StartGate:
     def _find_own_entry(self, entries: Any) -> Any | None:
         return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)
 
-    def _find_retired_entry(self, entries: Any) -> Any | None:
+    async def _find_retired_entry(self, entries: Any, disk: DiskState) -> Any | None:
         """Return the member that this one replaces: the only one that the configuration does not list."""
         peer_urls = get_peer_urls(self._config).values()
         retired_entries = [entry for entry in entries if entry.peerURLs[0] not in peer_urls]
-        if len(retired_entries) > 1:
-            names = ", ".join(entry.name for entry in retired_entries)
-            raise InvalidInputError(f"the configuration omits the members {names}; replace one at a time")
-        return retired_entries[0] if retired_entries else None
+        if not retired_entries:
+            return None
+        entry = retired_entries[0]
+        if len(retired_entries) > 1 or not disk.is_empty or await self._is_running(entry):
+            raise InvalidInputError(
+                "the configuration omits members of the running store: "
+                f"{', '.join(entry.peerURLs[0] for entry in retired_entries)}; update it, or, to replace "
+                "a member, stop that one and start its successor with an empty data directory"
+            )
+        return entry
+
+    async def _is_running(self, entry: Any) -> bool:
+        if not entry.clientURLs:
+            return False
+        member = StoreMember(entry.name, entry.clientURLs[0].removeprefix("https://"), "")
+        async with StoreClient(self._config, self._member.name, [member]) as client:
+            return await client.preferred_channel.get_status(CALL_TIMEOUT_S) is not None
 
     async def _join_as_learner(self, client: StoreClient, leader: MemberChannel) -> None:
         """Copy the data as a non-voting member with a new id, and get a vote once it has caught up."""

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -13,6 +14,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.store.binary import find_etcd
 from nodelease.store.credentials import find_credentials
 from nodelease.store.maintenance import get_backend_quota_bytes
+from nodelease.transport.endpoints import split_address
 
 MAX_TRANSACTION_OPERATIONS = 65_536
 MAX_TRANSACTION_BYTES = 32 << 20
@@ -67,8 +69,8 @@ def create_etcd_command(
         str(find_etcd()),
         *create_membership_flags(member, data_directory, peer_urls or get_peer_urls(config)),
         f"--initial-cluster-state={'new' if is_new_cluster else 'existing'}",
-        f"--listen-peer-urls={get_peer_url(member)}",
-        f"--listen-client-urls=https://{member.address}",
+        f"--listen-peer-urls={_resolve_listen_url(member.peer_address)}",
+        f"--listen-client-urls={_resolve_listen_url(member.address)}",
         f"--advertise-client-urls=https://{member.address}",
         "--heartbeat-interval=50",
         "--election-timeout=500",
@@ -89,6 +91,17 @@ def create_etcd_command(
             f"{prefix}key-file={certificate_path}",
         ]
     return command
+
+
+def _resolve_listen_url(address: str) -> str:
+    """Return the URL of `address` with an IP address, because etcd does not listen on a DNS name."""
+    host, port = split_address(address)
+    try:
+        family, _, _, _, socket_address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    except OSError as error:
+        raise InvalidInputError(f"cannot resolve {address=}: {error}") from None
+    ip_address = f"[{socket_address[0]}]" if family == socket.AF_INET6 else socket_address[0]
+    return f"https://{ip_address}:{port}"
 
 
 def create_etcd_environment() -> dict[str, str]:
