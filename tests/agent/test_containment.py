@@ -27,8 +27,8 @@ from nodelease.protocol.attempts import (
 )
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import NodeReport, Probe, RankCommand, RenewNode
-from tests.agent.harness import CURRENT_USER, QUEUE_ID, list_children, open_site, wait_until
+from nodelease.protocol.node import NodeReport, RankCommand, RenewNode
+from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, QUEUE_ID, list_children, open_site, wait_until
 
 IS_ROOT = os.geteuid() == 0
 AGENT_USERS = [CURRENT_USER, "nobody"] if IS_ROOT else [CURRENT_USER]
@@ -181,6 +181,48 @@ async def test_daemon_dies_with_its_own_attempt_only(site):
     pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
     assert (await pilot.receive_outcome(1)).kind == "cancelled"
     assert not is_alive(site, "long")
+
+
+@with_agent
+async def test_daemon_that_changes_its_tag_still_dies_with_its_attempt(site):
+    pilot = await site.grant_to_pilot(1)
+    pilot.launch(1, ("bash", "-c", "ulimit -x 1; " + DAEMON.format("task") + WAIT_FOR.format("task")))
+    assert (await pilot.receive_outcome(1)).exit_code == 0
+    assert not is_alive(site, "task")
+
+
+def test_daemon_dies_with_its_attempt_where_a_private_proc_is_forbidden():
+    prologue = """
+from unittest.mock import patch
+patch("nodelease.agent.linux.mount_private_proc", side_effect=PermissionError).start()
+"""
+
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, SLEEPER.format("other"))
+            pilot.launch(2, DAEMON.format("task") + WAIT_FOR.format("task") + WAIT_FOR.format("other"))
+            assert (await pilot.receive_outcome(2)).exit_code == 0
+            assert (is_alive(site, "task"), is_alive(site, "other")) == (False, True)
+
+    asyncio.run(run_test())
+
+
+def test_agent_refuses_to_start_without_pid_namespaces():
+    prologue = """
+from unittest.mock import patch
+patch("nodelease.agent.linux.unshare_namespaces", side_effect=PermissionError("forbidden")).start()
+"""
+
+    async def run_test():
+        async with open_site() as site:
+            command = [sys.executable, "-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER]
+            result = subprocess.run(command, capture_output=True, text=True)
+            assert result.returncode == 1
+            assert "cannot create a PID namespace: forbidden; run the agent as root" in result.stderr
+
+    asyncio.run(run_test())
 
 
 @with_agent
@@ -369,7 +411,6 @@ async def test_handoffs_leak_no_process_or_descriptor(site):
             await site.revoke(epoch + 1)
         await asyncio.sleep(2.2)  # The spare is created by then.
         await wait_until(lambda: len(list_children(site.process.pid)) == 1)
-        site.scheduler.send(Probe())
         return len(os.listdir(f"/proc/{site.process.pid}/fd"))
 
     descriptor_count = await count_resources_after_handoffs([1])

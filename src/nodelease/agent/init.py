@@ -27,8 +27,8 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.output import OutputCapture, OutputDirectory
-from nodelease.agent.process_tags import read_tags, set_attempt_tag
+from nodelease.agent.output import OutputCapture, OutputDirectory, create_log_file
+from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags, set_attempt_tag
 from nodelease.agent.spool import Spool, write_outcome
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
@@ -119,7 +119,7 @@ class _Init:
         self._channel = channel
         self._grant = grant
         self._account = Account(grant.user)
-        self._tags = itertools.count(1)
+        self._tags = itertools.count(FIRST_ATTEMPT_TAG)
         self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
         self._ending: list[_Attempt] = []  # The main process is reaped; descendants may remain.
         self._captures: dict[int, OutputCapture] = {}  # By pipe.
@@ -166,9 +166,7 @@ class _Init:
             _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
         try:
             if grant.rank_output_path:
-                os.makedirs(os.path.dirname(grant.rank_output_path), exist_ok=True)
-                flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_NOFOLLOW
-                self._rank_output_descriptor = take_ownership(os.open(grant.rank_output_path, flags, 0o600))
+                self._rank_output_descriptor = take_ownership(create_log_file(grant.rank_output_path))
             elif grant.queue_id:
                 path = self._output_directory.path
                 os.makedirs(path, mode=0o700, exist_ok=True)
@@ -230,7 +228,10 @@ class _Init:
         """Return the descriptor to which the attempt writes `stream`."""
         if not self._grant.queue_id:
             if self._rank_output_descriptor is None:
-                return os.open(os.devnull, os.O_WRONLY)
+                try:  # Root may have no access to a shared file system to which the owner has.
+                    self._rank_output_descriptor = create_log_file(self._grant.rank_output_path)
+                except OSError:
+                    self._rank_output_descriptor = os.open(os.devnull, os.O_WRONLY)
             return os.dup(self._rank_output_descriptor)
         reader, writer = os.pipe()
         os.set_blocking(reader, False)

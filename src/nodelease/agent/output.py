@@ -17,6 +17,12 @@ class OutputDirectory:
     descriptor: int | None  # Opened before the init gave up its privileges; None if that failed.
 
 
+def create_log_file(path: str) -> int:
+    """Return a descriptor of the file to which a Grant's command writes both streams directly."""
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_NOFOLLOW, 0o600)
+
+
 class OutputCapture:
     def __init__(self, directory: OutputDirectory, file_name: str) -> None:
         self._directory = directory

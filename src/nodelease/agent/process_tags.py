@@ -12,6 +12,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.tls import Identity
 
 RLIMIT_LOCKS = 10
+FIRST_ATTEMPT_TAG = 2**32  # Above any limit that a task would set for itself.
 _MIN_DAEMON_TAG = 2**40  # Above every attempt tag.
 _MAX_DAEMON_TAG = 2**62
 

@@ -1,0 +1,80 @@
+"""A real service host, with a shell script in place of the pilot program."""
+
+import asyncio
+import json
+import os
+import select
+import signal
+
+import pytest
+
+from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
+from tests.agent.harness import open_site, wait_until
+
+HOST_SCRIPT = """
+import sys
+from pathlib import Path
+from nodelease.agent.service_host import ServiceHost
+from nodelease.config import load_site_config
+from nodelease.daemon import run_daemon
+directory = Path(sys.argv[1])
+command = ["sh", "-c", 'echo "$@"; exec sleep 600', "pilot"]
+run_daemon(ServiceHost(load_site_config(directory / "site.toml"), "h1", command, directory / "run").serve)
+"""
+FIRST, SECOND = PilotProcess("a", 1), PilotProcess("a", 2)
+
+
+async def run_pilots(site, pilots, terminated=(), boot_id=None, **expected_fields):
+    site.scheduler.messages.clear()
+    site.scheduler.send(RunPilots(boot_id or site.hello.boot_id, pilots, list(terminated)))
+    await site.scheduler.receive(ServiceReport, **expected_fields)
+
+
+def read_pids(site):
+    entries = json.loads((site.directory / "run" / "pilots.json").read_text())
+    return {PilotProcess(entry["name"], entry["incarnation"]): entry["pid"] for entry in entries}
+
+
+def test_each_incarnation_starts_at_most_once():
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", HOST_SCRIPT, site.directory)
+            await site.scheduler.receive(ServiceReport, running=[])
+            await run_pilots(site, [FIRST], boot_id="earlier", running=[], exited=[])
+            await run_pilots(site, [FIRST], running=[FIRST])
+            log_path = site.directory / "run" / "pilot-a.log"
+            assert await wait_until(log_path.read_text) == "--name a --incarnation 1\n"
+            os.kill(read_pids(site)[FIRST], signal.SIGKILL)
+            await site.scheduler.receive(ServiceReport, running=[], exited=[FIRST])
+            await run_pilots(site, [FIRST], running=[], exited=[FIRST])
+            await run_pilots(site, [], [SECOND], running=[], exited=[SECOND])
+            await run_pilots(site, [SECOND], running=[], exited=[SECOND])
+            assert read_pids(site) == {}
+
+    asyncio.run(run_test())
+
+
+def test_unlisted_incarnation_runs_until_it_is_terminated():
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", HOST_SCRIPT, site.directory)
+            await run_pilots(site, [FIRST], running=[FIRST])
+            await run_pilots(site, [SECOND], running=[FIRST, SECOND], exited=[])
+            os.kill(read_pids(site)[FIRST], signal.SIGSTOP)
+            await run_pilots(site, [SECOND], [FIRST], running=[SECOND], exited=[FIRST])
+            assert list(read_pids(site)) == [SECOND]
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_pilot_dies_with_its_host(signal_number):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", HOST_SCRIPT, site.directory)
+            await run_pilots(site, [FIRST], running=[FIRST])
+            with open(os.pidfd_open(read_pids(site)[FIRST])) as pidfd:
+                site.process.send_signal(signal_number)
+                await wait_until(lambda: select.select([pidfd], [], [], 0)[0])
+
+    asyncio.run(run_test())
