@@ -1,0 +1,102 @@
+import json
+import ssl
+import urllib.error
+import urllib.request
+
+import pytest
+from aiohttp import web
+
+from nodelease import ForbiddenError, NotFoundError, UnauthenticatedError
+from nodelease.api import authentication
+from nodelease.api.server import create_response, get_principal, get_query, read_body
+from nodelease.protocol.resources import PilotSpec, Principal
+from tests.mock_api import ADMIN_TOKEN
+
+
+async def echo_request(request):
+    spec = await read_body(request, PilotSpec)
+    return create_response([get_principal(request), spec.nodes, get_query(request, "wait", float, 0.0)])
+
+
+async def list_nothing(request):
+    return create_response([])
+
+
+@pytest.fixture
+def post(mock_api, tmp_path):
+    endpoint = mock_api.start_server(web.post("/echo", echo_request))
+    context = ssl.create_default_context(cafile=tmp_path / "tls/ca.pem")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+
+    def send(target, body, authorization=f"Bearer {ADMIN_TOKEN}"):
+        try:
+            response = opener.open(
+                urllib.request.Request(endpoint + target, body, {"Authorization": authorization})
+            )
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            return response.status, json.load(response)
+
+    return send
+
+
+def test_handler_gets_principal_body_and_query(post):
+    principal = {"user": "operator", "role": "admin", "urgent_node_quota": None}
+    assert post("/echo?wait=1.5", b'{"name": "a", "nodes": 3}') == (200, [principal, 3, 1.5])
+
+
+@pytest.mark.parametrize(
+    ("target", "body", "expected_status", "expected_text"),
+    [
+        ("/echo", b'{"name": "a", "nodes": 0}', 400, "nodes=0"),
+        ("/echo", b'{"name": "a", "nodes": 1, "node": 2}', 400, "unknown field `node`"),
+        ("/echo", b'{"name": ', 400, "request body"),
+        ("/echo", b'{"name": "\xff", "nodes": 1}', 400, "request body"),
+        ("/echo?wait=nan", b'{"name": "a", "nodes": 1}', 400, "wait='nan'"),
+        ("/echo?wait=-1", b'{"name": "a", "nodes": 1}', 400, "wait='-1'"),
+        ("/missing", b"{}", 404, "/missing"),
+    ],
+)
+def test_invalid_request_gets_json_error(post, target, body, expected_status, expected_text):
+    status, error = post(target, body)
+    assert status == expected_status
+    assert expected_text in error["message"]
+
+
+@pytest.mark.parametrize("authorization", ["", "Bearer", "Bearer wrong", f"Basic {ADMIN_TOKEN}"])
+def test_request_needs_valid_token(post, authorization):
+    status, error = post("/echo", b"{}", authorization)
+    assert (status, error["error"]) == (401, "unauthenticated")
+
+
+def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch):
+    monkeypatch.setattr(authentication, "CACHE_LIFETIME_S", 0.0)
+    admin = mock_api.create_client(mock_api.start_server())
+    secret, token = admin.create_token("alice", "urgent", urgent_node_quota=5)
+    assert admin.list_tokens() == [token]
+    assert secret not in repr(mock_api.store.records)
+
+    user = mock_api.create_client(mock_api.start_server(web.get("/v1/nodes", list_nothing)), token=secret)
+    assert user.list_nodes() == []
+    with pytest.raises(ForbiddenError, match="role='urgent'"):
+        user.create_token("alice", "admin")
+
+    mock_api.store.is_available = False
+    assert user.list_nodes() == []
+    mock_api.store.is_available = True
+
+    with pytest.raises(NotFoundError):
+        admin.revoke_token(token.id[:4])
+    admin.revoke_token(token.id)
+    with pytest.raises(UnauthenticatedError):
+        user.list_nodes()
+
+
+def test_only_owner_and_admin_reach_a_resource():
+    authentication.require_user(Principal("alice", "user"), "alice")
+    authentication.require_user(Principal("operator", "admin"), "alice")
+    with pytest.raises(ForbiddenError):
+        authentication.require_user(Principal("bob", "urgent"), "alice")

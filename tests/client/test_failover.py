@@ -1,0 +1,249 @@
+import asyncio
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from aiohttp import web
+
+from nodelease import NotFoundError, UnavailableError, WaitTimeoutError
+from nodelease.api.server import create_response, read_body
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
+from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSummary
+
+CLUSTER_CLOCK_OFFSET_S = 5000.0
+
+
+def create_pilot(endpoint, state="running"):
+    unset = dict.fromkeys(("service_host", "planned_start_time", "start_time", "end_time", "reason"))
+    zero = dict.fromkeys(("node_count", "loaned_node_count", "killed_slot_s", "completed_slot_s"), 0)
+    spec = PilotSpec(name="tomo", nodes=1)
+    return Pilot(
+        name="tomo",
+        user="alice",
+        state=state,
+        spec=spec,
+        nodes=[],
+        incarnation=1,
+        endpoint=endpoint,
+        task_counts={},
+        **unset,
+        **zero,
+    )
+
+
+def create_answer(spec, status):
+    return UrgentRequest(
+        id=spec.id,
+        user="alice",
+        state="starting",
+        status=status,
+        requested_node_count=1,
+        secured_node_count=1,
+        nodes=["node1"],
+        argv=spec.command.argv,
+        walltime_s=1,
+        reason=None,
+        submit_time=0,
+        deadline_time=0,
+        start_time=None,
+        end_time=None,
+        ranks=[],
+    )
+
+
+def create_route(method, path, get_value):
+    async def respond(request):
+        return create_response(get_value(request))
+
+    return web.route(method, path, respond)
+
+
+def create_redirect(get_endpoint):
+    async def redirect(request):
+        raise web.HTTPTemporaryRedirect(get_endpoint() + request.path_qs)
+
+    return web.route("*", "/{path:.*}", redirect)
+
+
+def raise_unavailable(request):
+    raise UnavailableError("no leader is known")
+
+
+async def read_slow_clock(request):
+    await asyncio.sleep(0.1)
+    return create_response(ClockReading(read_clock_s() + CLUSTER_CLOCK_OFFSET_S))
+
+
+def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(mock_api):
+    redirects = []
+    leader = mock_api.start_server(create_route("GET", "/v1/nodes", lambda _: []))
+    client = mock_api.create_client(
+        mock_api.reserve_closed_port(),
+        mock_api.start_frozen_server(),
+        mock_api.start_server(create_route("GET", "/v1/nodes", raise_unavailable)),
+        mock_api.start_server(create_redirect(lambda: redirects.append(1) or leader)),
+    )
+    assert client.list_nodes() == []
+    redirect_count = len(redirects)
+    assert client.list_nodes() == []
+    assert len(redirects) == redirect_count > 0
+
+
+def test_unavailable_error_names_each_replica_and_its_failure(mock_api):
+    client = mock_api.create_client(
+        mock_api.reserve_closed_port(),
+        mock_api.start_server(create_route("GET", "/v1/nodes", raise_unavailable)),
+        timeout_s=2,
+    )
+    with pytest.raises(UnavailableError, match=r"Connection refused.*no leader is known"):
+        client.list_nodes()
+
+
+def test_final_error_is_not_retried(mock_api):
+    requests = []
+
+    def raise_not_found(request):
+        requests.append(request)
+        raise NotFoundError("no pilot has name='tomo'")
+
+    client = mock_api.create_client(
+        mock_api.start_server(create_route("GET", "/v1/pilots/tomo", raise_not_found))
+    )
+    with pytest.raises(NotFoundError, match="name='tomo'"):
+        client.get_pilot("tomo")
+    assert len(requests) == 1
+
+
+def test_threads_reuse_connections_and_get_their_own_answers(mock_api):
+    peers = set()
+
+    def echo_after(request):
+        peers.add(request.transport.get_extra_info("peername"))
+        return [Event(int(request.query["after"]), 0, "test", None, [], None, "")]
+
+    client = mock_api.create_client(mock_api.start_server(create_route("GET", "/v1/events", echo_after)))
+    with ThreadPoolExecutor(4) as pool:
+        sequences = list(pool.map(lambda after: client.list_events(after=after)[0].sequence, range(200)))
+    assert sequences == list(range(200))
+    assert len(peers) < 20
+
+
+def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(mock_api, tmp_path, monkeypatch):
+    submissions = []
+
+    async def accept_without_answer(request):
+        submissions.append(await read_body(request, Submission))
+        request.transport.abort()
+        return web.Response()
+
+    async def accept(request):
+        submissions.append(await read_body(request, Submission))
+        return create_response(Receipt(1, [(1, 1)], True))
+
+    endpoints = [
+        mock_api.start_server(web.post("/v1/pilots/tomo/tasks", handler))
+        for handler in (accept_without_answer, accept)
+    ]
+    open_route = create_route(
+        "POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoints[bool(submissions)])
+    )
+    monkeypatch.chdir(tmp_path)
+    receipt = mock_api.create_client(mock_api.start_server(open_route)).submit_tasks("tomo", [["true"]])
+    assert receipt.id_ranges == [(1, 1)]
+    assert submissions[0] == submissions[1]
+    assert submissions[0].working_directory == str(tmp_path)
+    assert submissions[0].environment == {"PATH": os.environ["PATH"]}
+
+
+def test_pages_come_from_known_pilot_without_a_scheduler(mock_api):
+    def get_page(request):
+        task_id = int(request.query.get("after", 0)) + 1
+        return TaskPage([Task(task_id, "queued", None, 0, None)], task_id if task_id < 3 else None)
+
+    pilot = mock_api.start_server(create_route("GET", "/v1/pilots/tomo/tasks", get_page))
+    scheduler = mock_api.start_server(
+        create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(pilot))
+    )
+    client = mock_api.create_client(scheduler)
+    tasks = client.list_tasks("tomo")
+    mock_api.stop_server(scheduler)
+    assert client.list_tasks("tomo") == tasks
+    assert [task.id for task in tasks] == [1, 2, 3]
+
+
+def test_wait_ends_with_pilot_or_at_timeout(mock_api):
+    state = "queued"
+    summary = TaskSummary({"queued": 2}, is_pilot_active=False)
+    endpoint = mock_api.start_server(
+        create_route("GET", "/v1/pilots/tomo/tasks/summary", lambda _: summary),
+        create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoint, state)),
+        create_route("GET", "/v1/pilots/tomo", lambda _: create_pilot(endpoint, state)),
+    )
+    client = mock_api.create_client(endpoint)
+    with pytest.raises(WaitTimeoutError, match="2 tasks"):
+        client.wait_for_tasks("tomo", timeout_s=0.2)
+    state = "ended"
+    assert client.wait_for_tasks("tomo") == summary
+
+
+def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api):
+    specs, clock_request_times_s = [], []
+
+    async def read_clock(request):
+        clock_request_times_s.append(read_clock_s())
+        return await read_slow_clock(request)
+
+    async def freeze(request):
+        specs.append(await read_body(request, UrgentSpec))
+        await asyncio.Event().wait()
+
+    async def answer(request):
+        specs.append(await read_body(request, UrgentSpec))
+        return create_response(create_answer(specs[-1], "granted" if len(specs) >= 3 else "pending"))
+
+    client = mock_api.create_client(
+        mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", freeze)),
+        mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", answer)),
+    )
+    assert client.request_urgent(["true"], nodes=1, deadline_s="1m", walltime_s=1).status == "granted"
+    assert all(spec == specs[0] for spec in specs)
+    assert 0 < clock_request_times_s[0] + CLUSTER_CLOCK_OFFSET_S - specs[0].sent_cluster_time_s < 30
+
+
+@pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])
+def test_urgent_request_without_answer_is_unavailable(mock_api, failure):
+    async def answer_pending(request):
+        return create_response(create_answer(await read_body(request, UrgentSpec), "pending"))
+
+    endpoints = {
+        "dead": mock_api.reserve_closed_port(),
+        "frozen": mock_api.start_frozen_server(),
+        "pending": mock_api.start_server(
+            web.get("/v1/clock", read_slow_clock), web.post("/v1/urgent", answer_pending)
+        ),
+    }
+    client = mock_api.create_client(endpoints[failure], timeout_s=3600)
+    answer = client.request_urgent(["true"], nodes=1, deadline_s=0.5, walltime_s=1, id="scan")
+    assert (answer.id, answer.status, answer.nodes) == ("scan", "unavailable", [])
+
+
+@pytest.mark.parametrize(
+    ("statement", "forbidden_modules"),
+    [
+        ("import nodelease", {"msgspec", "ssl", "nodelease.client"}),
+        ("from nodelease import Client", {"asyncio", "aiohttp", "typer", "rich", "ClusterShell"}),
+        (
+            "from nodelease.cli import main, events, job, loan, node, pilot, status, task, token, urgent",
+            {"asyncio", "aiohttp", "grpc", "cryptography", "rich", "ClusterShell"},
+        ),
+    ],
+)
+def test_import_loads_no_heavy_module(statement, forbidden_modules):
+    program = f"{statement}; import sys; print(*sys.modules)"
+    modules = subprocess.run(
+        [sys.executable, "-c", program], capture_output=True, text=True, check=True
+    ).stdout
+    assert forbidden_modules.isdisjoint(modules.split())
