@@ -5,7 +5,6 @@ import contextlib
 import socket
 import threading
 
-import msgspec
 import pytest
 
 from nodelease import Client, UnavailableError
@@ -82,9 +81,7 @@ class MockApi:
 
     def write_config(self, *endpoints, token=ADMIN_TOKEN):
         path = self._directory / "client.toml"
-        path.write_text(
-            f'endpoints = {msgspec.json.encode(endpoints).decode()}\nca_file = "tls/ca.pem"\ntoken = "{token}"\n'
-        )
+        path.write_text(f'endpoints = {list(endpoints)}\nca_file = "tls/ca.pem"\ntoken = "{token}"\n')
         return path
 
     def create_client(self, *endpoints, token=ADMIN_TOKEN, **options):
@@ -96,13 +93,13 @@ class MockApi:
 
 @pytest.fixture
 def mock_api(tmp_path):
-    loop = asyncio.new_event_loop()
-    thread = threading.Thread(target=loop.run_forever)
-    thread.start()
-    try:
-        with contextlib.ExitStack() as exit_stack:
-            yield MockApi(tmp_path, loop, exit_stack)
-    finally:
-        loop.call_soon_threadsafe(loop.stop)
-        thread.join()
-        loop.close()
+    with asyncio.Runner() as runner:  # Its exit cancels the handlers that a test left blocked.
+        loop = runner.get_loop()
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        try:
+            with contextlib.ExitStack() as exit_stack:
+                yield MockApi(tmp_path, loop, exit_stack)
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()

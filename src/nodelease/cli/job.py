@@ -16,18 +16,18 @@ from nodelease.cli.connection import (
     open_client,
     parse_duration_option,
 )
-from nodelease.cli.display import format_nodes, format_time, print_chunks, read_chunks
+from nodelease.cli.display import format_nodes, format_time
 from nodelease.cli.runs import (
     IdArgument,
     IdOption,
     RankOption,
     WalltimeOption,
     print_run_details,
+    print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
 )
-from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import RefusedError
 
 app = typer.Typer()
@@ -112,9 +112,8 @@ def print_logs(
 ) -> None:
     """Print the output of one rank."""
     with open_client(config) as client:
-        print_chunks(
-            read_chunks(
-                lambda offset: client.read_job_logs(job_id, rank=rank, offset=offset),
-                lambda: not follow or client.get_job(job_id).state in ENDED_STATES,
-            )
+        print_run_logs(
+            lambda: client.get_job(job_id),
+            lambda offset: client.read_job_logs(job_id, rank=rank, offset=offset),
+            follow=follow,
         )

@@ -1,6 +1,7 @@
 """The `nodelease` command. It imports only the module of the noun that is called."""
 
 import importlib
+import io
 import sys
 
 import typer
@@ -31,6 +32,8 @@ _JSON_HELP = "With --json, every command prints one JSON value on standard outpu
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # The locale may lack characters of users' text.
     sys.exit(run_command(sys.argv[1:]))
 
 

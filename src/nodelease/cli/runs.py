@@ -1,15 +1,24 @@
 """What `nodelease urgent` and `nodelease job` share."""
 
 import shlex
+import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Annotated
 
 import typer
 
 from nodelease.cli.common import print_fields, print_result, print_table
 from nodelease.cli.connection import create_duration_option
-from nodelease.cli.display import format_duration, format_nodes, format_time
+from nodelease.cli.display import (
+    FOLLOW_INTERVAL_S,
+    format_duration,
+    format_nodes,
+    format_time,
+    print_chunks,
+    read_chunks,
+)
+from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.resources import Run
 
@@ -65,6 +74,12 @@ def print_run_state(run: Run) -> None:
         print(f"{run.id}: {run.state}" + (f" ({details})" if details else ""))
 
     print_result(run, print_text)
+
+
+def print_run_logs(get_run: Callable[[], Run], read_chunk: Callable[[int], bytes], *, follow: bool) -> None:
+    while follow and get_run().state in ("queued", "starting"):  # It has no ranks yet.
+        time.sleep(FOLLOW_INTERVAL_S)
+    print_chunks(read_chunks(read_chunk, lambda: not follow or get_run().state in ENDED_STATES))
 
 
 def report_ended_run(run: Run) -> None:

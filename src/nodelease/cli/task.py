@@ -171,7 +171,7 @@ def print_logs(
         if follow and attempt is None:
             print_chunks(_follow_task(client, pilot, task_id, stream))
         else:
-            attempt = attempt or client.get_task(pilot, task_id).attempt_count
+            attempt = attempt or _get_latest_attempt(client.get_task(pilot, task_id))
             print_chunks(
                 _read_attempt(client, pilot, task_id, stream, attempt, follow) if attempt else iter(())
             )
@@ -243,12 +243,17 @@ def _wait_and_report(client: Client, pilot: str, timeout_s: float | None) -> Non
         raise typer.Exit(1)
 
 
+def _get_latest_attempt(task: TaskDetail) -> int:
+    """Return 0 before the first attempt. A pilot's failover can skip numbers, so this is not the count."""
+    return max((attempt.attempt for attempt in task.attempts), default=0)
+
+
 def _read_attempt(
     client: Client, pilot: str, task_id: int, stream: OutputStream, attempt: int, follow: bool
 ) -> Iterator[bytes]:
     def is_finished() -> bool:
         task = client.get_task(pilot, task_id)
-        return task.state != "running" or task.attempt_count != attempt
+        return task.state != "running" or _get_latest_attempt(task) != attempt
 
     return read_chunks(
         lambda offset: client.read_task_logs(pilot, task_id, stream=stream, attempt=attempt, offset=offset),
@@ -261,8 +266,8 @@ def _follow_task(client: Client, pilot: str, task_id: int, stream: OutputStream)
     printed_attempt = 0
     while True:
         task = client.get_task(pilot, task_id)
-        if task.attempt_count > printed_attempt:
-            printed_attempt = task.attempt_count
+        if _get_latest_attempt(task) > printed_attempt:
+            printed_attempt = _get_latest_attempt(task)
             yield from _read_attempt(client, pilot, task_id, stream, printed_attempt, follow=True)
         elif task.state in ("queued", "running"):
             time.sleep(FOLLOW_INTERVAL_S)

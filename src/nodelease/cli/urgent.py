@@ -20,8 +20,6 @@ from nodelease.cli.display import (
     format_duration,
     format_nodes,
     format_time,
-    print_chunks,
-    read_chunks,
 )
 from nodelease.cli.runs import (
     IdArgument,
@@ -29,11 +27,11 @@ from nodelease.cli.runs import (
     RankOption,
     WalltimeOption,
     print_run_details,
+    print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
 )
-from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import InvalidInputError, RefusedError, UnavailableError
 from nodelease.protocol.resources import UrgentEstimate, UrgentRequest
 
@@ -151,11 +149,10 @@ def print_logs(
 ) -> None:
     """Print the output of one rank."""
     with open_client(config) as client:
-        print_chunks(
-            read_chunks(
-                lambda offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
-                lambda: not follow or client.get_urgent(request_id).state in ENDED_STATES,
-            )
+        print_run_logs(
+            lambda: client.get_urgent(request_id),
+            lambda offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
+            follow=follow,
         )
 
 

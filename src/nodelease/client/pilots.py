@@ -1,9 +1,9 @@
 """The pilot methods of `Client`."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 from nodelease.client.session import Session
-from nodelease.client.specs import DurationLike, create_command, create_spec
+from nodelease.client.specs import DurationLike, create_spec
 from nodelease.client.waiting import wait_until
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import Pilot, PilotResize, PilotSpec
@@ -24,7 +24,6 @@ class PilotMethods:
         labels: Mapping[str, str] | None = None,
         signal_number: int | None = None,
         notice_s: DurationLike | None = None,
-        worker: Sequence[str] | None = None,
     ) -> Pilot:
         """Queue a pilot. If an ended pilot had this name, its unfinished tasks resume."""
         spec = create_spec(
@@ -38,7 +37,6 @@ class PilotMethods:
             labels=labels,
             signal_number=signal_number,
             notice_s=notice_s,
-            worker=None if worker is None else create_command(worker, None, None),
         )
         return self._session.request("POST", "/v1/pilots", Pilot, spec)
 

@@ -26,6 +26,7 @@ RESPONSE_TIMEOUT_S = 0.75  # Beyond the long poll. It doubles for a server each 
 TIMEOUT_PER_BYTE_S = 1e-6  # The allowance for sending and committing a large submission.
 TIMEOUT_COOLDOWN_S = 0.5  # After a timeout the other replicas are asked first: they may be electing.
 NO_SERVER_TIMEOUT_S = 3.0  # Replaces `timeout_s` while no connection has ever been accepted.
+PILOT_OPEN_WAIT_S = 1.0  # The leader waits this long for a pilot's process to start.
 PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tried again.
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
@@ -112,7 +113,10 @@ class Session:
         if address is not None:
             deadline_s = min(deadline_s or math.inf, read_clock_s() + PILOT_LOOKUP_TIMEOUT_S)
         try:
-            endpoint = self.request("POST", f"/v1/pilots/{pilot}/open", Pilot, deadline_s=deadline_s).endpoint
+            path = f"/v1/pilots/{pilot}/open"
+            endpoint = self.request(
+                "POST", path, Pilot, wait_s=PILOT_OPEN_WAIT_S, deadline_s=deadline_s
+            ).endpoint
             if endpoint is None:
                 raise UnavailableError(f"{pilot=} has no endpoint")
         except UnavailableError:
