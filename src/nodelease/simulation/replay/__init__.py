@@ -1,0 +1,1 @@
+"""Replay of a workload trace through the real scheduler and negotiator, under three policies."""

@@ -1,0 +1,38 @@
+"""Virtual time, and the delivery of the scheduler's output without delay or loss."""
+
+import heapq
+import itertools
+from collections.abc import Callable
+
+from nodelease.protocol.message import Message
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ledger import PeerRole
+
+# The value of each liveness timeout, so that no peer needs heartbeats. A replay ends long before it.
+DISABLED_TIMEOUT_S = 1e12
+
+
+class EventLoop:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self.scheduler = scheduler
+        self.now_s = 0.0
+        self._heap: list[tuple[float, int, Callable[[], object]]] = []
+        self._event_ids = itertools.count()
+
+    def call_at(self, time_s: float, callback: Callable[[], object]) -> None:
+        heapq.heappush(self._heap, (time_s, next(self._event_ids), callback))
+
+    def run_events(self, deliver: Callable[[PeerRole, str, Message], None]) -> None:
+        """Run until only disabled timeouts remain."""
+        scheduler, heap = self.scheduler, self._heap
+        while self.now_s < DISABLED_TIMEOUT_S:
+            while messages := scheduler.run_step(self.now_s).messages:
+                for role, name, message in messages:
+                    deliver(role, name, message)
+            step_time_s = scheduler.get_next_step_time()
+            if heap and heap[0][0] <= step_time_s:
+                time_s, _, callback = heapq.heappop(heap)
+                self.now_s = max(self.now_s, time_s)
+                callback()
+            else:
+                self.now_s = max(self.now_s, step_time_s)
