@@ -4,7 +4,7 @@ import tracemalloc
 import pytest
 
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.submissions import cancel_tasks, submit_tasks
+from nodelease.pilot.submissions import MAX_SHAPE_COUNT, cancel_tasks, submit_tasks, validate_submission
 from nodelease.pilot.views import describe_task, list_tasks
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
@@ -12,7 +12,7 @@ from tests.pilot.world import World, create_task
 
 
 def submit(queue, *specs, key="key", **options):
-    return submit_tasks(queue, Submission(key=key, tasks=list(specs)), **options)
+    return submit_tasks(queue, validate_submission(Submission(key=key, tasks=list(specs))), **options)
 
 
 def test_large_array_takes_one_record_and_little_memory():
@@ -76,6 +76,13 @@ def test_invalid_entry_rejects_the_whole_submission(fields, expected_message):
     with pytest.raises(InvalidInputError, match=re.escape(f"tasks[1].{expected_message}")):
         submit(queue, create_task(1), TaskSpec(**{"command": ("true",)} | fields))
     assert (queue.position, queue.next_id) == (0, 1)
+
+
+def test_too_many_distinct_resource_requests_are_refused():
+    queue = TaskQueue()
+    submit(queue, *(create_task(1, memory_mb=memory_mb) for memory_mb in range(MAX_SHAPE_COUNT)))
+    with pytest.raises(RefusedError, match="round memory_mb"):
+        submit(queue, create_task(1, slots=2), key="other")
 
 
 def test_cancel_of_an_unknown_task_changes_nothing():

@@ -5,15 +5,15 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 
 import msgspec
+
 from nodelease.agent import effects
 from nodelease.agent.fence import Fence
-
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatcher import Send
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Record
-from nodelease.pilot.submissions import cancel_tasks, submit_tasks
+from nodelease.pilot.submissions import cancel_tasks, submit_tasks, validate_submission
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Release, Renew
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.node import Grant, NodeDescription, RenewNode, Revoke
@@ -147,8 +147,7 @@ class World:
     def replay_log(self):
         queue = TaskQueue()
         for batch in self.batches:
-            for record in msgspec.msgpack.decode(batch, type=list[Record]):
-                queue.apply(record)
+            queue.replay(msgspec.msgpack.decode(batch, type=list[Record]))
         return queue
 
     def start_incarnation(self, *, is_predecessor_killed=True):
@@ -162,7 +161,7 @@ class World:
 
     def submit(self, *specs):
         submission = Submission(key=str(self.take_number()), tasks=list(specs))
-        receipt = submit_tasks(self.queue, submission)
+        receipt = submit_tasks(self.queue, validate_submission(submission))
         self.commit_now()
         return receipt
 

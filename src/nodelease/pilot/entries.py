@@ -52,11 +52,6 @@ class Entry(Struct, eq=False, gc=False):
     dependents: "dict[int | str, list[Entry]] | None" = None  # By task id, or by this entry's key.
     durations: DurationModel | None = None  # Of an array.
 
-    def get_shape(self) -> Shape:
-        spec = self.spec
-        exponent = None if spec.estimate_s is None else math.frexp(spec.estimate_s)[1]
-        return Shape(spec.slots, spec.memory_mb, spec.gpus, exponent)
-
     def get_array_index(self, task_id: int) -> int | None:
         offset = task_id - self.ids.start
         for indexes in list_index_ranges(self.spec):
@@ -92,6 +87,11 @@ class TaskStatus(Struct, eq=False, gc=False):
 
     def count_outcomes(self, *kinds: str) -> int:
         return sum(record.outcome.kind in kinds for record in self.history)
+
+
+def compute_shape(spec: TaskSpec) -> Shape:
+    exponent = None if spec.estimate_s is None else math.frexp(spec.estimate_s)[1]
+    return Shape(spec.slots, spec.memory_mb, spec.gpus, exponent)
 
 
 def list_index_ranges(spec: TaskSpec) -> list[range]:

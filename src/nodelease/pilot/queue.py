@@ -13,6 +13,7 @@ from nodelease.pilot.entries import (
     Shape,
     TaskGroup,
     TaskStatus,
+    compute_shape,
     count_tasks,
 )
 from nodelease.pilot.records import (
@@ -60,7 +61,7 @@ class TaskQueue:
         return self.committed_position < self._record_position
 
     def append(self, record: Record) -> None:
-        self.apply(record)
+        self._apply(record)
         self._unwritten_records.append(record)
         self.position += 1
         self._record_position = self.position
@@ -74,7 +75,11 @@ class TaskQueue:
         records, self._unwritten_records = self._unwritten_records, []
         return records
 
-    def apply(self, record: Record) -> None:
+    def replay(self, records: list[Record]) -> None:
+        for record in records:
+            self._apply(record)
+
+    def _apply(self, record: Record) -> None:
         match record:
             case Admitted():
                 self._admit_task(record.task_id)
@@ -177,7 +182,7 @@ class TaskQueue:
     def _unblock_entry(self, entry: Entry) -> None:
         entry.blocking_count -= 1
         if entry.blocking_count == 0 and entry.pending:
-            shape = entry.get_shape()
+            shape = compute_shape(entry.spec)
             if shape not in self.groups:
                 self.groups[shape] = TaskGroup(shape)
             group = self.groups[shape]
@@ -225,7 +230,7 @@ class TaskQueue:
             (model.record_completion if is_completion else model.record_kill)(outcome.duration_s)
 
     def _set_phase(self, task: TaskStatus, phase: Phase) -> None:
-        group = self.groups[task.entry.get_shape()]
+        group = self.groups[compute_shape(task.entry.spec)]
         old_state, new_state = _get_public_state(task.phase), _get_public_state(phase)
         task.phase = phase
         self.counts[old_state] -= 1
@@ -283,7 +288,7 @@ class TaskQueue:
             self.counts["queued"] -= task_count
             self.counts["cancelled"] += task_count
             if entry.blocking_count == 0:
-                group = self.groups[entry.get_shape()]
+                group = self.groups[compute_shape(entry.spec)]
                 group.waiting_count -= task_count
                 self._discard_if_empty(group)
         return list(filter(None, cancelled))

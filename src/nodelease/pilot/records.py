@@ -1,4 +1,4 @@
-"""The records of a queue's log. `TaskQueue.apply` defines their meaning.
+"""The records of a queue's log. `TaskQueue` defines their meaning.
 
 A change to a record or to its meaning needs a new `LOG_FORMAT_VERSION`.
 """

@@ -30,7 +30,7 @@ RESPONSE_TIMEOUT_S = 10.0  # For the commit or the agent that a client's call wa
 RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
 CLIENT_IDLE_S = 60.0
 STORE_USAGE_INTERVAL_S = 5.0
-REPLAY_CHUNK_RECORDS = 5_000  # The lease is renewed between two chunks.
+MAX_INLINE_ENTRIES = 1_000
 
 ValueT = TypeVar("ValueT")
 _logger = logging.getLogger(__name__)
@@ -54,6 +54,7 @@ class PilotService:
         self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
         self._is_advance_scheduled = False
         self._store_usage_fraction = 0.0
+        self._large_submission_lock = asyncio.Lock()
         self._call_count = 0
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -104,11 +105,17 @@ class PilotService:
             await self._wait_for_commit(dispatcher.queue)
 
     async def submit_tasks(self, submission: Submission) -> Receipt:
-        return await self.run_query(
-            lambda dispatcher: submissions.submit_tasks(
-                dispatcher.queue, submission, self._store_usage_fraction
+        # Large submissions take turns and are validated in a thread, so that the lease is renewed meanwhile.
+        is_large = len(submission.tasks) > MAX_INLINE_ENTRIES
+        async with self._large_submission_lock if is_large else contextlib.nullcontext():
+            if is_large:
+                validated = await asyncio.to_thread(submissions.validate_submission, submission)
+            else:
+                validated = submissions.validate_submission(submission)
+            usage_fraction = self._store_usage_fraction
+            return await self.run_query(
+                lambda dispatcher: submissions.submit_tasks(dispatcher.queue, validated, usage_fraction)
             )
-        )
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
         def cancel_and_summarize(dispatcher: Dispatcher) -> TaskSummary:
@@ -250,14 +257,10 @@ class PilotService:
             self._store_client, queue_id, self._incarnation, self._config.archive_directory
         )
         queue = TaskQueue()
-        record_numbers = itertools.count(1)
         gc.disable()  # Replay creates no cycles to free, and each collection would scan all that is replayed.
         try:
             async for records in log.read_batches():
-                for record in records:
-                    queue.apply(record)
-                    if next(record_numbers) % REPLAY_CHUNK_RECORDS == 0:
-                        await asyncio.sleep(0)
+                await asyncio.to_thread(queue.replay, records)  # The lease is renewed meanwhile.
         finally:
             gc.freeze()
             gc.enable()

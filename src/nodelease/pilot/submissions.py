@@ -2,16 +2,19 @@
 
 import hashlib
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 
-from nodelease.pilot.entries import count_tasks, create_command, list_index_ranges
+from nodelease.pilot.entries import Shape, compute_shape, count_tasks, create_command, list_index_ranges
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Cancelled, Submitted
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
 
 MAX_SUBMISSION_TASKS = 100_000_000
+MAX_SUBMISSION_ENTRIES = 1_000_000  # Applying them must take well below `pilot_lease_s`.
+MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
 MAX_ARRAY_RANGES = 10_000
 MAX_KEY_LENGTH = 1024
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
@@ -19,18 +22,48 @@ MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment
 MAX_STORE_USAGE_FRACTION = 0.6
 
 
-def submit_tasks(queue: TaskQueue, submission: Submission, store_usage_fraction: float = 0.0) -> Receipt:
-    """Append `submission` unless it is a repeat. The receipt is valid once `queue.position` is committed."""
+class ValidatedSubmission(NamedTuple):
+    record: Submitted
+    shapes: set[Shape]
+
+
+def validate_submission(submission: Submission) -> ValidatedSubmission:
+    """Check what does not depend on a queue. It may run in another thread."""
+    _validate_key("key", submission.key)
+    if not submission.tasks:
+        raise InvalidInputError("tasks=[] is empty; submit at least one task")
+    if (entry_count := len(submission.tasks)) > MAX_SUBMISSION_ENTRIES:
+        raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
+    if not submission.working_directory.startswith("/"):
+        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
+    shared_length = _validate_context("", submission.working_directory, submission.environment)
+    for index, spec in enumerate(submission.tasks):
+        _validate_spec(f"tasks[{index}].", spec, shared_length)
+    if (task_count := sum(map(count_tasks, submission.tasks))) > MAX_SUBMISSION_TASKS:
+        raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
     digest = hashlib.sha256(msgspec.msgpack.encode(submission, order="deterministic")).digest()
+    return ValidatedSubmission(Submitted(submission, digest), set(map(compute_shape, submission.tasks)))
+
+
+def submit_tasks(
+    queue: TaskQueue, validated: ValidatedSubmission, store_usage_fraction: float = 0.0
+) -> Receipt:
+    """Append a submission unless it is a repeat. The receipt is valid once `queue.position` is committed."""
+    submission, digest = validated.record.submission, validated.record.digest
     first_new_id = queue.next_id
     if submission.key not in queue.submissions:
-        _validate_submission(queue, submission)
+        _validate_references(queue, submission)
+        if (shape_count := len(validated.shapes.union(queue.groups))) > MAX_SHAPE_COUNT:
+            raise RefusedError(
+                f"unfinished tasks would have {shape_count} combinations of slots, memory_mb, gpus and "
+                f"estimate_s, above {MAX_SHAPE_COUNT=}; round memory_mb to fewer distinct values"
+            )
         if store_usage_fraction > MAX_STORE_USAGE_FRACTION:
             raise RefusedError(
                 f"the store is at {store_usage_fraction:.0%} of store_quota_mb, and submissions are refused "
                 f"above {MAX_STORE_USAGE_FRACTION:.0%}; ask an administrator to raise the quota"
             )
-        queue.append(Submitted(submission, digest))
+        queue.append(validated.record)
     stored_digest, entries = queue.submissions[submission.key]
     if stored_digest != digest:
         raise ConflictError(f"key={submission.key!r} was already submitted with other content")
@@ -60,19 +93,10 @@ def cancel_tasks(queue: TaskQueue, selection: TaskSelection) -> None:
         queue.append(Cancelled(merged_ranges))
 
 
-def _validate_submission(queue: TaskQueue, submission: Submission) -> None:
-    _validate_key("key", submission.key)
-    if not submission.tasks:
-        raise InvalidInputError("tasks=[] is empty; submit at least one task")
-    if not submission.working_directory.startswith("/"):
-        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
-    shared_length = _validate_context("", submission.working_directory, submission.environment)
+def _validate_references(queue: TaskQueue, submission: Submission) -> None:
     new_specs: dict[str, TaskSpec] = {}
-    task_count = 0
     for index, spec in enumerate(submission.tasks):
         prefix = f"tasks[{index}]."
-        _validate_spec(prefix, spec, shared_length)
-        task_count += count_tasks(spec)
         for dependency in spec.after:
             if isinstance(dependency, int) and not 1 <= dependency < queue.next_id:
                 raise InvalidInputError(f"{prefix}after contains {dependency}, which is not a task's id")
@@ -91,8 +115,6 @@ def _validate_submission(queue: TaskQueue, submission: Submission) -> None:
             != (spec, create_command(spec, submission))
         ):
             raise ConflictError(f"{prefix}key={spec.key!r} was already submitted with other content")
-    if task_count > MAX_SUBMISSION_TASKS:
-        raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
 
 
 def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:

@@ -3,7 +3,7 @@
 from msgspec.structs import asdict
 
 from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.entries import Entry, TaskStatus
+from nodelease.pilot.entries import Entry, TaskStatus, compute_shape
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS, TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import Attempt, Task, TaskDetail, TaskPage, TaskState, TaskSummary
@@ -98,6 +98,6 @@ def _explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
         return "the pilot is not running; start a pilot of this name to resume its tasks"
     if not sessions:
         return "the pilot holds no nodes"
-    if not any(session.capacity.count_tasks(entry.get_shape()) for session in sessions):
+    if not any(session.capacity.count_tasks(compute_shape(spec)) for session in sessions):
         return f"no node of the pilot has slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
     return "waiting for a free slot on a node that the pilot keeps long enough"
