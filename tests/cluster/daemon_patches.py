@@ -73,3 +73,17 @@ def drop_reclaimed_tasks():
             self.tasks[outcome.attempt_id.task_id].phase = "admitted"
 
     TaskQueue._end_attempt = end_without_requeue
+
+
+def ignore_return_times():
+    """Bug: the agent lets a borrower's processes run until it is told to kill them."""
+    from nodelease.agent.ownership import Ownership
+
+    initialize = Ownership.__init__
+
+    def initialize_with_late_end(self, grant, *arguments, **options):
+        initialize(self, grant, *arguments, **options)
+        if grant.is_loan:
+            self._end_margin_s = -600.0
+
+    Ownership.__init__ = initialize_with_late_end

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import signal
+import threading
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from nodelease import Client
 from nodelease.config import load_site_config
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient
 from nodelease.verify.waiting import start_thread, wait_until
@@ -26,6 +28,7 @@ REQUEST_NODE_COUNT = NODE_COUNT // 2
 SLOTS = 3
 PILOT_COUNT = 4
 RECOVERY_TIMEOUT_S = 90.0
+SINGLE_MACHINE_TARGETS = ["scheduler_leader", "store_leader", "store_follower", "pilots", "service_host"]
 
 pytestmark = pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
 
@@ -62,6 +65,9 @@ def select_processes(cluster, target):
             "store_follower": stores[1:2],
             "store_quorum": stores[:2],
             "pilots": pilots,
+            "nodes": random.sample(
+                [node for node in processes if node.name.startswith("node")], NODE_COUNT // 6
+            ),
             "service_host": [
                 process
                 for process in processes
@@ -105,14 +111,16 @@ def wait_for_store_members(cluster):
     wait_until(lambda: asyncio.run(read_from_each_member()), RECOVERY_TIMEOUT_S, "all store members")
 
 
+def list_quarantined_nodes(workload):
+    return sorted(node.name for node in workload.client.list_nodes() if node.state == "quarantined")
+
+
 def wait_for_grant(workload, call):
     assert_granted(call)
     return workload.client.wait_for_urgent(call.id, timeout_s=RECOVERY_TIMEOUT_S)
 
 
-@pytest.mark.parametrize(
-    "target", ["scheduler_leader", "store_leader", "store_follower", "pilots", "service_host"]
-)
+@pytest.mark.parametrize("target", SINGLE_MACHINE_TARGETS)
 def test_requests_are_granted_despite_a_fault(cluster, workload, target, signal_number):
     with inject_fault(cluster, select_processes(cluster, target), signal_number):
         wait_for_progress(workload)
@@ -146,6 +154,11 @@ def test_silent_nodes_get_substitutes(cluster, workload, signal_number):
         call = workload.request_urgent(NODE_COUNT - len(agents))
         assert wait_for_grant(workload, call).state == "succeeded"
         assert set(call.nodes).isdisjoint(silent_nodes)
+        # An immediate refusal still counts a silent node that was neither probed nor timed out.
+        refusal = workload.request_urgent(NODE_COUNT, deadline_s=10)
+        assert refusal.status == "refused"
+        assert refusal.secured_node_count >= NODE_COUNT - len(agents)
+        wait_until(lambda: list_quarantined_nodes(workload) == silent_nodes, 20, "the node timeout")
         refusal = workload.request_urgent(NODE_COUNT, deadline_s=10)
         assert (refusal.status, refusal.secured_node_count) == ("refused", NODE_COUNT - len(agents))
     workload.wait_until_busy(RECOVERY_TIMEOUT_S)
@@ -179,7 +192,7 @@ def test_tasks_of_nodes_that_stay_down_run_elsewhere(cluster, workload, signal_n
         assert assert_gate_passes(workload).requeued_task_count > 0
     workload.record_task_listings()  # The outcomes that the agents bring back change no result.
     wait_until(
-        lambda: "quarantined" not in {node.state for node in workload.client.list_nodes()},
+        lambda: not list_quarantined_nodes(workload),
         RECOVERY_TIMEOUT_S,
         "the nodes to rejoin",
     )
@@ -202,4 +215,32 @@ def test_outage_kills_nothing_and_requests_are_answered(cluster, workload, targe
     assert wait_for_grant(workload, running_call).state == "succeeded"
 
     wait_for_grant(workload, workload.request_urgent(REQUEST_NODE_COUNT))
+    assert_gate_passes(workload)
+
+
+def test_continuous_requests_under_a_series_of_faults(cluster, workload, signal_number):
+    """Each fault meets whichever step is in progress: a handoff, a running command or the regrowth."""
+    is_finished = threading.Event()
+
+    def send_requests():
+        while not is_finished.is_set():
+            call = workload.request_urgent(
+                random.randint(1, REQUEST_NODE_COUNT), grace_s=random.choice((0.0, 0.0, 0.5)), duration_s=0.1
+            )
+            wait_for_grant(workload, call)
+            time.sleep(random.uniform(0, 0.2))
+
+    requests = start_thread(send_requests)
+    try:
+        for target in random.sample(2 * [*SINGLE_MACHINE_TARGETS, "nodes"], k=12):
+            print(f"{read_clock_s():.2f} {target}")
+            wait_for_store_members(cluster)
+            processes = select_processes(cluster, target)
+            nodes = [process.name for process in processes if target == "nodes"]
+            with workload.record_interruption(nodes), inject_fault(cluster, processes, signal_number):
+                time.sleep(random.uniform(0.1, 4.0))
+    finally:
+        is_finished.set()
+    requests.result()
+    workload.wait_until_busy(RECOVERY_TIMEOUT_S)
     assert_gate_passes(workload)

@@ -45,7 +45,7 @@ class Workload:
 
     Tasks take `task_duration_s`, or a log-normal time with that mean if `duration_sigma` is positive.
     The first task of each slot is cut at a random point, so the tasks' ages are in steady state after
-    one duration.
+    one duration. Each task states its true duration as its estimate, unless `estimate_s` is given.
     """
 
     def __init__(
@@ -55,6 +55,7 @@ class Workload:
         *,
         task_duration_s: float,
         duration_sigma: float = 0.0,
+        estimate_s: float | None = None,
         variant_weights: Mapping[Variant, float] = VARIANT_WEIGHTS,
     ) -> None:
         self.client = Client(config_path, timeout_s=CLIENT_TIMEOUT_S)
@@ -66,6 +67,7 @@ class Workload:
         self._config_path = config_path
         self._task_duration_s = task_duration_s
         self._duration_sigma = duration_sigma
+        self._estimate_s = estimate_s
         self._variant_weights = variant_weights
         self._is_feeding_stopped = threading.Event()
         self._is_closed = threading.Event()
@@ -207,4 +209,4 @@ class Workload:
             duration_s *= generator.uniform(0.001, 1.0)
         [variant] = generator.choices(list(self._variant_weights), list(self._variant_weights.values()))
         command = self.evidence.create_command(owner, duration_s, variant)
-        return TaskSpec(command=command, estimate_s=duration_s, working_directory="/")
+        return TaskSpec(command=command, estimate_s=self._estimate_s or duration_s, working_directory="/")
