@@ -161,6 +161,7 @@ def test_silent_nodes_get_substitutes(cluster, workload, signal_number):
         wait_until(lambda: list_quarantined_nodes(workload) == silent_nodes, 20, "the node timeout")
         refusal = workload.request_urgent(NODE_COUNT, deadline_s=10)
         assert (refusal.status, refusal.secured_node_count) == ("refused", NODE_COUNT - len(agents))
+    wait_until(lambda: not list_quarantined_nodes(workload), RECOVERY_TIMEOUT_S, "the nodes to rejoin")
     workload.wait_until_busy(RECOVERY_TIMEOUT_S)
     assert wait_for_grant(workload, workload.request_urgent(NODE_COUNT)).state == "succeeded"
     assert_gate_passes(workload)
