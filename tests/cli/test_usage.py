@@ -28,6 +28,7 @@ URGENT = "urgent request --nodes 2 --deadline 5 --walltime 5"
         ("task submit --pilot tomo --array 5-1 -- true", ["--array='5-1'"]),
         ("task submit --pilot tomo --estimate 0 -- true", ["--estimate=0"]),
         ("task submit --pilot ../x -- true", ["--pilot='../x'"]),
+        ("task submit --pilot tomo python fit.py --retries 3", ["COMMAND=['python', 'fit.py']", "then --"]),
         ("task list --pilot tomo --state done", ["--state", "done"]),
         ("task wait --pilot tomo --timeout soon", ["--timeout='soon'"]),
         ("task cancel --pilot tomo", ["--all"]),

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from rich.console import Console
 
 JSON_OUTPUT = ContextVar("json_output", default=False)
+COMMAND_LINE: ContextVar[list[str]] = ContextVar("command_line")  # As typed.
 
 ConfigOption = Annotated[
     Path | None,

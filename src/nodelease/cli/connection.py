@@ -8,9 +8,10 @@ from typing import Annotated, Any, overload
 
 import typer
 
+from nodelease.cli.common import COMMAND_LINE
 from nodelease.client.client import Client
 from nodelease.protocol.durations import parse_duration
-from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
 # An error of the SDK or of a server says `field=value`. On the command line it names the option instead.
@@ -42,9 +43,19 @@ def create_duration_option(help_text: str) -> Any:
     return typer.Option(metavar="DURATION", help=help_text)
 
 
-CommandArgument = Annotated[
-    list[str], typer.Argument(metavar="-- COMMAND...", help="A program and its arguments. No shell runs it.")
-]
+def create_command_argument(help_text: str) -> Any:
+    return typer.Argument(metavar="-- COMMAND...", help=help_text, callback=_validate_command_position)
+
+
+def _validate_command_position(command: list[str] | None) -> list[str] | None:
+    """Reject `fit.py --retries 3` without `--`, where an option could belong to either program."""
+    if command and COMMAND_LINE.get()[-len(command) :] != list(command):
+        raise InvalidInputError(
+            f"COMMAND={list(command)} is mixed with options; write the options, then --, then the command"
+        )
+    return command
+
+
 TimeoutOption = Annotated[
     str | None, create_duration_option("Stop waiting after this time, with exit code 4.")
 ]

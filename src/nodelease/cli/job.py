@@ -6,12 +6,12 @@ import typer
 
 from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_result
 from nodelease.cli.connection import (
-    CommandArgument,
     DirectoryOption,
     EnvironmentOption,
     FollowOption,
     PriorityOption,
     TimeoutOption,
+    create_command_argument,
     create_node_count_option,
     open_client,
     parse_duration_option,
@@ -35,7 +35,7 @@ app = typer.Typer()
 
 @app.command("submit")
 def submit_job(
-    command: CommandArgument,
+    command: Annotated[list[str], create_command_argument("Runs once on each node.")],
     nodes: Annotated[int, create_node_count_option("The number of nodes.")],
     walltime: WalltimeOption,
     priority: PriorityOption = 0,

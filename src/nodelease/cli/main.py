@@ -6,7 +6,7 @@ import sys
 
 import typer
 
-from nodelease.cli.common import JSON_OUTPUT, is_json_output, print_result
+from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.resources import ErrorBody
 
@@ -41,6 +41,7 @@ def run_command(arguments: list[str]) -> int:
     """Run one command line, and return its exit code."""
     separator_index = arguments.index("--") if "--" in arguments else len(arguments)
     options = arguments[:separator_index]
+    COMMAND_LINE.set(arguments)
     JSON_OUTPUT.set("--json" in options)
     options = _move_config_option([option for option in options if option != "--json"])
     try:

@@ -16,6 +16,7 @@ from nodelease.cli.connection import (
     FollowOption,
     PriorityOption,
     TimeoutOption,
+    create_command_argument,
     create_duration_option,
     open_client,
     parse_duration_option,
@@ -44,9 +45,7 @@ IdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of 
 @app.command("submit")
 def submit_tasks(
     pilot: PilotOption,
-    command: Annotated[
-        list[str] | None, typer.Argument(metavar="-- COMMAND...", help="A program and its arguments.")
-    ] = None,
+    command: Annotated[list[str] | None, create_command_argument("A program and its arguments.")] = None,
     file: Annotated[
         str | None, typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin.")
     ] = None,

@@ -10,6 +10,7 @@ from nodelease.cli.connection import (
     EnvironmentOption,
     FollowOption,
     TimeoutOption,
+    create_command_argument,
     create_duration_option,
     create_node_count_option,
     open_client,
@@ -43,9 +44,7 @@ def request_nodes(
     nodes: Annotated[int, create_node_count_option("The number of nodes.")],
     deadline: Annotated[str, create_duration_option("The command starts by this time from now, or never.")],
     walltime: WalltimeOption,
-    command: Annotated[
-        list[str] | None, typer.Argument(metavar="-- COMMAND...", help="Runs once on each node.")
-    ] = None,
+    command: Annotated[list[str] | None, create_command_argument("Runs once on each node.")] = None,
     grace: Annotated[
         str | None,
         create_duration_option("The most time that victims get. Default: a quarter of the deadline."),

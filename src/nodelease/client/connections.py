@@ -11,6 +11,8 @@ from nodelease.client.config import ClientConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError
 
+MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
+
 
 class Response(NamedTuple):
     status: int
@@ -70,7 +72,8 @@ class ConnectionPool:
         deadline_s: float,
     ) -> Response:
         if connection.sock is None:
-            connection.timeout = _get_timeout(deadline_s) / 2  # Applies to TCP and then to TLS.
+            # The timeout applies to the TCP handshake, and again to the TLS handshake.
+            connection.timeout = min(_get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
             connection.connect()
         tls_socket = connection.sock
         tls_socket.settimeout(_get_timeout(deadline_s))

@@ -1,0 +1,46 @@
+# The client: start time and failover
+
+All figures are from real processes on a 32-core machine that other work was loading, so they are upper bounds.
+
+## Start time
+
+A client command must start in under 0.3 s, and an urgent request pays that before its first send. The
+dispatcher imports one noun, the SDK uses `http.client`, and Rich (88 ms) and ClusterShell (32 ms) load only
+for a terminal or a host list. The first version still took 0.38 s. `-X importtime` showed that Typer imports
+pydantic to convert each option, which it does from version 0.29.
+
+| Typer | `urgent request`, four alternating runs after a warm-up |
+| --- | --- |
+| 0.37.1 | 0.42, 0.45, 0.45, 0.45 s |
+| 0.27.3 | 0.24, 0.27, 0.18, 0.27 s |
+
+The newer versions also omit the rejected value from usage errors. So Typer is pinned below 0.29. With 0.28.0,
+`status --json` against a cluster took 0.20 to 0.27 s in seven runs. If the pin becomes a burden, move to Click.
+
+## Frozen servers
+
+A stopped process still completes TCP handshakes, so only a timeout detects it. One long timeout uses up an
+urgent deadline. One short timeout never lets a slow answer through. The SDK long-polls for 0.5 to 1 s, allows
+0.75 s more, and doubles that for each server within a call. For 0.5 s after a timeout it ignores redirects
+to that server, because followers name the frozen leader until they have elected another.
+
+With 20 nodes and the default `leader_timeout_s` of 1 s, a request sent just after the fault was granted in:
+
+| Fault | Three runs |
+| --- | --- |
+| Leader stopped | 1.54, 1.35, 1.46 s |
+| Leader killed | 1.31, 1.15, 1.32 s |
+
+With two store members stopped, a request with a 5 s deadline returned `unavailable` after 4.96 s.
+
+Doubling alone overshot a pilot's failover: with a 10 s pilot lease, a submission to a stopped pilot took 14.7 s
+(one run). Every retry uses a new connection, so a frozen server already fails in the TLS handshake. Limiting
+the handshake to 2 s, while the response timeout still grows, gave 11.0, 12.0 and 12.1 s.
+
+Not tried: connecting to all replicas at once. It would save 0.2 s when a new client's first endpoint is frozen.
+
+## Commands without `--`
+
+`task submit python fit.py --retries 3` gave `--retries` to nodelease. Ending the options at the first word
+only moves the silent error to `task submit sleep 5 --wait`. A command is now accepted without `--` only if
+no option follows its first word.
