@@ -5,6 +5,7 @@ import signal
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from nodelease.local.cluster import LocalCluster
 
@@ -12,7 +13,9 @@ _EXIT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 @contextlib.contextmanager
-def start_temporary_cluster(node_count: int, slots: int) -> Iterator[tuple[LocalCluster, Path]]:
+def start_temporary_cluster(
+    node_count: int, slots: int, **options: Any
+) -> Iterator[tuple[LocalCluster, Path]]:
     """Yield the cluster and an unused path for evidence. Only the main thread may call this.
 
     SIGINT, SIGTERM and SIGHUP raise `KeyboardInterrupt`. No signal interrupts the clean-up.
@@ -30,6 +33,8 @@ def start_temporary_cluster(node_count: int, slots: int) -> Iterator[tuple[Local
         for signal_number in _EXIT_SIGNALS:
             stack.callback(signal.signal, signal_number, signal.signal(signal_number, raise_interrupt))
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="nodelease-")))
-        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", node_count, slots))
+        cluster = stack.enter_context(
+            LocalCluster.create(directory / "cluster", node_count, slots, **options)
+        )
         stack.callback(ignore_signals)
         yield cluster, directory / "evidence"

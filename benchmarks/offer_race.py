@@ -1,0 +1,30 @@
+"""Races a loan's acceptance against an urgent request with random delays, on several local clusters."""
+
+import argparse
+import os
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from nodelease.verify.offer_race import NODE_COUNT, POLICY, run_races
+from nodelease.verify.temporary_cluster import start_temporary_cluster
+
+
+def run_cluster(race_count: int) -> Counter:
+    with start_temporary_cluster(NODE_COUNT, 1, policy=POLICY) as (cluster, _):
+        return run_races(cluster, ["random"] * race_count)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--count", type=int, default=10_000, help="races")
+    parser.add_argument("--clusters", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    options = parser.parse_args()
+    started_at_s = time.monotonic()
+    race_counts = [len(range(index, options.count, options.clusters)) for index in range(options.clusters)]
+    with ProcessPoolExecutor(options.clusters) as executor:
+        counts = sum(executor.map(run_cluster, race_counts), Counter())
+    print(
+        f"{counts.total()} races in {time.monotonic() - started_at_s:.0f} s without a violation: the pilot "
+        f"won {counts['random', 'pilot']}, the urgent request {counts['random', 'urgent']}"
+    )
