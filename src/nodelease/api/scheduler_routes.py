@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from nodelease.api.authentication import require_role, require_user
 from nodelease.api.server import create_response, get_principal, get_query, read_body
@@ -229,6 +230,10 @@ async def _redirect_to_pilot(call: Call) -> object:
 
 async def _request_urgent(call: Call) -> object:
     spec = await read_body(call.request, UrgentSpec)
+    if spec.sent_cluster_time_s is None:
+        spec = replace(spec, sent_cluster_time_s=call.now_s)
+    # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
+    await call.leader.wait_for_commit()
     run = call.scheduler.request_urgent(spec, call.principal, call.now_s)
     wait_s = call.get_wait_s(MAX_WAIT_S)
     wait_end_time_s = call.now_s + wait_s
