@@ -70,6 +70,16 @@ def test_loan_is_extended_within_its_epoch_when_the_plan_moves_later():
     assert {name: cluster.agents[name].epoch for name in loans} == epochs
 
 
+def test_brief_failure_of_a_waiting_node_extends_no_loan():
+    cluster = create_waiting_cluster(3)
+    loans = cluster.get_loans()
+    idle_node = next(node.name for node in cluster.view.list_nodes() if node.state == "reserved")
+    cluster.scheduler.handle_agent_disconnect(idle_node, cluster.now_s)
+    cluster.advance_time(60)
+    assert len(loans) == 2
+    assert cluster.get_loans() == loans
+
+
 def test_pilot_below_its_nodes_reclaims_another_pilots_surplus():
     cluster = Cluster(4)
     cluster.start_pilot("a", 2, demand=0)

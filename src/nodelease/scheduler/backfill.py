@@ -113,22 +113,42 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
         for nodes, allowance in list_reclaimable_nodes(ledger, is_urgent=False)
     ]
     surplus_nodes = set(select_victims(groups, spec.nodes, now_s, now_s, now_s).nodes)
-    candidates = [
-        (now_s if node in surplus_nodes else _get_available_time(ledger, node), node)
-        for node in ledger.nodes.values()
-        if node.has_labels(spec.labels)
-        and (node.is_usable or (node.record.owner is not None and node.record.drain_reason is None))
-    ]
-    if len(candidates) < spec.nodes:
+    candidates = sorted(
+        (
+            (now_s if node in surplus_nodes else _get_available_time(ledger, node), node)
+            for node in ledger.nodes.values()
+            if node.has_labels(spec.labels) and node.record.drain_reason is None
+        ),
+        key=itemgetter(0),
+    )
+    usable = [(time_s, node) for time_s, node in candidates if node.problem is None or node.record.owner]
+    if len(usable) < spec.nodes:
         return None
-    candidates.sort(key=itemgetter(0))
-    due_time_s, last_node = candidates[spec.nodes - 1]
+    due_time_s = usable[spec.nodes - 1][0]
     # Of the nodes that are available in time, take the latest, so that the fewest idle nodes wait.
-    nodes = [node for time_s, node in candidates if time_s <= due_time_s][-spec.nodes :]
+    nodes = [node for time_s, node in usable if time_s <= due_time_s][-spec.nodes :]
     return Reservation(
         entry.owner,
         max(due_time_s, now_s),
         {node.name: node for node in nodes},
         {node.name: node for node in nodes if node in surplus_nodes and due_time_s > now_s},
-        is_firm=last_node.record.claimant is None,
+        min(due_time_s, _compute_return_time(ledger, candidates, spec.nodes)),
     )
+
+
+def _compute_return_time(ledger: Ledger, candidates: list[tuple[float, Node]], node_count: int) -> float:
+    """Return when `node_count` nodes are available if the recently quarantined ones rejoin.
+
+    A loan is firm, so it must not outlast a plan that a brief failure or an open handoff has moved later.
+    """
+    outage_limit_s = ledger.timeouts.outage_limit_s
+    expected = []
+    for time_s, node in candidates:
+        if node.problem is not None and node.record.owner is None:
+            written_off_time_s = max(node.heard_time_s, ledger.elected_time_s) + outage_limit_s
+            if written_off_time_s <= ledger.now_s:
+                continue
+            ledger.set_timer("write_off", written_off_time_s, ledger.request_plan)
+        expected.append((time_s, node))
+    time_s, last_node = expected[node_count - 1]
+    return time_s if last_node.record.claimant is None else -math.inf

@@ -126,7 +126,7 @@ class Reservation:
     due_time_s: float  # When all of them are available.
     nodes: dict[str, Node]
     surplus_nodes: dict[str, Node]  # Those that pilots hold above their `nodes`.
-    is_firm: bool  # False while `due_time_s` is only a bound that depends on an open handoff.
+    return_time_s: float  # Of new loans: `due_time_s`, or earlier if the plan may soon move earlier.
 
 
 @dataclass(slots=True, eq=False)

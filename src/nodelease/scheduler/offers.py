@@ -79,7 +79,7 @@ def offer_idle_nodes(ledger: Ledger) -> None:
     free_nodes = _share_nodes(ledger, free_nodes, "grow", _count_backlog_nodes)
     if not ledger.waiting:
         _share_nodes(ledger, free_nodes, "regrow", _count_nominal_nodes)
-    if reservation and reservation.is_firm and ledger.policy.lends_nodes:
+    if reservation and ledger.policy.lends_nodes:
         _offer_loans(ledger, reservation, [node for node in nodes if node.name in reserved])
     _reclaim_surplus(ledger)
     pilots = ledger.running_pilots.values()
@@ -98,7 +98,7 @@ def _rescind_outdated_offers(ledger: Ledger, reservation: Reservation | None) ->
                     is_valid = not is_reserved or node.record.home is not None
                 else:
                     is_valid = is_reserved and bool(
-                        reservation and reservation.due_time_s >= offer.return_time_s
+                        reservation and reservation.return_time_s >= offer.return_time_s
                     )
                 if not is_valid:
                     ledger.rescind_offer(node)
@@ -106,15 +106,15 @@ def _rescind_outdated_offers(ledger: Ledger, reservation: Reservation | None) ->
 
 def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) -> None:
     min_duration_s = ledger.policy.min_loan_s + ledger.timeouts.return_margin_s
-    if reservation.due_time_s < ledger.now_s + min_duration_s:
+    if reservation.return_time_s < ledger.now_s + min_duration_s:
         return
     if nodes:
         offered_count = sum(_count_offered_nodes(pilot, "loan") for pilot in ledger.running_pilots.values())
         count = max(0, count_nodes_above_headroom(ledger) - offered_count)
         nodes = [node for node in nodes if node.record.description.has_kernel_timer]
-        _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, reservation.due_time_s)
+        _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, reservation.return_time_s)
     for pilot in ledger.running_pilots.values():
-        return_time_s = min(reservation.due_time_s, pilot.record.end_time_s or 0.0)
+        return_time_s = min(reservation.return_time_s, pilot.record.end_time_s or 0.0)
         loaned_nodes = [
             node
             for node in pilot.nodes.values()
