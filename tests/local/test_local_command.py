@@ -73,7 +73,7 @@ def test_up_lists_every_role_and_down_leaves_nothing(run_local, state_directory)
     assert "already running" in run_local("up", expected_exit_code=2)["message"]
 
     run_command("pilot", "start", "tomo", "--nodes", 2, "--wait", *config)
-    task_marker = state_directory / "task"
+    task_marker = state_directory.with_suffix(".task")
     script = 'trap "" TERM; touch "$0"; while :; do sleep 1; done'
     run_command("task", "submit", "--pilot", "tomo", *config, "--", "sh", "-c", script, task_marker)
     wait_until(task_marker.exists)
