@@ -42,14 +42,18 @@ def plan_queue(ledger: Ledger) -> None:
 
 def _count_supply(ledger: Ledger) -> tuple[int, int]:
     """Return upper bounds of the nodes that can be had now: all of them, and those that are not reserved."""
-    reserved = ledger.reservation.nodes if ledger.reservation else {}
+    reservation = ledger.reservation
+    reserved, promised = (reservation.nodes, reservation.surplus_nodes) if reservation else ({}, {})
     nodes = [node for node in ledger.unowned_nodes.values() if node.is_usable]
-    surplus_count = 0
     for pilot in ledger.running_pilots.values():
         nodes += [node for node in pilot.nodes.values() if node.record.reclaim_time_s is not None]
-        surplus_count += max(0, len(pilot.nodes) - pilot.record.spec.nodes)
     names = [node.name for node in nodes if node.record.claimant is None and node.record.home is None]
-    return len(names) + surplus_count, sum(name not in reserved for name in names) + surplus_count
+    surplus_count = sum(allowance for _, allowance in list_reclaimable_nodes(ledger, is_urgent=False))
+    unreserved_surplus_count = sum(
+        min(allowance, sum(node.name not in reserved for node in members))
+        for members, allowance in list_reclaimable_nodes(ledger, is_urgent=False, promised=promised)
+    )
+    return len(names) + surplus_count, sum(name not in reserved for name in names) + unreserved_surplus_count
 
 
 def _start_entry(
