@@ -94,3 +94,12 @@ def test_no_backfill_loan_or_growth_delays_a_planned_start(submissions, headroom
         assert job.start_time is not None, f"{job.id} never started"
         assert job.start_time <= earliest_plans.get(job.id, job.start_time)
         assert job.end_time <= job.start_time + job.walltime_s + 0.01
+
+
+def test_allowance_for_clock_drift_does_not_shorten_a_long_walltime():
+    cluster = Cluster(1)
+    end_time = cluster.get_run(cluster.submit_job(1, 86_400)).end_time
+    while cluster.now_s < end_time - 100:
+        cluster.send_report("n00")
+        cluster.advance_time(60)
+    assert end_time - 0.1 < cluster.agents["n00"].grant.end_by_s <= end_time

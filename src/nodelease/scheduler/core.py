@@ -63,9 +63,8 @@ class Scheduler:
             self._run_plan()
             handoff.advance_claims(ledger)
         for node in ledger.changed_nodes.values():
-            version = (node.record.epoch, node.record.version)
-            if node.report is not None and node.sent_version != version:
-                node.sent_version = version
+            if node.report is not None and node.sent_version != (node.record.epoch, node.record.version):
+                nodes.note_sent_version(ledger, node)
                 ledger.send("agent", node.name, nodes.build_node_message(ledger, node))
         for pilot in ledger.changed_pilots.values():
             if pilot.endpoint is not None:

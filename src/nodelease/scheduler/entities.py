@@ -25,6 +25,7 @@ class Node:
     clock: PeerClock = field(default_factory=PeerClock)
     problem: str | None = DISCONNECTED  # Why the node is quarantined.
     sent_version: tuple[int, int] | None = None  # (epoch, version) sent on that connection.
+    refresh_time_s: float = math.inf  # When the agent is sent the end of its grant again.
     offer: "OpenOffer | None" = None
     cost: NodeCost | None = None
 

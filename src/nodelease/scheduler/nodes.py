@@ -1,5 +1,7 @@
 """Agents: what their reports change, and the grant or revocation that each should have."""
 
+import math
+
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.node import AgentHello, Grant, NodeReport, RankCommand, RenewNode, Revoke
@@ -12,6 +14,8 @@ from nodelease.scheduler.records import NodeRecord
 from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs
 
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
+REFRESH_FRACTION = 0.05
+MIN_REFRESHED_DURATION_S = 300.0
 
 
 def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
@@ -100,7 +104,10 @@ def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: 
         _end_ownership(ledger, node, report.detail)
     elif report.epoch == record.epoch:
         if node.sent_version is None and report.version == record.version:
-            node.sent_version = (record.epoch, record.version)
+            note_sent_version(ledger, node)
+        elif ledger.now_s >= node.refresh_time_s:
+            node.refresh_time_s = math.inf
+            ledger.update_node_terms(node)
         if isinstance(holder, Run):
             apply_rank_report(ledger, holder, node, report)
         if record.owner is None:
@@ -111,6 +118,19 @@ def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: 
             lease_s = ledger.timeouts.node_lease_s
             if report.lease_until_s - report.clock_s < RENEWAL_FRACTION * lease_s:
                 ledger.send("agent", node.name, RenewNode(record.epoch, report.clock_s + lease_s))
+
+
+def note_sent_version(ledger: Ledger, node: Node) -> None:
+    """Note that the agent has the present terms.
+
+    The allowance for clock drift makes a distant end time early by up to 17 s a day, so it is sent again
+    when it is near.
+    """
+    record = node.record
+    node.sent_version = (record.epoch, record.version)
+    remaining_s = record.end_time_s - ledger.now_s
+    is_distant = record.owner is not None and remaining_s > MIN_REFRESHED_DURATION_S
+    node.refresh_time_s = record.end_time_s - REFRESH_FRACTION * remaining_s if is_distant else math.inf
 
 
 def _end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
