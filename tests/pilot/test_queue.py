@@ -4,7 +4,13 @@ import tracemalloc
 import pytest
 
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.submissions import MAX_SHAPE_COUNT, cancel_tasks, submit_tasks, validate_submission
+from nodelease.pilot.submissions import (
+    CANCELLATION_ENTRY_COUNT,
+    MAX_SHAPE_COUNT,
+    plan_cancellation,
+    submit_tasks,
+    validate_submission,
+)
 from nodelease.pilot.views import describe_task, list_tasks
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
@@ -13,6 +19,11 @@ from tests.pilot.world import World, create_task
 
 def submit(queue, *specs, key="key", **options):
     return submit_tasks(queue, validate_submission(Submission(key=key, tasks=list(specs))), **options)
+
+
+def cancel_tasks(queue, selection):
+    for record in plan_cancellation(queue, selection):
+        queue.append(record)
 
 
 def test_large_array_takes_one_record_and_little_memory():
@@ -83,6 +94,16 @@ def test_too_many_distinct_resource_requests_are_refused():
     submit(queue, *(create_task(1, memory_mb=memory_mb) for memory_mb in range(MAX_SHAPE_COUNT)))
     with pytest.raises(RefusedError, match="round memory_mb"):
         submit(queue, create_task(1, slots=2), key="other")
+
+
+def test_large_cancellation_is_split_into_records():
+    queue, boundary_id = TaskQueue(), 2 * CANCELLATION_ENTRY_COUNT
+    submit(queue, *[create_task(1, 2)] * (CANCELLATION_ENTRY_COUNT + 2))
+    records = plan_cancellation(queue, TaskSelection(id_ranges=[(8, 10**9), (2, 3), (3, 4)]))
+    assert [record.id_ranges for record in records] == [
+        [(boundary_id + 1, boundary_id + 4)],
+        [(2, 4), (8, boundary_id)],
+    ]
 
 
 def test_cancel_of_an_unknown_task_changes_nothing():

@@ -13,7 +13,7 @@ from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatcher import Send
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Record
-from nodelease.pilot.submissions import cancel_tasks, submit_tasks, validate_submission
+from nodelease.pilot.submissions import plan_cancellation, submit_tasks, validate_submission
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Release, Renew
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.node import Grant, NodeDescription, RenewNode, Revoke
@@ -166,8 +166,8 @@ class World:
         return receipt
 
     def cancel(self, *id_ranges):
-        cancel_tasks(self.queue, TaskSelection(id_ranges=list(id_ranges) or None))
-        self.dispatcher.handle_cancellation()
+        for record in plan_cancellation(self.queue, TaskSelection(id_ranges=list(id_ranges) or None)):
+            self.dispatcher.cancel_tasks(record)
         self.commit_now()
 
     def commit_now(self):

@@ -13,7 +13,7 @@ from nodelease.config import Timeouts
 from nodelease.pilot.entries import TaskStatus, create_command
 from nodelease.pilot.placement import Placement
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Ended, Placed, SessionClosed, SessionOpened, Withdrawn
+from nodelease.pilot.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
 from nodelease.pilot.session import Capacity, Session
 from nodelease.pilot.window import LaunchWindow
 from nodelease.protocol.allocation import Allocation, NodeGrant
@@ -163,8 +163,8 @@ class Dispatcher:
             case Rejected():
                 self._handle_rejected(session, message, now_s)
 
-    def handle_cancellation(self) -> None:
-        """Act on the `Cancelled` record that was just appended."""
+    def cancel_tasks(self, record: Cancelled) -> None:
+        self.queue.append(record)
         self.window.withdraw_tasks(only_cancelled=True)
         for task in self.queue.unfinished_tasks.values():
             if task.is_cancel_requested:

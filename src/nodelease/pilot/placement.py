@@ -6,7 +6,8 @@ from nodelease.pilot.entries import Rank, Shape
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.session import Session
 
-LAUNCH_OVERHEAD_S = 0.05  # Added to a predicted duration when a task has to end by a given time.
+# Added to a predicted duration. It covers the launch, and the agent's lead over its kernel timer.
+LAUNCH_OVERHEAD_S = 0.15
 
 
 class Placement:

@@ -278,6 +278,9 @@ class TaskQueue:
         """Cancel the pending tasks of `entry` that are in `selection`, and return their ids."""
         kept, cancelled = [], []
         for ids in entry.pending:
+            if selection.start <= ids.start and ids.stop <= selection.stop:
+                cancelled.append(ids)
+                continue
             kept.append(range(ids.start, min(ids.stop, selection.start)))
             cancelled.append(range(max(ids.start, selection.start), min(ids.stop, selection.stop)))
             kept.append(range(max(ids.start, selection.stop), ids.stop))

@@ -118,12 +118,12 @@ class PilotService:
             )
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
-        def cancel_and_summarize(dispatcher: Dispatcher) -> TaskSummary:
-            submissions.cancel_tasks(dispatcher.queue, selection)
-            dispatcher.handle_cancellation()
-            return views.summarize_tasks(dispatcher)
-
-        return await self.run_query(cancel_and_summarize)
+        dispatcher = self._get_dispatcher()
+        records = await self.run_query(lambda _: submissions.plan_cancellation(dispatcher.queue, selection))
+        for record in records:
+            dispatcher.cancel_tasks(record)
+            await asyncio.sleep(0)
+        return await self.run_query(views.summarize_tasks)
 
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._get_dispatcher().queue.counts

@@ -1,6 +1,8 @@
 """Validation and idempotency of the requests that change a queue."""
 
 import hashlib
+from bisect import bisect_right
+from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -15,6 +17,7 @@ from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpe
 MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SUBMISSION_ENTRIES = 1_000_000  # Applying them must take well below `pilot_lease_s`.
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
+CANCELLATION_ENTRY_COUNT = 5_000  # For one record.
 MAX_ARRAY_RANGES = 10_000
 MAX_KEY_LENGTH = 1024
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
@@ -74,8 +77,11 @@ def submit_tasks(
     )
 
 
-def cancel_tasks(queue: TaskQueue, selection: TaskSelection) -> None:
-    """Append the cancellation. Ids in a range that no task has are ignored, unless the range has no task."""
+def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:
+    """Return records that are each quick to apply, highest ids first so that no freed slot starts one.
+
+    Ids in a range that no task has are ignored, unless the range has no task.
+    """
     last_id = queue.next_id - 1
     id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []
     merged_ranges: list[tuple[int, int]] = []
@@ -89,8 +95,14 @@ def cancel_tasks(queue: TaskQueue, selection: TaskSelection) -> None:
             first, previous_last = merged_ranges.pop()
             last = max(last, previous_last)
         merged_ranges.append((first, last))
-    if merged_ranges:
-        queue.append(Cancelled(merged_ranges))
+    ranges_by_record: dict[int, list[tuple[int, int]]] = defaultdict(list)
+    start_ids = [entry.ids.start for entry in queue.entries[::CANCELLATION_ENTRY_COUNT]] + [queue.next_id]
+    for first, last in merged_ranges:
+        for index in range(bisect_right(start_ids, first) - 1, bisect_right(start_ids, last)):
+            ranges_by_record[index].append(
+                (max(first, start_ids[index]), min(last, start_ids[index + 1] - 1))
+            )
+    return [Cancelled(id_ranges) for id_ranges in reversed(ranges_by_record.values())]
 
 
 def _validate_references(queue: TaskQueue, submission: Submission) -> None:
