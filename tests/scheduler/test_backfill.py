@@ -103,3 +103,18 @@ def test_allowance_for_clock_drift_does_not_shorten_a_long_walltime():
         cluster.send_report("n00")
         cluster.advance_time(60)
     assert end_time - 0.1 < cluster.agents["n00"].grant.end_by_s <= end_time
+
+
+def test_new_leader_backfills_nothing_before_the_nodes_have_reported():
+    cluster = Cluster(5)
+    cluster.start_pilot("a", 1)
+    cluster.submit_job(1, 100)
+    big_job, long_job = cluster.submit_job(4, 50), cluster.submit_job(1, 1000)
+    planned_start_time = cluster.get_run(big_job).planned_start_time
+    cluster.agents["n04"].is_muted = True
+    cluster.elect_leader()
+    cluster.agents["n04"].is_muted = False
+    cluster.connect_agent("n04")
+    cluster.advance_time(1)
+    assert cluster.get_run(long_job).state == "queued"
+    assert cluster.get_run(big_job).planned_start_time == planned_start_time

@@ -27,6 +27,8 @@ def plan_queue(ledger: Ledger) -> None:
     for entry in entries[:MAX_BACKFILL_DEPTH]:
         if _start_entry(ledger, entry, previous, supply):
             supply = _count_supply(ledger)
+        elif ledger.reservation is None and ledger.count_unreported_nodes():
+            return
         elif ledger.reservation is None:
             ledger.reservation = _reserve_nodes(ledger, entry)
             supply = _count_supply(ledger)

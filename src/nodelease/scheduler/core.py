@@ -51,6 +51,7 @@ class Scheduler:
         handoff.recover_claims(ledger)
         pilots.recover_pilots(ledger)
         nodes.set_silent_run_timer(ledger)
+        ledger.set_timer("recovery", now_s + config.timeouts.node_timeout_s, ledger.request_plan)
 
     def get_next_step_time(self) -> float:
         return self.ledger.get_next_timer_s()
@@ -87,7 +88,8 @@ class Scheduler:
         offers.offer_home_nodes(ledger)
         ledger.needs_plan = False
         backfill.plan_queue(ledger)
-        offers.offer_idle_nodes(ledger)
+        if not (ledger.waiting and ledger.count_unreported_nodes()):
+            offers.offer_idle_nodes(ledger)
         ledger.set_timer("plan", ledger.now_s + PLAN_INTERVAL_S, lambda: None)
 
     def _set_time(self, now_s: float) -> Ledger:

@@ -243,9 +243,9 @@ def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
     claim.next_selection_time_s = ledger.now_s + SELECTION_INTERVAL_S
     selection = select_nodes(ledger, claim, shortage)
     secured_count = claim.node_count - shortage + len(selection.nodes)
-    if secured_count < claim.node_count and _count_unreported_nodes(ledger) > 0:
+    if secured_count < claim.node_count and ledger.count_unreported_nodes() > 0:
         is_time_left = ledger.now_s + 2 * SELECTION_INTERVAL_S < claim.cutoff_time_s - claim.stall_timeout_s
-        if is_time_left and secured_count + _count_unreported_nodes(ledger) >= claim.min_node_count:
+        if is_time_left and secured_count + ledger.count_unreported_nodes() >= claim.min_node_count:
             return True
     if secured_count >= claim.min_node_count:
         take_nodes(ledger, claim, selection)
@@ -253,13 +253,6 @@ def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
         _abandon_claim(ledger, claim, secured_count)
         return False
     return True
-
-
-def _count_unreported_nodes(ledger: Ledger) -> int:
-    """Return how many nodes a new leader may still hear from, so that it refuses nothing for their lack."""
-    if ledger.now_s > ledger.elected_time_s + ledger.timeouts.heartbeat_interval_s:
-        return 0
-    return sum(node.heard_time_s == -math.inf for node in ledger.nodes.values())
 
 
 def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:

@@ -169,6 +169,12 @@ class Ledger:
     def request_plan(self) -> None:
         self.needs_plan = True
 
+    def count_unreported_nodes(self) -> int:
+        """Return how many nodes a new leader still expects to hear from. It decides nothing by their lack."""
+        if self.now_s >= self.elected_time_s + self.timeouts.node_timeout_s:
+            return 0
+        return sum(node.heard_time_s == -math.inf for node in self.nodes.values())
+
     def get_pilot_of(self, node: Node) -> Pilot | None:
         holder = self.owners[node.record.owner] if node.record.owner else None
         return holder if isinstance(holder, Pilot) else None
