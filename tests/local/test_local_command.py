@@ -1,5 +1,6 @@
 """`nodelease local`, run as a user runs it."""
 
+import functools
 import json
 import os
 import shutil
@@ -7,7 +8,6 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from nodelease import Client
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.processes import find_status, read_status
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.verify import waiting
 
 COMMAND = [sys.executable, "-m", "nodelease", "--json"]
 
@@ -27,12 +28,7 @@ def run_command(*arguments, expected_exit_code=0, **options):
     return json.loads(process.stdout)
 
 
-def wait_until(condition, timeout_s=120):
-    deadline_s = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline_s, f"the condition is false after {timeout_s=}"
-        time.sleep(0.1)
-    return value
+wait_until = functools.partial(waiting.wait_until, timeout_s=120, description="the expected state")
 
 
 def find_pids_with_argument(path):
@@ -111,6 +107,7 @@ def test_up_resumes_data_and_adds_nodes(run_local, state_directory):
     run_local("down")
 
     assert "nodes=2" in run_local("up", "--nodes", 1, expected_exit_code=2)["message"]
+    assert "slots=0" in run_local("up", "--slots", 0, expected_exit_code=2)["message"]
     assert "unknown" in run_local("up", "--set", "policy.unknown=1", expected_exit_code=2)["message"]
     assert run_local("up", "--nodes", 3)["slots"] == 1
     assert len(run_command("node", "list", *config)) == 3

@@ -187,8 +187,9 @@ class LocalCluster:
                 )
         elif (manifest := state.read_manifest()).is_initialized:
             stored = manifest.topology
-            topology = replace(
-                stored,
+            topology = Topology(
+                subnet_address=stored.subnet_address,
+                port=stored.port,
                 node_count=stored.node_count if node_count is None else node_count,
                 slots=stored.slots if slots is None else slots,
                 replicas=stored.replicas if replicas is None else replicas,
