@@ -140,6 +140,7 @@ LAUNCH_CASES = {  # Test ID: (script that ends with a Launch, expected rejection
     "renewal_after_expiry": ([GRANT, 30.0, RenewNode(5, 60.0), LAUNCH], "ended"),
     "within_return_margin": ([LOAN, 99.0, LAUNCH], "ended"),
     "extended_loan": ([LOAN, replace(LOAN, version=2, end_by_s=200.0), 150.0, LAUNCH], None),
+    "update_never_shortens": ([LOAN, replace(LOAN, version=2, end_by_s=50.0), 60.0, LAUNCH], None),
     "extension_after_end": ([LOAN, 99.0, replace(LOAN, version=2, end_by_s=200.0), LAUNCH], "ended"),
     "stale_extension": ([LOAN, replace(LOAN, end_by_s=200.0), 150.0, LAUNCH], "ended"),
     "containment_lost": ([GRANT, EMPTY, LAUNCH], "ended"),

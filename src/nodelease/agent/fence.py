@@ -213,7 +213,8 @@ class Fence:
             return
         if (ownership := self._get_current_ownership(grant.epoch)) is not None:
             if grant.version > ownership.version:
-                ownership.version, ownership.end_by_s = grant.version, grant.end_by_s
+                # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
+                ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:

@@ -61,7 +61,7 @@ class RankCommand(Part, frozen=True):
 class Grant(Message):
     """Applied if `boot_id` matches, the node is clean and `epoch` is higher than the node's.
 
-    For the current epoch, a higher `version` only updates `incarnation` and `end_by_s`.
+    For the current epoch, a higher `version` only raises `incarnation` and `end_by_s`.
     """
 
     epoch: int
