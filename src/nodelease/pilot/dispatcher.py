@@ -305,7 +305,8 @@ class Dispatcher:
         session.is_accepting = False  # Until the next probe attaches again.
         if message.sequence == session.attach_sequence:
             session.attach_sequence = None
-        if message.attempt_id is not None:
+        # "sequence" may reject the duplicate of a `Launch` that has started. The next `Attached` decides.
+        if message.attempt_id is not None and message.reason != "sequence":
             attempt = session.attempts.get(message.attempt_id.task_id)
             if attempt is not None and attempt.task.attempt == message.attempt_id.attempt:
                 self._withdraw_attempt(session, attempt.task, now_s)
