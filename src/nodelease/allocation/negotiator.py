@@ -181,7 +181,7 @@ class Negotiator:
         """Evaluate each reclaim once, against the costs that are newer than the scheduler's."""
         cluster_time_s = now_s + self.clock_offset_s
         nodes_by_time: dict[float, list[str]] = defaultdict(list)
-        for node in self._reclaimed_nodes - self._evaluated_reclaims:
+        for node in sorted(self._reclaimed_nodes - self._evaluated_reclaims):
             reclaim_time_s = self.grants[node].reclaim_time_s
             if reclaim_time_s is not None and reclaim_time_s > cluster_time_s:
                 nodes_by_time[reclaim_time_s].append(node)
