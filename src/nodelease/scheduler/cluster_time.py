@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -24,48 +25,59 @@ class Heartbeat(msgspec.Struct, array_like=True):
 
 
 class ClusterClock:
-    def __init__(self) -> None:
-        self._kernel_boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    def __init__(
+        self,
+        kernel_boot_id: str | None = None,
+        read_clock_s: Callable[[], float] = read_clock_s,
+        read_unix_time_s: Callable[[], float] = time.time,
+    ) -> None:
+        """The defaults are this machine's. The fault simulator passes those of a virtual one."""
+        self._kernel_boot_id = kernel_boot_id or Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        self._read_clock_s, self._read_unix_time_s = read_clock_s, read_unix_time_s
+        self._tracked_payload, self._tracked_at_s = b"", 0.0
         self._estimate = PeerClock()
         self._has_live_reading = False
         self._offset_s = 0.0
 
     def read_time_s(self) -> float:
         """Return the cluster time. It is valid from `start_term` on."""
-        return read_clock_s() + self._offset_s
+        return self._read_clock_s() + self._offset_s
 
     def encode_heartbeat(self) -> bytes:
-        now_s = read_clock_s()
+        now_s = self._read_clock_s()
         self._estimate.record_reading(now_s + self._offset_s, now_s)
         return msgspec.msgpack.encode(
-            Heartbeat(now_s + self._offset_s, time.time(), self._kernel_boot_id, now_s)
+            Heartbeat(now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
         )
 
     async def track_leader(self, client: StoreClient) -> None:
         """Follow the leader's heartbeats, so that a store outage before a failover loses no time."""
-        previous_payload, previous_at_s = b"", 0.0
         while True:
             with contextlib.suppress(UnavailableError):
                 if (entry := await client.get_entry(LEADER_KEY)) and (
                     payload := decode_guard(entry.value).payload
                 ):
-                    now_s = read_clock_s()
-                    is_live = payload != previous_payload and now_s - previous_at_s < 3 * TRACKING_INTERVAL_S
-                    self._record_heartbeat(payload, now_s, is_live=is_live and bool(previous_payload))
-                    previous_payload, previous_at_s = payload, now_s
+                    self.track_heartbeat(payload)
             await asyncio.sleep(TRACKING_INTERVAL_S)
 
+    def track_heartbeat(self, payload: bytes) -> None:
+        """Apply the heartbeat that was just read from the store."""
+        now_s = self._read_clock_s()
+        is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
+        self._record_heartbeat(payload, now_s, is_live=is_live and bool(self._tracked_payload))
+        self._tracked_payload, self._tracked_at_s = payload, now_s
+
     def start_term(self, leadership: Leadership) -> None:
-        now_s = read_clock_s()
+        now_s = self._read_clock_s()
         if not leadership.previous_payload:
-            self._estimate.record_reading(time.time(), now_s)
+            self._estimate.record_reading(self._read_unix_time_s(), now_s)
         else:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
             if not self._has_live_reading:
                 # Every replica was down. Only the wall clock knows for how long; a step back counts as 0.
-                downtime_s = max(0.0, time.time() - heartbeat.unix_time_s)
+                downtime_s = max(0.0, self._read_unix_time_s() - heartbeat.unix_time_s)
                 self._estimate.record_reading(heartbeat.cluster_time_s + downtime_s, now_s)
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._has_live_reading = True
