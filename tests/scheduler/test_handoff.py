@@ -16,8 +16,8 @@ def cluster():
 
 
 def publish_late_ends(cluster):
-    """Make n00 the cheapest node, if the scheduler waits 10 s for its task."""
-    cluster.publish_costs("a", dict.fromkeys(["n00", "n01", "n02", "n03"], 100), {"n00": 10})
+    """Make n00 the cheapest node, if the scheduler waits 10 s: its task ends before the signal."""
+    cluster.publish_costs("a", dict.fromkeys(["n00", "n01", "n02", "n03"], 100), {"n00": 8.9})
     cluster.publish_costs("b", dict.fromkeys(["n04", "n05"], 100))
 
 

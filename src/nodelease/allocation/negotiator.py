@@ -91,7 +91,7 @@ class Negotiator:
         if self._reclaimed_nodes:
             drained = [node for node in self._reclaimed_nodes if workload.get_idle_time_s(node) is not None]
             self._release_nodes(drained, "drained")
-            self._propose_replacements(workload, now_s)
+            self._propose_replacements(workload, allocation.spec.notice_s, now_s)
         for offer in allocation.offers:
             if offer.id not in self._answered_offer_ids:
                 accept = Accept(offer.id, self._select_offered_nodes(workload, offer, now_s))
@@ -177,14 +177,15 @@ class Negotiator:
         declined_nodes = set(empty_nodes[max(0, needed_count) :])
         return [node for node in nodes if node not in declined_nodes]
 
-    def _propose_replacements(self, workload: Workload, now_s: float) -> None:
+    def _propose_replacements(self, workload: Workload, notice_s: float, now_s: float) -> None:
         """Evaluate each reclaim once, against the costs that are newer than the scheduler's."""
         cluster_time_s = now_s + self.clock_offset_s
         nodes_by_time: dict[float, list[str]] = defaultdict(list)
         for node in sorted(self._reclaimed_nodes - self._evaluated_reclaims):
             reclaim_time_s = self.grants[node].reclaim_time_s
             if reclaim_time_s is not None and reclaim_time_s > cluster_time_s:
-                nodes_by_time[reclaim_time_s].append(node)
+                # An attempt that ends after the signal has not completed.
+                nodes_by_time[max(cluster_time_s, reclaim_time_s - notice_s)].append(node)
         self._evaluated_reclaims |= self._reclaimed_nodes
         if not nodes_by_time:
             return

@@ -28,6 +28,7 @@ class Node:
     refresh_time_s: float = math.inf  # When the agent is sent the end of its grant again.
     offer: "OpenOffer | None" = None
     cost: NodeCost | None = None
+    notice_s: float = 0.0  # Of the pilot that reported `cost`.
 
     @property
     def is_clean(self) -> bool:

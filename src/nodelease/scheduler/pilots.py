@@ -194,7 +194,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         ledger.request_plan()
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
-            node.cost = cost
+            node.cost, node.notice_s = cost, record.spec.notice_s
     if renew.task_counts:
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts = renew.task_counts

@@ -24,9 +24,10 @@ def estimate_waste(node: Node, now_s: float, kill_time_s: float) -> float:
     if cost is None:
         return 0.0
     waste_slot_s = cost.busy_slots * kill_time_s - cost.start_time_sum_s + cost.penalty_s
-    if kill_time_s > now_s:
+    signal_time_s = kill_time_s - node.notice_s  # An attempt that ends after the signal has not completed.
+    if signal_time_s > now_s:
         for start_time_s, end_time_s, slots in cost.expected_ends:
-            if now_s < end_time_s <= kill_time_s:
+            if now_s < end_time_s <= signal_time_s:
                 waste_slot_s -= slots * (end_time_s - start_time_s)
     return max(waste_slot_s, 0.0)
 
