@@ -52,6 +52,14 @@ def test_headroom_can_limit_jobs(limits_jobs, state):
     assert cluster.get_run(cluster.submit_job(3, 100)).state == state
 
 
+def test_backfill_leaves_the_headroom_that_the_first_job_needs():
+    cluster = Cluster(6, urgent_headroom_nodes=2, headroom_limits_jobs=True)
+    cluster.submit_job(1, 100)
+    first_id, later_id = cluster.submit_job(4, 100), cluster.submit_job(1, 1000)
+    cluster.advance_time(101)
+    assert (cluster.get_run(first_id).state, cluster.get_run(later_id).state) == ("running", "queued")
+
+
 submissions = st.lists(
     st.tuples(
         st.sampled_from(["job", "job", "pilot"]),

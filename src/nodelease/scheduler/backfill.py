@@ -130,9 +130,13 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
     usable = [(time_s, node) for time_s, node in candidates if node.problem is None or node.record.owner]
     if len(usable) < spec.nodes:
         return None
-    due_time_s = usable[spec.nodes - 1][0]
+    node_count = spec.nodes
+    if ledger.policy.headroom_limits_jobs and _count_firm_nodes(entry) > 0:
+        # The entry cannot start without the headroom, so later entries must not take that either.
+        node_count = min(len(usable), node_count + ledger.policy.get_headroom(len(ledger.nodes)))
+    due_time_s = usable[node_count - 1][0]
     # Of the nodes that are available in time, take the latest, so that the fewest idle nodes wait.
-    nodes = [node for time_s, node in usable if time_s <= due_time_s][-spec.nodes :]
+    nodes = [node for time_s, node in usable if time_s <= due_time_s][-node_count:]
     return Reservation(
         entry.owner,
         max(due_time_s, now_s),
