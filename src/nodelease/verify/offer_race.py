@@ -38,7 +38,8 @@ from nodelease.transport.tls import Identity, create_context
 NODE_COUNT = 4  # One for the pilot, one for a running job, and two that wait for the next job.
 POLICY = {"urgent_headroom_nodes": 0}
 STEP_TIMEOUT_S = 30.0
-MAX_DELAY_S = 0.006
+INITIAL_LAG_S = 0.005
+LAG_STEP_FACTOR = 1.1
 
 Order = Literal["rescind_first", "accept_first", "both_in_flight", "random"]
 ValueT = TypeVar("ValueT")
@@ -166,14 +167,19 @@ async def _run_races(
         await pilot.wait_until(lambda: pilot.allocation and pilot.allocation.nodes)
         for node_count in (1, 3):
             await asyncio.to_thread(client.submit_job, ["sleep", "36000"], nodes=node_count, walltime_s=36000)
+        lag_s = INITIAL_LAG_S
         for order in orders:
-            counts[order, await _run_race(pilot, client, order)] += 1
+            winner = await _run_race(pilot, client, order, lag_s)
+            counts[order, winner] += 1
+            if order in ("both_in_flight", "random"):  # Converges to the lag at which each side wins half.
+                lag_s *= LAG_STEP_FACTOR if winner == "pilot" else 1 / LAG_STEP_FACTOR
         for task in pilot.tasks:
             task.cancel()
     return counts
 
 
-async def _run_race(pilot: ScriptedPilot, client: Client, order: Order) -> str:
+async def _run_race(pilot: ScriptedPilot, client: Client, order: Order, lag_s: float) -> str:
+    """`lag_s` is how much longer the request needs than the acceptance to reach the ledger."""
     async with asyncio.timeout(STEP_TIMEOUT_S):
         while [node.state for node in await asyncio.to_thread(client.list_nodes)].count("reserved") < 2:
             await asyncio.sleep(0.002)
@@ -183,8 +189,7 @@ async def _run_race(pilot: ScriptedPilot, client: Client, order: Order) -> str:
     _require(offer.kind == "loan" and len(offer.nodes) == 2, "the offer is no loan of both idle nodes", offer)
     node_count = random.choice((1, 2))
 
-    async def request_urgent(delay_s: float = 0.0) -> UrgentRequest:
-        await asyncio.sleep(delay_s)
+    async def request_urgent() -> UrgentRequest:
         return await asyncio.to_thread(
             client.request_urgent,
             ["sleep", "600"],
@@ -199,13 +204,8 @@ async def _run_race(pilot: ScriptedPilot, client: Client, order: Order) -> str:
     elif order == "accept_first":
         outcome, request = await pilot.accept_offer(offer), await request_urgent()
     else:
-        # Neither message waits for the other's answer. The request needs about 2 ms more to arrive.
-        delays_s = (
-            [0.0, 0.002] if order == "both_in_flight" else [random.uniform(0, MAX_DELAY_S) for _ in range(2)]
-        )
-        request, outcome = await asyncio.gather(
-            request_urgent(delays_s[0]), pilot.accept_offer(offer, delays_s[1])
-        )
+        delay_s = lag_s if order == "both_in_flight" else random.uniform(0, 2 * lag_s)
+        request, outcome = await asyncio.gather(request_urgent(), pilot.accept_offer(offer, delay_s))
     await _check_agreement(pilot, client, offer, outcome, request)
 
     await asyncio.to_thread(client.release_urgent, request.id)
