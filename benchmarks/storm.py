@@ -76,6 +76,15 @@ def format_distribution(values_s: list[float]) -> str:
     return f"p50 {p50_s:.2f} s, p99 {p99_s:.2f} s, max {max(values_s):.2f} s"
 
 
+def format_steps(timelines: list[dict[str, float]]) -> str:
+    """Return the median time of each step of `UrgentRequest.timeline`, from the client's first send."""
+    times_s: dict[str, list[float]] = {}
+    for timeline in timelines:
+        for step, time_s in timeline.items():
+            times_s.setdefault(step, []).append(time_s)
+    return ", ".join(f"{step} {compute_percentile(values, 0.5):.3f} s" for step, values in times_s.items())
+
+
 def format_waste(wastes: list[Waste]) -> str:
     wasted_slot_s = sum(waste.wasted_slot_s for waste in wastes) / len(wastes)
     random_slot_s = sum(waste.random_slot_s for waste in wastes) / len(wastes)
@@ -103,6 +112,7 @@ def run_storm(options: argparse.Namespace) -> bool:
         started_at_s = read_clock_s()
         send_requests(workload, options)
         elapsed_s = read_clock_s() - started_at_s
+        timelines = [workload.client.get_urgent(call.id).timeline for call in workload.history.urgent_calls]
         verdict = workload.finish()
 
     print(
@@ -120,6 +130,7 @@ def run_storm(options: argparse.Namespace) -> bool:
         print(f"note: a p99 needs --count {MIN_P99_SAMPLE_COUNT}")
     print(f"waste, first request (steady state): {format_waste(wastes[:1])}")
     print(f"waste, mean of all requests: {format_waste(wastes)}")
+    print(f"steps, p50: {format_steps(timelines)}")
     print(f"regrowth: {format_distribution([measure_regrowth(evidence, call) for call in calls])}")
     print(f"start latency: {format_distribution([measure_start_latency(evidence, call) for call in calls])}")
     return granted_count == len(calls)
