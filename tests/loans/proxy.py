@@ -34,7 +34,11 @@ class Proxies:
             with contextlib.suppress(OSError):
                 client, _ = listener.accept()
                 self._sockets.append(client)
-                server = socket.create_connection(split_address(target_address))
+                try:
+                    server = socket.create_connection(split_address(target_address))
+                except ConnectionRefusedError:
+                    client.close()
+                    continue
                 self._sockets.append(server)
                 for pair in ((client, server), (server, client)):
                     threading.Thread(target=self._forward_data, args=pair, daemon=True).start()
