@@ -120,6 +120,16 @@ def test_new_leader_resumes_the_intent_with_the_first_deadline(cluster):
         cluster.request_urgent(2, id=request_id)
 
 
+def test_deadline_from_an_earlier_term_has_a_margin_for_lost_cluster_time(cluster):
+    sent_time_s = cluster.now_s
+    cluster.advance_time(4.6)
+    cluster.elect_leader()
+    request_id = cluster.request_urgent(1, deadline_s=5, grace_s=0, sent_cluster_time_s=sent_time_s)
+    assert cluster.get_run(request_id).status == "refused"
+    request_id = cluster.request_urgent(1, deadline_s=0.4, grace_s=0)
+    assert cluster.get_run(request_id).status == "granted"
+
+
 def test_request_that_arrives_after_its_deadline_kills_nothing(cluster):
     request_id = cluster.request_urgent(1, deadline_s=5, sent_cluster_time_s=cluster.now_s - 6)
     assert cluster.get_run(request_id).status == "refused"

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,10 @@ from nodelease.store.election import LEADER_KEY, Leadership
 from nodelease.store.writer import decode_guard
 
 TRACKING_INTERVAL_S = 0.37  # Not a multiple of the commit interval, so that some readings are fresh.
+# How far the tracked estimate may be behind. A heartbeat is stamped before its commit, which may be slow, so
+# one observed change bounds its age only loosely. The second change was stamped after the first committed.
+MAX_LAG_AFTER_ONE_CHANGE_S = 5.0
+MAX_LAG_AFTER_TWO_CHANGES_S = 3 * TRACKING_INTERVAL_S
 
 
 class Heartbeat(msgspec.Struct, array_like=True):
@@ -36,7 +41,8 @@ class ClusterClock:
         self._read_clock_s, self._read_unix_time_s = read_clock_s, read_unix_time_s
         self._tracked_payload, self._tracked_at_s = b"", 0.0
         self._estimate = PeerClock()
-        self._has_live_reading = False
+        self._max_lag_s = math.inf  # Of `_estimate`.
+        self._was_live = False
         self._offset_s = 0.0
 
     def read_time_s(self) -> float:
@@ -64,8 +70,11 @@ class ClusterClock:
         """Apply the heartbeat that was just read from the store."""
         now_s = self._read_clock_s()
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
-        self._record_heartbeat(payload, now_s, is_live=is_live and bool(self._tracked_payload))
-        self._tracked_payload, self._tracked_at_s = payload, now_s
+        is_live &= bool(self._tracked_payload)
+        self._record_heartbeat(payload, now_s, is_live=is_live)
+        if is_live and self._was_live:
+            self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
+        self._tracked_payload, self._tracked_at_s, self._was_live = payload, now_s, is_live
 
     def start_term(self, leadership: Leadership) -> None:
         now_s = self._read_clock_s()
@@ -75,17 +84,19 @@ class ClusterClock:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
-            if not self._has_live_reading:
-                # Every replica was down. Only the wall clock knows for how long; a step back counts as 0.
-                downtime_s = max(0.0, self._read_unix_time_s() - heartbeat.unix_time_s)
-                self._estimate.record_reading(heartbeat.cluster_time_s + downtime_s, now_s)
+            # The wall clock supplies the lag, which is the whole downtime if every replica was down.
+            # A step back counts as 0, and a value that the tracked heartbeats rule out is ignored.
+            wall_estimate_s = heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
+            if wall_estimate_s - self._estimate.convert_time(now_s) <= self._max_lag_s:
+                self._estimate.record_reading(wall_estimate_s, now_s)
         self._offset_s = self._estimate.convert_time(now_s) - now_s
-        self._has_live_reading = True
+        self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = msgspec.msgpack.decode(payload, type=Heartbeat)
         if heartbeat.kernel_boot_id == self._kernel_boot_id:
-            received_at_s, is_live = heartbeat.clock_s, True  # The writer read our own clock.
+            received_at_s, self._max_lag_s = heartbeat.clock_s, 0.0  # The writer read our own clock.
+        elif is_live:
+            self._max_lag_s = min(self._max_lag_s, MAX_LAG_AFTER_ONE_CHANGE_S)
         self._estimate.record_reading(heartbeat.cluster_time_s, received_at_s)
-        self._has_live_reading |= is_live
         return heartbeat

@@ -40,7 +40,10 @@ def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -
         claim.is_urgent, claim.min_node_count = True, request.min_nodes or request.nodes
         claim.start_time_s = recipient.record.submit_time_s + request.start_after_s
         claim.kill_time_s = claim.start_time_s + min(grace_s, window_s - min(MAX_KILL_MARGIN_S, window_s / 2))
-        claim.cutoff_time_s = recipient.deadline_time_s - min(MAX_COMMIT_MARGIN_S, window_s / 10)
+        margin_s = min(MAX_COMMIT_MARGIN_S, window_s / 10)
+        claim.cutoff_time_s = min(
+            recipient.deadline_time_s - margin_s, ledger.get_start_by_time(recipient) - margin_s / 2
+        )
     return claim
 
 
@@ -212,7 +215,7 @@ def _advance_claim(ledger: Ledger, claim: Claim) -> None:
         _fail_overdue_nodes(ledger, claim)
 
     if now_s >= claim.cutoff_time_s:
-        is_in_time = not isinstance(claim.recipient, Run) or now_s < claim.recipient.deadline_time_s
+        is_in_time = not isinstance(claim.recipient, Run) or now_s < ledger.get_start_by_time(claim.recipient)
         if is_in_time and len(claim.ready) >= claim.min_node_count:
             _commit_claim(ledger, claim)
         else:
@@ -309,7 +312,7 @@ def _abandon_claim(ledger: Ledger, claim: Claim, secured_count: int) -> None:
     if isinstance(recipient, Run) and recipient.record.urgent:
         recipient.record.urgent.secured_node_count = secured_count
         reason = _explain_shortage(ledger, claim, secured_count)
-        if ledger.now_s >= recipient.deadline_time_s:
+        if ledger.now_s >= ledger.get_start_by_time(recipient):
             reason = f"deadline_s={recipient.record.urgent.spec.deadline_s} passed before the commit"
         end_run(ledger, recipient, "refused", reason)
     else:

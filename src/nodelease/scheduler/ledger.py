@@ -179,6 +179,15 @@ class Ledger:
         holder = self.owners[node.record.owner] if node.record.owner else None
         return holder if isinstance(holder, Pilot) else None
 
+    def get_start_by_time(self, run: Run) -> float:
+        """Return the latest start of the run's command.
+
+        A failover can set cluster time back by the age of the freshest heartbeat that the new leader has
+        read. So a deadline from an earlier term loses half of `leader_timeout_s`: five heartbeats.
+        """
+        is_inherited = run.record.submit_time_s < self.elected_time_s
+        return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
+
     def get_output_path(self, run: Run, rank: int) -> Path:
         directory_name = f"{run.owner.replace(':', '-')}-{run.record.sequence}"
         return Path(self.config.output_directory, "runs", directory_name, f"{rank}.log")

@@ -170,7 +170,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
     elif (rank := holder.ranks.get(node.name)) is not None:
         grant.rank_command = RankCommand(
             holder.record.spec.command,
-            convert_time(min(holder.deadline_time_s, record.end_time_s)),
+            convert_time(min(ledger.get_start_by_time(holder), record.end_time_s)),
             str(ledger.get_output_path(holder, rank)),
             rank,
             len(holder.record.nodes),
