@@ -1,0 +1,1 @@
+"""A deterministic fault simulator over the production state machines."""

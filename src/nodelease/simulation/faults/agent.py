@@ -1,0 +1,138 @@
+"""An agent: the production `Fence`, with a model of its containment and its run directory."""
+
+import math
+from dataclasses import dataclass, field
+from typing import cast
+
+from nodelease.agent.effects import (
+    DeleteOutcome,
+    Effect,
+    OpenContainment,
+    SendReport,
+    SendToPilot,
+    SetKillTimer,
+    SpoolOutcome,
+)
+from nodelease.agent.fence import Fence, PilotCommand
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, SchedulerToAgent
+from nodelease.simulation.faults.containment import Containment, Spool
+from nodelease.simulation.faults.event_loop import Machine, Process
+from nodelease.simulation.faults.network import SimulatedLeaderLink
+from nodelease.simulation.faults.site import Site
+from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.tls import Identity
+
+SLOT_COUNT = 2
+TIMER_RESOLUTION_S = 0.001
+
+
+@dataclass
+class NodeState:
+    """What outlives an agent on its node."""
+
+    spool: Spool = field(default_factory=dict)
+    containment: Containment | None = None
+
+
+class AgentProcess(Process):
+    def __init__(self, site: Site, machine: Machine, node: NodeState) -> None:
+        super().__init__(machine, machine.name)
+        self._site, self._node = site, node
+        self._boot_id = f"{self.loop.random.getrandbits(32):08x}"
+        self._timer_at_s = math.inf
+        self.exit_callbacks[self._handle_exit] = None
+        self.start_task(self._start())
+
+    async def wait_for_predecessor(self) -> None:
+        while self._node.containment is not None and not self._node.containment.is_empty:
+            await self.sleep(0.05)
+
+    async def _start(self) -> None:
+        await self.wait_for_predecessor()
+        site, identity = self._site, Identity("agent", self.name)
+        self._node.containment = None
+        description = NodeDescription(f"{self.name}:1", SLOT_COUNT)
+        self._fence = fence = Fence(
+            self.name, self._boot_id, description, site.config.timeouts, self._node.spool.values()
+        )
+        handler = Handler(PilotCommand, lambda _: None, self._handle_pilot, fence.handle_disconnect)
+        site.network.listeners[identity] = (self, lambda _: handler)
+        hello = AgentHello(self._boot_id, description)
+        self._link = SimulatedLeaderLink(hello, SchedulerToAgent, self._handle_scheduler)
+        self._link.connect(site.network, self, identity, site.replica_names)
+        self._handle_timer()
+
+    def _handle_exit(self) -> None:
+        self._site.checker.ledger.dead_boot_ids.add(self._boot_id)
+        if self._node.containment is not None:
+            self._node.containment.destroy()
+
+    def _handle_scheduler(self, message: SchedulerToAgent) -> None:
+        self._receive_messages()
+        if isinstance(message, Grant) and message.boot_id == self._boot_id:
+            self._site.checker.record_grant(self.machine, message)
+        self._apply_effects(self._fence.handle_scheduler_message(message, self.machine.read_clock_s()))
+
+    def _handle_pilot(self, connection: Connection, message: PilotCommand) -> None:
+        self._apply_effects(
+            self._fence.handle_pilot_message(connection, message, self.machine.read_clock_s())
+        )
+
+    def _handle_timer(self) -> None:
+        self._timer_at_s = math.inf
+        self._receive_messages()
+        self._apply_effects(self._fence.handle_timer(self.machine.read_clock_s()))
+
+    def _receive_messages(self) -> None:
+        containment, now_s = self._node.containment, self.machine.read_clock_s()
+        if containment is not None and containment.messages:
+            messages, containment.messages = containment.messages, []
+            for message in messages:
+                if isinstance(message, bool):
+                    self._apply_effects(self._fence.handle_rank_start(message, now_s))
+                else:
+                    self._apply_effects(self._fence.handle_outcomes([message], now_s))
+
+    def _poll_containment(self) -> None:
+        self._receive_messages()
+        if self._node.containment is not None and self._node.containment.is_empty:
+            self._node.containment = None
+            self._apply_effects(self._fence.handle_containment_end(self.machine.read_clock_s()))
+
+    def _apply_effects(self, effects: list[Effect]) -> None:
+        node = self._node
+        for effect in effects:
+            match effect:
+                case SendReport():
+                    self._site.checker.record_report(self.name, effect.report)
+                    self._link.send(effect.report)
+                case SendToPilot():
+                    cast(Connection, effect.peer).send(effect.message)
+                case SpoolOutcome():
+                    node.spool[effect.outcome.epoch, effect.outcome.attempt_id] = (
+                        effect.queue_id,
+                        effect.outcome,
+                    )
+                case DeleteOutcome():
+                    node.spool.pop((effect.outcome.epoch, effect.outcome.attempt_id), None)
+                case OpenContainment():
+                    node.containment = Containment(
+                        self._site,
+                        self.machine,
+                        effect,
+                        node.spool,
+                        lambda: self.call_later(0, self._poll_containment),
+                    )
+                case _ if node.containment is None:
+                    pass  # It has already ended.
+                case SetKillTimer():
+                    node.containment.set_kill_timer(effect.kill_at_s)
+                case _:
+                    node.containment.send(effect)
+                    self._site.on_step(self)
+        if (timer_at_s := self._fence.get_timer()) < self._timer_at_s:
+            self._timer_at_s = timer_at_s
+            self.call_later(
+                max(self.machine.get_delay_s(timer_at_s), TIMER_RESOLUTION_S),
+                lambda: self._handle_timer() if self._timer_at_s == timer_at_s else None,
+            )

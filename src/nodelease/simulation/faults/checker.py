@@ -1,0 +1,159 @@
+"""The safety checks. Each runs in the step that could break its promise, and raises `ViolationError`."""
+
+import math
+from collections import Counter, defaultdict
+
+from nodelease.agent.ownership import ORDERLY_END_LEAD_S
+from nodelease.config import Timeouts
+from nodelease.pilot.records import Ended, Record, Withdrawn
+from nodelease.protocol.node import Grant, NodeReport
+from nodelease.protocol.resources import Run
+from nodelease.protocol.tasks import Task
+from nodelease.simulation.faults.event_loop import EventLoop, Machine
+from nodelease.simulation.faults.evidence import Execution, ViolationError
+from nodelease.simulation.faults.ledger_checker import GrantKey, LedgerChecker
+
+TaskKey = tuple[str, int]  # (owner, task id)
+
+
+class Checker:
+    def __init__(self, loop: EventLoop, timeouts: Timeouts, *, allows_lost_attempts: bool) -> None:
+        self.counts: Counter[str] = Counter()  # How often each situation occurred.
+        self.occupants: dict[str, list[Execution]] = defaultdict(list)  # By node; the processes that exist.
+        self.ledger = LedgerChecker(loop, self.counts, self.occupants)
+        self.deadlines_s: dict[str, float] = {}  # Of urgent requests, by owner, in true time.
+        self.results: dict[str, Task] = {}  # As clients saw them, by task key.
+        self.answers: dict[str, list[str]] = {}  # The granted nodes by owner; none for a refusal.
+        self._loop, self._timeouts, self._allows_lost_attempts = loop, timeouts, allows_lost_attempts
+        self._executions: dict[str, list[Execution]] = defaultdict(list)  # By key.
+        self._attempts: dict[TaskKey, list[Execution]] = defaultdict(list)
+        self._declared_lost: set[Execution] = set()
+        self._end_times_s: dict[GrantKey, float] = {}  # On the agent's clock, from the first Grant.
+
+    def record_start(self, execution: Execution) -> None:
+        self._loop.log(execution.node, "started", execution)
+        for occupant in self.occupants[execution.node]:
+            if (occupant.owner, occupant.epoch) != (execution.owner, execution.epoch):
+                raise ViolationError("one_owner", f"{execution} started beside {occupant}")
+        if self.ledger.owners.get((execution.node, execution.epoch)) != execution.owner:
+            raise ViolationError("committed_grant", f"{execution} started without a committed grant")
+        if execution.is_task:
+            self._check_attempt_start(execution)
+        else:
+            self._check_rank_start(execution)
+        self.occupants[execution.node].append(execution)
+        self._executions[execution.key].append(execution)
+
+    def _check_attempt_start(self, execution: Execution) -> None:
+        self.counts["attempts"] += 1
+        if execution.key in self.results:
+            raise ViolationError("one_result", f"{execution} started after {self.results[execution.key]}")
+        for earlier in self._executions[execution.key]:
+            if earlier.is_running or earlier.attempt_id.attempt >= execution.attempt_id.attempt:
+                raise ViolationError("one_attempt", f"{execution} started beside or after {earlier}")
+        self._attempts[execution.owner, execution.attempt_id.task_id].append(execution)
+
+    def _check_rank_start(self, execution: Execution) -> None:
+        self.counts["ranks"] += 1
+        deadline_s = self.deadlines_s.get(execution.owner)
+        if deadline_s is not None and execution.start_time_s > deadline_s:
+            raise ViolationError("start_deadline", f"{execution} started after {deadline_s=}")
+        if execution.node not in self.answers.get(execution.owner, [execution.node]):
+            raise ViolationError("final_answer", f"{execution} is not on {self.answers[execution.owner]}")
+        for earlier in self._executions[execution.key]:
+            if earlier.node == execution.node or earlier.epoch != execution.epoch:
+                raise ViolationError("one_start", f"{execution} started after {earlier}")
+
+    def record_stop(self, execution: Execution) -> None:
+        self._loop.log(execution.node, "stopped", execution, execution.exit_code, execution.signal_kind)
+        self.counts[f"{execution.signal_kind or 'completed'}_processes"] += 1
+        return_time_s = self.ledger.return_times_s.get((execution.node, execution.epoch))
+        if return_time_s is not None and self._loop.now_s > return_time_s:
+            raise ViolationError("loan_return", f"{execution} ran after {return_time_s=}")
+        if execution.signal_kind == "lost" and not self._allows_lost_attempts:
+            raise ViolationError(
+                "outage_kills_nothing", f"{execution} was killed without a fault of its node"
+            )
+
+    def record_reaping(self, execution: Execution) -> None:
+        self.occupants[execution.node].remove(execution)
+
+    def record_grant(self, machine: Machine, grant: Grant) -> None:
+        """Check the times that `grant` permits, which a delay or a pause could make the real ones."""
+        key = (machine.name, grant.epoch)
+        margin_s = self._timeouts.return_margin_s if grant.is_loan else 0.0
+        self._end_times_s.setdefault(key, grant.end_by_s - margin_s - ORDERLY_END_LEAD_S)
+        return_time_s = self.ledger.return_times_s.get(key, math.inf)
+        if machine.get_true_time_s(grant.end_by_s - margin_s) > return_time_s:
+            raise ViolationError("loan_return", f"{grant} on {machine.name} outlasts {return_time_s=}")
+        deadline_s = self.deadlines_s.get(grant.owner, math.inf)
+        start_by_s = machine.get_true_time_s(grant.rank_command.start_by_s) if grant.rank_command else 0.0
+        if start_by_s > deadline_s:
+            raise ViolationError("start_deadline", f"{grant.owner} has {start_by_s=} after {deadline_s=}")
+
+    def record_report(self, node: str, report: NodeReport) -> None:
+        key = (node, report.epoch)
+        if report.state == "clean" and self.occupants[node]:
+            raise ViolationError("one_owner", f"{node} reports clean beside {self.occupants[node][0]}")
+        if report.state == "ended":
+            self.ledger.abandoned_grants.add(key)
+            if report.end_reason == "end_time" and report.clock_s < self._end_times_s[key] - 1e-6:
+                raise ViolationError(
+                    "firm_end_time", f"{node} sent {report} before end_at_s={self._end_times_s[key]}"
+                )
+
+    def record_log_batch(self, pilot: str, records: list[Record]) -> None:
+        self._loop.log("store", pilot, records)
+        for record in records:
+            if isinstance(record, Withdrawn) and record.may_have_started:
+                self._declared_lost.update(self._attempts[f"pilot:{pilot}", record.task_id])
+            elif isinstance(record, Ended) and record.outcome.kind == "lost":
+                self._declared_lost.update(
+                    self._attempts[f"pilot:{pilot}", record.outcome.attempt_id.task_id]
+                )
+
+    def record_task(self, key: str, task: Task, *, retries: int, is_cancel_requested: bool) -> None:
+        """A client has read `task`."""
+        if key in self.results:
+            if task != self.results[key]:
+                raise ViolationError("one_result", f"{key} changed from {self.results[key]} to {task}")
+            return
+        if task.state in ("queued", "running"):
+            return
+        self.results[key] = task
+        self.counts[f"{task.state}_tasks"] += 1
+        executions = self._executions[key]
+        completed = [execution for execution in executions if execution.is_completed]
+        counted = [e for e in completed if not (self._allows_lost_attempts and e in self._declared_lost)]
+        if task.state == "cancelled":
+            is_valid = is_cancel_requested and not any(execution.is_running for execution in executions)
+        else:
+            expected_count = 1 if task.state == "succeeded" else 1 + retries
+            is_valid = (
+                len(counted) <= expected_count <= len(completed)
+                and completed[-1] is executions[-1]
+                and (task.node, task.exit_code) == (completed[-1].node, completed[-1].exit_code)
+            )
+        if not is_valid:
+            history = [f"{e}: exit_code={e.exit_code}, signal_kind={e.signal_kind}" for e in executions]
+            raise ViolationError("true_result", f"{key} is {task}, and its processes are {history}")
+
+    def record_answer(self, owner: str, run: Run, min_node_count: int) -> None:
+        """A client has read `run`."""
+        if owner not in self.answers:
+            if run.state in ("queued", "starting"):
+                return
+            self.counts["granted_runs" if run.nodes else f"{run.state}_runs"] += 1
+        executions = self._executions[owner]
+        if (
+            self.answers.setdefault(owner, run.nodes) != run.nodes
+            or any(execution.node not in run.nodes for execution in executions)
+            or 0 < len(set(run.nodes)) < min_node_count
+        ):
+            raise ViolationError(
+                "final_answer", f"{run} follows nodes={self.answers[owner]} and {list(map(str, executions))}"
+            )
+        exit_codes = {e.node: e.exit_code for e in executions if e.is_completed}
+        for rank in run.ranks:
+            if rank.state == "exited" and exit_codes.get(rank.node) != rank.exit_code:
+                raise ViolationError("true_result", f"{owner} has {rank}, and its processes {exit_codes=}")

@@ -1,0 +1,72 @@
+"""Clients' calls. A call may be lost, delayed or served by a deposed process, and is then sent again."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.scheduler.core import Scheduler
+from nodelease.simulation.faults.cluster import Cluster
+from nodelease.simulation.faults.event_loop import Future, Machine, Process
+from nodelease.simulation.faults.pilot import PilotProcess
+from nodelease.simulation.faults.scheduler import SimulatedLeader
+
+USER = "user"
+POLL_INTERVAL_S = 1.0
+RETRY_INTERVAL_S = 0.5
+
+ValueT = TypeVar("ValueT")
+
+
+class Client(Process):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(Machine(cluster.site.loop, "client", 0.0), "client")
+        self._cluster, self.site = cluster, cluster.site
+
+    def call_scheduler(self, operation: Callable[[Scheduler, float], ValueT]) -> Future[ValueT | None]:
+        """`operation` gets the cluster time. The response is None if it rejects its input."""
+        response: Future[ValueT | None] = Future()
+
+        def send_request() -> None:
+            if replicas := [replica for replica in self._cluster.list_replicas() if replica.leader]:
+                replica = self.loop.random.choice(replicas)
+                replica.call_later(self._draw_latency_s(), lambda: serve_request(replica.leader))
+
+        def serve_request(leader: SimulatedLeader | None) -> None:
+            if leader is not None and leader.has_authority:
+                try:
+                    value = operation(leader.scheduler, leader.clock.read_time_s())
+                except InvalidInputError:
+                    value = None
+                leader.commit_callbacks.append(lambda: self._respond(response, value))
+                leader.request_step()
+
+        self._repeat_until_done(response, send_request)
+        return response
+
+    def call_pilot(self, name: str, operation: Callable[[Dispatcher], ValueT]) -> Future[ValueT]:
+        response: Future[ValueT] = Future()
+
+        def send_request() -> None:
+            if pilots := [pilot for pilot in self._cluster.list_pilots() if pilot.pilot_id.name == name]:
+                pilot = self.loop.random.choice(pilots)
+                pilot.call_later(self._draw_latency_s(), lambda: serve_request(pilot))
+
+        def serve_request(pilot: PilotProcess) -> None:
+            if (dispatcher := pilot.core.dispatcher) is not None:
+                value = operation(dispatcher)
+                pilot.call_after_commit(dispatcher, lambda: self._respond(response, value))
+
+        self._repeat_until_done(response, send_request)
+        return response
+
+    def _draw_latency_s(self) -> float:
+        return self.site.network.draw_latency_s()
+
+    def _respond(self, response: Future[ValueT], value: ValueT) -> None:
+        self.call_later(self._draw_latency_s(), lambda: response.resolve(value))
+
+    def _repeat_until_done(self, response: Future[ValueT], send_request: Callable[[], None]) -> None:
+        if not response.is_done:
+            send_request()
+            self.call_later(RETRY_INTERVAL_S, lambda: self._repeat_until_done(response, send_request))

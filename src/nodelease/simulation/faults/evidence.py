@@ -1,0 +1,53 @@
+"""What the checks rest on, and the error that they raise."""
+
+from dataclasses import dataclass
+
+from nodelease.protocol.attempts import AttemptId, OutcomeKind
+from nodelease.protocol.message import Command
+
+
+class ViolationError(Exception):
+    """A promise is broken. `check` is its name in docs/fault-simulator.md."""
+
+    def __init__(self, check: str, detail: str) -> None:
+        super().__init__(f"{check}: {detail}")
+        self.check = check
+
+
+@dataclass(slots=True, eq=False)
+class Execution:
+    """One model process: an attempt of a task, or a rank of an urgent request or a batch job."""
+
+    node: str
+    epoch: int
+    attempt_id: AttemptId
+    command: Command
+    start_time_s: float
+    exit_code: int | None = None  # Set when it stops running. After SIGKILL it may hold the node for longer.
+    signal_kind: OutcomeKind | None = None  # Why it was first signalled.
+
+    @property
+    def is_running(self) -> bool:
+        return self.exit_code is None
+
+    @property
+    def is_completed(self) -> bool:
+        return self.exit_code is not None and self.signal_kind is None
+
+    @property
+    def key(self) -> str:
+        """The workload's name of the task, or the owner of the rank."""
+        return self.command.argv[0]
+
+    @property
+    def owner(self) -> str:
+        return self.command.environment["NODELEASE_OWNER"]
+
+    @property
+    def is_task(self) -> bool:
+        return self.owner.startswith("pilot:")
+
+    def __str__(self) -> str:
+        return (
+            f"{self.key} attempt={self.attempt_id.attempt} of {self.owner} on {self.node} epoch={self.epoch}"
+        )

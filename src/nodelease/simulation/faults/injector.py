@@ -1,0 +1,179 @@
+"""Draws the faults of one seed. Each seed enables its own subset of the kinds, at its own rates."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Literal
+
+from nodelease.simulation.faults.cluster import SERVICE_HOST_NAMES, Cluster
+from nodelease.simulation.faults.event_loop import Process
+from nodelease.simulation.faults.pilot import PilotProcess
+from nodelease.simulation.faults.scheduler import ReplicaProcess
+from nodelease.simulation.faults.store import STORE_MACHINE
+
+# Only "mixed" has faults that may cost a running attempt.
+Profile = Literal["none", "pilot", "scheduler", "mixed"]
+Role = Literal["scheduler", "pilot", "service", "agent"]
+
+DURATIONS_S = (0.1, 1.0, 3.0, 8.0, 30.0)  # Upper bounds of a fault's duration.
+STEP_FAULT_TARGETS = {"pilot": PilotProcess, "scheduler": ReplicaProcess, "mixed": Process}
+
+
+class Injector:
+    def __init__(self, cluster: Cluster, profile: Profile) -> None:
+        self._cluster, self._site = cluster, cluster.site
+        self._loop, self._random = cluster.site.loop, cluster.site.loop.random
+        self._profile = profile
+        self._repairs: dict[Callable[[], None], None] = {}
+        self._faults: list[Callable[[], None]] = []
+        self._mean_interval_s = self._random.choice((0.7, 2.0, 5.0))
+        self._step_fault_probability = 0.0
+
+    def start(self) -> None:
+        site, profile, choose = self._site, self._profile, self._random.choice
+        if profile == "none":
+            return
+        roles: Sequence[Role] = (
+            ("scheduler", "pilot", "service", "agent") if profile == "mixed" else (profile,)
+        )
+        faults: list[Callable[[], None]] = [
+            partial(self._hit_role, action, role) for action in (self._pause, self._crash) for role in roles
+        ]
+        if profile != "pilot":
+            faults += [self._stop_store, self._crash_replicas, self._depose_leader]
+            site.store.delay_probability = choose((0.0, 0.01, 0.1))
+            site.store.loss_probability = choose((0.0, 0.01, 0.1))
+        if profile == "mixed":
+            faults += [self._cut_power, self._isolate_machine, self._split_network, self._block_route]
+            site.network.delay_probability = choose((0.0, 0.01, 0.1))
+            site.network.reset_probability = choose((0.0, 0.002, 0.02))
+            site.network.duplicate_probability = choose((0.0, 0.05))
+            site.slow_exit_probability = choose((0.0, 0.1, 0.5))
+        self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
+        self._step_fault_probability = choose((0.0, 0.01, 0.04))
+        site.on_step = self._hit_step
+        self._schedule_fault()
+
+    def heal(self) -> None:
+        site, network = self._site, self._site.network
+        self._loop.log("faults", "healed")
+        self._faults = []
+        self._step_fault_probability = site.slow_exit_probability = 0.0
+        site.store.delay_probability = site.store.loss_probability = 0.0
+        network.delay_probability = network.reset_probability = network.duplicate_probability = 0.0
+        for repair in list(self._repairs):
+            self._run_repair(repair)
+
+    def _schedule_fault(self) -> None:
+        def inject_fault() -> None:
+            if self._faults:
+                self._random.choice(self._faults)()
+                self._schedule_fault()
+
+        self._loop.call_later(self._random.expovariate(1 / self._mean_interval_s), inject_fault)
+
+    def _schedule_repair(self, kind: str, repair: Callable[[], None]) -> None:
+        self._site.checker.counts[kind] += 1
+        repair = partial(repair)  # Distinct from an equal bound method.
+        self._repairs[repair] = None
+        duration_s = self._random.uniform(0, self._random.choice(DURATIONS_S))
+        self._loop.call_later(duration_s, lambda: self._run_repair(repair))
+
+    def _run_repair(self, repair: Callable[[], None]) -> None:
+        if repair in self._repairs:
+            del self._repairs[repair]
+            repair()
+
+    def _hit_role(self, action: Callable[[Process], None], role: Role) -> None:
+        cluster = self._cluster
+        processes: Sequence[Process]
+        if role == "pilot":
+            processes = cluster.list_pilots()
+        elif role == "scheduler":
+            processes = [replica for replica in cluster.list_replicas() if replica.leader is not None]
+        else:
+            names = SERVICE_HOST_NAMES if role == "service" else cluster.nodes
+            processes = [cluster.daemons[name] for name in names]
+        if processes:
+            action(self._random.choice(processes))
+
+    def _hit_step(self, process: Process) -> None:
+        if isinstance(process, STEP_FAULT_TARGETS[self._profile]) and self._loop.is_drawn(
+            self._step_fault_probability
+        ):
+            self._loop.call_later(0, partial(self._random.choice((self._pause, self._crash)), process))
+
+    def _pause(self, process: Process) -> None:
+        process.pause()
+        self._schedule_repair("pauses", process.resume)
+
+    def _crash(self, process: Process) -> None:
+        process.kill()
+        name = process.machine.name
+        if name in self._cluster.nodes and self._loop.is_drawn(0.3):
+            self._loop.log(name, "lost its run directory")
+            self._site.checker.counts["lost_run_directories"] += 1
+            self._cluster.nodes[name].spool.clear()
+        is_daemon = self._cluster.daemons[name] is process
+        self._schedule_repair("crashes", lambda: self._cluster.start_daemon(name) if is_daemon else None)
+
+    def _crash_replicas(self) -> None:
+        for replica in self._cluster.list_replicas():
+            self._crash(replica)
+
+    def _depose_leader(self) -> None:
+        """Make a follower claim the guard although the leader is healthy."""
+        if followers := [replica for replica in self._cluster.list_replicas() if replica.leader is None]:
+            self._random.choice(followers).suspects_leader = True
+
+    def _stop_store(self) -> None:
+        def start_store() -> None:
+            self._loop.log("faults", "ended a store outage")
+            self._site.store.outage_count -= 1
+
+        self._loop.log("faults", "started a store outage")
+        self._site.store.outage_count += 1
+        self._schedule_repair("store_outages", start_store)
+
+    def _list_machines(self) -> list[str]:
+        return [*self._cluster.machines, STORE_MACHINE]
+
+    def _cut_power(self) -> None:
+        """The peers see no reset, and the machine's clock restarts at 0."""
+        name = self._random.choice(list(self._cluster.machines))
+        self._partition([name], self._list_machines())
+        self._crash(self._cluster.daemons[name])
+        self._cluster.machines[name].reboot()
+
+    def _isolate_machine(self) -> None:
+        self._partition([self._random.choice(list(self._cluster.machines))], self._list_machines())
+
+    def _split_network(self) -> None:
+        names = self._list_machines()
+        side = self._random.sample(names, self._random.randint(1, len(names) // 2))
+        self._partition(side, [name for name in names if name not in side])
+
+    def _block_route(self) -> None:
+        """Cut one role off from another, so that both still reach the rest."""
+        groups = (
+            self._site.replica_names,
+            list(SERVICE_HOST_NAMES),
+            list(self._cluster.nodes),
+            [STORE_MACHINE],
+        )
+        side, other_side = self._random.sample(groups, 2)
+        self._partition(self._random.sample(side, self._random.randint(1, len(side))), other_side)
+
+    def _partition(self, side: list[str], other_side: list[str]) -> None:
+        outgoing = [(source, destination) for source in side for destination in other_side]
+        incoming = [(destination, source) for source, destination in outgoing]
+        routes = self._random.choice((outgoing, incoming, outgoing + incoming, outgoing + incoming))
+        blocked_routes = self._site.network.blocked_routes
+
+        def unblock_routes() -> None:
+            self._loop.log("faults", "ended the partition of", side)
+            blocked_routes.subtract(routes)
+
+        direction = "->" if routes is outgoing else "<-" if routes is incoming else "<->"
+        self._loop.log("faults", "blocked", side, direction, other_side)
+        blocked_routes.update(routes)
+        self._schedule_repair("partitions", unblock_routes)

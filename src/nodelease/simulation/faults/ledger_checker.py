@@ -1,0 +1,96 @@
+"""Checks of what the store has committed against what pilots were told and what runs on the nodes."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
+from nodelease.scheduler.records import NodeRecord, OfferRecord, decode_records
+from nodelease.simulation.faults.event_loop import EventLoop
+from nodelease.simulation.faults.evidence import Execution, ViolationError
+
+GrantKey = tuple[str, int]  # (node, epoch)
+
+
+class LedgerChecker:
+    def __init__(
+        self, loop: EventLoop, counts: Counter[str], occupants: Mapping[str, list[Execution]]
+    ) -> None:
+        self.owners: dict[GrantKey, str] = {}  # Every committed grant.
+        self.return_times_s: dict[GrantKey, float] = {}  # Of loans, in true time.
+        # What allows a loan or a command to end early.
+        self.abandoned_grants: set[GrantKey] = set()  # Released by the pilot, or ended by the agent.
+        self.dead_boot_ids: set[str] = set()
+        self.cancelled_owners: set[str] = set()
+        self._loop, self._counts, self._occupants = loop, counts, occupants
+        self._nodes: dict[str, NodeRecord] = {}
+        self._confirmed_nodes: dict[str, list[str]] = {}  # By offer id, as are the next two.
+        self._accepted_nodes: dict[str, set[str]] = defaultdict(set)
+        self._rescinded_nodes: dict[str, set[str]] = defaultdict(set)
+
+    def record_commit(self, puts: Mapping[str, bytes], cluster_offset_s: float) -> None:
+        """`cluster_offset_s` is the writer's cluster time minus true time."""
+        for record in decode_records(puts):
+            self._loop.log("store", record)
+            if isinstance(record, NodeRecord):
+                self._record_node(record, cluster_offset_s)
+            elif isinstance(record, OfferRecord):
+                self._record_confirmation(record)
+
+    def record_pilot_message(self, message: PilotToScheduler) -> None:
+        if isinstance(message, Release):
+            self.abandoned_grants.update(message.nodes.items())
+        elif isinstance(message, Accept):
+            self._accepted_nodes[message.offer_id].update(message.nodes)
+
+    def record_offer_outcome(self, outcome: OfferOutcome) -> None:
+        confirmed = self._confirmed_nodes.get(outcome.offer_id, [])
+        if outcome.confirmed != confirmed or set(outcome.rescinded).intersection(confirmed):
+            raise ViolationError("offer_outcome", f"a pilot got {outcome}, and the store has {confirmed=}")
+        self._rescinded_nodes[outcome.offer_id].update(outcome.rescinded)
+        self._counts["rescinded_nodes"] += len(outcome.rescinded)
+
+    def _record_confirmation(self, offer: OfferRecord) -> None:
+        accepted, rescinded = self._accepted_nodes[offer.id], self._rescinded_nodes[offer.id]
+        if offer.id in self._confirmed_nodes or not set(offer.confirmed) <= accepted - rescinded:
+            raise ViolationError(
+                "offer_outcome", f"{offer} follows accepted={sorted(accepted)}, rescinded={sorted(rescinded)}"
+            )
+        self._confirmed_nodes[offer.id] = offer.confirmed
+        self._counts["confirmed_nodes"] += len(offer.confirmed)
+
+    def _record_node(self, record: NodeRecord, cluster_offset_s: float) -> None:
+        key, previous = (record.name, record.epoch), self._nodes.get(record.name)
+        self._nodes[record.name] = record
+        if previous is not None:
+            if record.epoch < previous.epoch or (
+                record.epoch == previous.epoch and record.owner != previous.owner
+            ):
+                raise ViolationError("epoch_order", f"{record} follows {previous}")
+            if previous.owner is not None:
+                self._check_firm_ownership(previous, record)
+        if record.owner is not None:
+            self.owners[key] = record.owner
+        if record.loan_id is not None and (previous is None or previous.loan_id != record.loan_id):
+            self._counts["loan_extensions" if key in self.return_times_s else "loaned_nodes"] += 1
+            self.return_times_s[key] = record.end_time_s - cluster_offset_s
+
+    def _check_firm_ownership(self, previous: NodeRecord, record: NodeRecord) -> None:
+        """A loan and a running command keep their end time, unless their owner or their node gives up."""
+        if record.epoch == previous.epoch:
+            end_time_s = record.reclaim_time_s or record.end_time_s
+        else:
+            end_time_s = record.signal_time_s
+        if (
+            end_time_s >= previous.end_time_s
+            or previous.owner in self.cancelled_owners
+            or previous.boot_id in self.dead_boot_ids
+            or (previous.name, previous.epoch) in self.abandoned_grants
+        ):
+            return
+        if previous.loan_id is not None:
+            raise ViolationError("firm_loan", f"{record} follows {previous}")
+        for execution in self._occupants[record.name]:
+            if execution.is_running and not execution.is_task and execution.epoch == previous.epoch:
+                raise ViolationError(
+                    "firm_command", f"{execution} is running, and {record} follows {previous}"
+                )

@@ -1,0 +1,114 @@
+"""A user who keeps one pilot running until its tasks have ended, and then stops it."""
+
+from functools import partial
+
+from nodelease.pilot import submissions, views
+from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.protocol.resources import PilotResize, PilotSpec, PilotState
+from nodelease.protocol.tasks import Submission, Task, TaskSelection, TaskSpec
+from nodelease.scheduler.core import Scheduler
+from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from nodelease.simulation.faults.commands import draw_argv
+from nodelease.simulation.faults.evidence import ViolationError
+
+MAX_BACKLOG_TASKS = 16
+
+
+class PilotUser:
+    def __init__(self, client: Client, spec: PilotSpec, end_time_s: float) -> None:
+        """Tasks are submitted until `end_time_s`."""
+        self._client, self._spec, self._name, self._end_time_s = client, spec, spec.name, end_time_s
+        self._loop, self._random, self._checker = client.loop, client.loop.random, client.site.checker
+        self._secret = self._random.randbytes(16)
+        self._tasks: dict[int, TaskSpec] = {}  # The accepted ones, by id.
+        self._cancelled_ids: set[int] = set()
+        self._unfinished_ids: list[int] = []
+        self._state: PilotState | None = None
+
+    def __repr__(self) -> str:
+        return f"pilot {self._name} is {self._state} with unfinished_ids={self._unfinished_ids}"
+
+    async def run(self) -> None:
+        client = self._client
+        while self._loop.now_s < self._end_time_s or self._unfinished_ids:
+            self._state = await client.call_scheduler(self._get_state)
+            if self._state in (None, "stopping", "ended"):
+                self._state = await client.call_scheduler(self._submit_pilot)
+            if self._loop.now_s < self._end_time_s:
+                await self._send_random_request()
+            await client.sleep(POLL_INTERVAL_S)
+            await self._read_tasks()
+        while self._state != "ended":
+            self._state = await client.call_scheduler(self._stop_pilot)
+            await client.sleep(POLL_INTERVAL_S)
+        await self._read_tasks()
+
+    async def _send_random_request(self) -> None:
+        random, client, draw = self._random, self._client, self._random.random()
+        if not self._tasks or (draw < 0.4 and len(self._unfinished_ids) < MAX_BACKLOG_TASKS):
+            await self._submit_tasks()
+        elif draw > 0.95:
+            task_id = random.choice(list(self._tasks)[-10:])
+            self._cancelled_ids.add(task_id)
+            await client.call_pilot(self._name, partial(_cancel_task, task_id))
+        elif draw > 0.92:
+            resize = PilotResize(max_nodes=random.randint(1, self._spec.node_limit))
+            await client.call_scheduler(
+                lambda s, now_s: s.resize_pilot(s.get_pilot(self._name), resize, now_s)
+            )
+        elif draw > 0.91:
+            await client.call_scheduler(self._stop_pilot)
+
+    async def _submit_tasks(self) -> None:
+        random, task_count = self._random, len(self._tasks)
+        duration_s = random.choice((0.3, 1.5, 4.0, 10.0))
+        specs = [
+            TaskSpec(
+                command=draw_argv(random, f"{self._name}/{task_id}", duration_s * random.uniform(0.5, 1)),
+                estimate_s=random.choice((None, duration_s, duration_s / 4)),
+                retries=random.choice((0, 0, 1)),
+                slots=random.choice((1, 1, 1, 2)),
+            )
+            for task_id in range(task_count + 1, task_count + random.randint(2, 15))
+        ]
+        submission = submissions.validate_submission(Submission(key=str(task_count), tasks=specs))
+        receipt = await self._client.call_pilot(
+            self._name, lambda dispatcher: submissions.submit_tasks(dispatcher.queue, submission)
+        )
+        self._tasks.update(zip((first for first, _ in receipt.id_ranges), specs, strict=True))
+
+    async def _read_tasks(self) -> None:
+        tasks = await self._client.call_pilot(self._name, _list_tasks)
+        if len(tasks) != len(self._tasks):
+            raise ViolationError(
+                "accepted_task", f"{self._name} lists {len(tasks)} tasks and accepted {len(self._tasks)}"
+            )
+        self._unfinished_ids = [task.id for task in tasks if task.state in ("queued", "running")]
+        for task in tasks:
+            spec, is_cancel_requested = self._tasks[task.id], task.id in self._cancelled_ids
+            self._checker.record_task(
+                spec.command[0], task, retries=spec.retries, is_cancel_requested=is_cancel_requested
+            )
+
+    def _submit_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
+        return scheduler.submit_pilot(self._spec, USER, self._secret, now_s).record.state
+
+    def _stop_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
+        pilot = scheduler.get_pilot(self._name)
+        self._checker.ledger.abandoned_grants.update((n.name, n.record.epoch) for n in pilot.nodes.values())
+        scheduler.stop_pilot(pilot, now_s)
+        return pilot.record.state
+
+    def _get_state(self, scheduler: Scheduler, now_s: float) -> PilotState:
+        return scheduler.get_pilot(self._name).record.state
+
+
+def _cancel_task(task_id: int, dispatcher: Dispatcher) -> None:
+    if task_id < dispatcher.queue.next_id:  # Otherwise this incarnation is replaced, and cannot respond.
+        selection = TaskSelection(id_ranges=[(task_id, task_id)])
+        for record in submissions.plan_cancellation(dispatcher.queue, selection):
+            dispatcher.cancel_tasks(record)
+
+
+def _list_tasks(dispatcher: Dispatcher) -> list[Task]:
+    return views.list_tasks(dispatcher.queue, 0, dispatcher.queue.next_id, None).tasks

@@ -1,0 +1,65 @@
+"""A user who submits one urgent request or batch job, and follows it until it has ended."""
+
+import math
+from functools import partial
+
+from msgspec.structs import replace
+
+from nodelease.protocol.clock import MAX_CLOCK_DRIFT
+from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.resources import JobSpec, Principal, Run, UrgentSpec
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+
+CANCEL_PROBABILITY = 0.01  # For each poll, as is the next.
+EXTEND_PROBABILITY = 0.06
+EXTENSION_S = 5.0
+
+
+class RunUser:
+    def __init__(self, client: Client, spec: UrgentSpec | JobSpec, end_time_s: float) -> None:
+        """The run may be cancelled or extended until `end_time_s`."""
+        self.spec = spec
+        self.owner = format_owner("urgent" if isinstance(spec, UrgentSpec) else "job", spec.id)
+        self.min_node_count = (spec.min_nodes if isinstance(spec, UrgentSpec) else None) or spec.nodes
+        self.response: Run | None = None  # The latest.
+        self.sent_time_s = self.ended_time_s = math.inf
+        self._client, self._end_time_s = client, end_time_s
+        self._loop, self._checker = client.loop, client.site.checker
+
+    def __repr__(self) -> str:
+        return f"{self.owner} is {self.response and self.response.state}"
+
+    async def run(self) -> None:
+        self.sent_time_s = self._loop.now_s
+        if isinstance(self.spec, UrgentSpec):
+            budget_s = self.spec.deadline_s * (1 + MAX_CLOCK_DRIFT)
+            self._checker.deadlines_s[self.owner] = self.sent_time_s + budget_s
+            cluster_time_s = await self._client.call_scheduler(lambda _, now_s: now_s) or 0.0
+            elapsed_s = (self._loop.now_s - self.sent_time_s) * (1 + MAX_CLOCK_DRIFT)
+            self.spec = replace(self.spec, sent_cluster_time_s=cluster_time_s - elapsed_s)
+        await self.resubmit_run()
+        while self.response is None or self.response.state in ("queued", "starting", "running"):
+            await self._client.sleep(POLL_INTERVAL_S)
+            await self.resubmit_run()
+        self.ended_time_s = self._loop.now_s
+
+    async def resubmit_run(self) -> None:
+        """Send the request again, which must return the same run, and check the response."""
+        draw = self._loop.random.random() if self._loop.now_s < self._end_time_s else 1.0
+        if (run := await self._client.call_scheduler(partial(self._serve_request, draw))) is not None:
+            self.response = run
+            self._checker.record_answer(self.owner, run, self.min_node_count)
+
+    def _serve_request(self, draw: float, scheduler: Scheduler, now_s: float) -> Run:
+        if isinstance(self.spec, UrgentSpec):
+            run = scheduler.request_urgent(self.spec, Principal(USER, "urgent"), now_s)
+        else:  # An extended job has another specification.
+            run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(self.spec, USER, now_s)
+        if draw < CANCEL_PROBABILITY:
+            self._checker.ledger.cancelled_owners.add(self.owner)
+            scheduler.cancel_run(run, now_s)
+        elif draw < CANCEL_PROBABILITY + EXTEND_PROBABILITY and run.record.state == "running":
+            scheduler.extend_run(run, run.record.spec.walltime_s + EXTENSION_S, now_s)
+        return LedgerView(scheduler.ledger, 0.0).build_run(run)

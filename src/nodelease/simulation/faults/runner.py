@@ -1,0 +1,103 @@
+"""Runs one seed: faults under load, then healing until every user has finished."""
+
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from nodelease.config import Policy, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.simulation.faults.checker import Checker
+from nodelease.simulation.faults.cluster import Cluster
+from nodelease.simulation.faults.event_loop import EventLoop
+from nodelease.simulation.faults.evidence import ViolationError
+from nodelease.simulation.faults.injector import Injector, Profile
+from nodelease.simulation.faults.network import Network
+from nodelease.simulation.faults.site import Site
+from nodelease.simulation.faults.store import Store
+from nodelease.simulation.faults.workload import Workload
+
+STARTUP_S = 1.0
+HEAL_TIME_S = 40.0
+SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
+LIVENESS_TIMEOUT_S = 600.0
+PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
+
+
+@dataclass(frozen=True)
+class SeedResult:
+    seed: int
+    profile: Profile
+    failed_check: str | None
+    detail: str
+    duration_s: float  # In virtual time.
+    counts: Counter[str]
+
+
+def _create_config(loop: EventLoop, profile: Profile) -> SiteConfig:
+    """Leases are shorter than the defaults, so that they expire during the faults of one seed."""
+    timeouts = Timeouts(
+        heartbeat_interval_s=1.0,
+        node_timeout_s=3.0,
+        node_lease_s=6.0,
+        lease_margin_s=4.0,
+        pilot_lease_s=3.0,
+        outage_limit_s=loop.random.choice((4.0, 15.0)) if profile == "mixed" else 600.0,
+    )
+    policy = Policy(
+        urgent_headroom_nodes=loop.random.choice((0, 0, 1)),
+        reclaim_grace_s=loop.random.choice((0.0, 3.0)),
+        idle_release_s=loop.random.choice((2.0, 60.0)),
+        min_loan_s=1.0,
+    )
+    return SiteConfig(
+        store=[],
+        scheduler=[SchedulerReplica(f"scheduler{number}", "", "") for number in (1, 2, 3)],
+        tls_directory="tls",
+        output_directory="output",
+        timeouts=timeouts,
+        policy=policy,
+    )
+
+
+def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> SeedResult:
+    loop = EventLoop(seed, write_trace)
+    profile = loop.random.choices(list(PROFILE_WEIGHTS), list(PROFILE_WEIGHTS.values()))[0]
+    config, network = _create_config(loop, profile), Network(loop)
+    loop.log("faults", profile, config.timeouts, config.policy)
+    checker = Checker(loop, config.timeouts, allows_lost_attempts=profile == "mixed")
+    failed_check, detail = None, ""
+    try:
+        _run_phases(
+            Cluster(Site(config, loop, network, Store(network), checker), loop.random.randint(4, 7)), profile
+        )
+    except ViolationError as error:
+        failed_check, detail = error.check, str(error)
+    except Exception:
+        failed_check, detail = "no_exception", f"no_exception: {traceback.format_exc(limit=-6)}"
+    checker.counts["events"] = loop.event_count
+    return SeedResult(seed, profile, failed_check, detail, loop.now_s, checker.counts)
+
+
+def _run_phases(cluster: Cluster, profile: Profile) -> None:
+    loop = cluster.site.loop
+    workload, injector = Workload(cluster, HEAL_TIME_S), Injector(cluster, profile)
+    loop.run_until(STARTUP_S)
+    workload.start()
+    injector.start()
+    loop.run_until(HEAL_TIME_S)
+    injector.heal()
+    loop.run_until(HEAL_TIME_S + SETTLING_S)
+    _wait_for_users(loop, workload)
+    if profile in ("none", "pilot"):
+        workload.check_feasible_requests()
+    workload.start_final_check()
+    _wait_for_users(loop, workload)
+
+
+def _wait_for_users(loop: EventLoop, workload: Workload) -> None:
+    while workload.active_users:
+        if loop.now_s > HEAL_TIME_S + LIVENESS_TIMEOUT_S:
+            raise ViolationError(
+                "liveness", f"{LIVENESS_TIMEOUT_S=} after healing, users wait: {workload.active_users}"
+            )
+        loop.run_until(loop.now_s + 1.0)

@@ -1,0 +1,26 @@
+"""What the simulated processes of one seed share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from nodelease.config import SiteConfig
+from nodelease.simulation.faults.checker import Checker
+from nodelease.simulation.faults.event_loop import EventLoop, Process
+from nodelease.simulation.faults.network import Network
+from nodelease.simulation.faults.store import Store
+
+
+@dataclass
+class Site:
+    config: SiteConfig
+    loop: EventLoop
+    network: Network
+    store: Store
+    checker: Checker
+    # Called around each commit with records and each effect on a containment, so that a fault can hit it.
+    on_step: Callable[[Process], None] = lambda _: None
+    slow_exit_probability: float = 0.0  # Of a process that outlives SIGKILL by seconds.
+
+    @property
+    def replica_names(self) -> list[str]:
+        return [replica.name for replica in self.config.scheduler]

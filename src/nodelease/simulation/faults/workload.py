@@ -1,0 +1,149 @@
+"""Draws the users of one seed, and checks the promises that depend on all of them."""
+
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from nodelease.protocol.message import Command
+from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
+from nodelease.scheduler.runs import CANCEL_NOTICE_S
+from nodelease.simulation.faults.client import Client
+from nodelease.simulation.faults.cluster import Cluster
+from nodelease.simulation.faults.commands import Program, draw_argv
+from nodelease.simulation.faults.evidence import ViolationError
+from nodelease.simulation.faults.pilot_user import PilotUser
+from nodelease.simulation.faults.run_user import RunUser
+
+UserFunction = Callable[[], Coroutine[Any, None, None]]
+
+MIN_FEASIBLE_DEADLINE_S = 2.0
+
+
+class Workload:
+    def __init__(self, cluster: Cluster, end_time_s: float) -> None:
+        """New work is submitted until `end_time_s`."""
+        self.active_users: list[object] = []
+        self._cluster, self._client = cluster, Client(cluster)
+        self._loop, self._random = cluster.site.loop, cluster.site.loop.random
+        self._end_time_s = end_time_s
+        self._node_count = len(cluster.nodes)
+        self._run_users: list[RunUser] = []
+        self._protected_node_count = 0  # Pilots' minimums, and the node that is drained.
+
+    def start(self) -> None:
+        random, span_s = self._random, self._end_time_s - self._loop.now_s
+        needs_loans = self._loop.is_drawn(0.5)
+        for index in range(random.randint(1, 3)):
+            self._add_pilot(f"p{index}", random.uniform(0, 0.5 if needs_loans else 3))
+        for index in range(random.randint(1, 3 if needs_loans else 10)):
+            self._add_urgent_request(f"u{index}", random.uniform(0, span_s))
+        for index in range(random.choice((0, 0, 1, 2, 4))):
+            node_count = random.randint(1, self._node_count)
+            self._add_job(f"j{index}", random.uniform(0, span_s), node_count, random.uniform(3, 25))
+        if needs_loans:  # The nodes that wait for the large job are lent until the small one has ended.
+            self._add_job("small", 0.0, 1, random.uniform(10, 35))
+            self._add_job("large", 0.6, self._node_count - random.randint(0, 2), 3.0)
+        if self._loop.is_drawn(0.3):
+            self._protected_node_count += 1
+            self._start_user("drain", random.uniform(0, span_s), self._drain_node)
+
+    def start_final_check(self) -> None:
+        self._start_user("final check", 0.0, self._check_idle_cluster)
+
+    def check_feasible_requests(self) -> None:
+        """With healthy schedulers and nodes, a request is granted if all competing work leaves it room."""
+        checker = self._cluster.site.checker
+        for user in self._run_users:
+            spec, response = user.spec, user.response
+            if not isinstance(spec, UrgentSpec) or spec.deadline_s < MIN_FEASIBLE_DEADLINE_S:
+                continue
+            held_count = self._protected_node_count + sum(
+                other.spec.nodes
+                for other in self._run_users
+                if other is not user
+                and other.sent_time_s < user.sent_time_s + spec.deadline_s
+                and other.ended_time_s + CANCEL_NOTICE_S > user.sent_time_s
+            )
+            loans = checker.ledger.return_times_s.items()
+            held_count += len(
+                {node for (node, _), return_time_s in loans if return_time_s > user.sent_time_s}
+            )
+            if spec.nodes + held_count <= self._node_count and response and response.state != "cancelled":
+                checker.counts["feasible_requests"] += 1
+                ranks = [rank for rank in response.ranks if rank.state != "not_started"]
+                if len(ranks) < spec.nodes:
+                    raise ViolationError("feasible_request", f"{spec} with {held_count=} ended as {response}")
+
+    def _start_user(self, user: object, delay_s: float, run_user: UserFunction) -> None:
+        async def run_and_finish() -> None:
+            await self._client.sleep(delay_s)
+            await run_user()
+            self.active_users.remove(user)
+
+        self.active_users.append(user)
+        self._client.start_task(run_and_finish())
+
+    def _add_pilot(self, name: str, delay_s: float) -> None:
+        random = self._random
+        node_count = random.choice((1, random.randint(1, self._node_count // 2)))
+        spec = PilotSpec(
+            name=name,
+            nodes=node_count,
+            min_nodes=random.choice((0, 0, 1)),
+            max_nodes=random.choice((node_count, self._node_count, self._node_count)),
+            walltime_s=random.choice((random.uniform(12, 40), 3600.0)),
+            notice_s=random.choice((0.0, 0.3, 2.0)),
+        )
+        self._protected_node_count += spec.min_nodes
+        user = PilotUser(self._client, spec, self._end_time_s)
+        self._start_user(user, delay_s, user.run)
+
+    def _add_urgent_request(self, name: str, delay_s: float) -> None:
+        random = self._random
+        deadline_s = random.choice((0.5, 2.0, 5.0, 10.0))
+        spec = UrgentSpec(
+            id=name,
+            nodes=random.randint(1, random.choice((self._node_count, self._node_count // 2))),
+            min_nodes=random.choice((None, None, 1)),
+            deadline_s=deadline_s,
+            grace_s=random.choice((None, 0.0, deadline_s)),
+            start_after_s=random.choice((0.0, 0.0, deadline_s / 2)),
+            walltime_s=random.uniform(2, 12),
+            command=Command(draw_argv(random, f"urgent:{name}", random.uniform(0, 6))),
+        )
+        self._add_run(spec, delay_s)
+
+    def _add_job(self, name: str, delay_s: float, node_count: int, walltime_s: float) -> None:
+        argv = draw_argv(self._random, f"job:{name}", walltime_s * self._random.uniform(0.5, 1.2))
+        self._add_run(
+            JobSpec(id=name, nodes=node_count, walltime_s=walltime_s, command=Command(argv)), delay_s
+        )
+
+    def _add_run(self, spec: UrgentSpec | JobSpec, delay_s: float) -> None:
+        user = RunUser(self._client, spec, self._end_time_s)
+        self._run_users.append(user)
+        self._start_user(user, delay_s, user.run)
+
+    async def _drain_node(self) -> None:
+        selection = NodeSelection(nodes=[self._random.choice(list(self._cluster.nodes))], grace_s=1.0)
+        await self._client.call_scheduler(lambda scheduler, now_s: scheduler.drain_nodes(selection, now_s))
+        await self._client.sleep(self._random.uniform(0, 10))
+        await self._resume_nodes()
+
+    async def _resume_nodes(self) -> None:
+        selection = NodeSelection(nodes=list(self._cluster.nodes))
+        await self._client.call_scheduler(lambda scheduler, now_s: scheduler.resume_nodes(selection, now_s))
+
+    async def _check_idle_cluster(self) -> None:
+        """Read every answer once more, and run a command on every node."""
+        for user in self._run_users:
+            await user.resubmit_run()
+        await self._resume_nodes()  # A delayed retry of the drain may have arrived after its resumption.
+        command = Command(Program("urgent:final", 0.1).format_argv())
+        spec = UrgentSpec(id="final", nodes=self._node_count, deadline_s=10, walltime_s=10, command=command)
+        user = RunUser(self._client, spec, 0.0)
+        await user.run()
+        if user.response is None or user.response.state != "succeeded":
+            raise ViolationError("liveness", f"a request for every idle node ended as {user.response}")
+        for pilot in self._cluster.list_pilots():
+            if offer_ids := sorted(pilot.unanswered_offer_ids):
+                raise ViolationError("liveness", f"{pilot.name} has no outcome for {offer_ids=}")

@@ -1,0 +1,61 @@
+import os
+import subprocess
+import sys
+from collections import Counter
+
+import pytest
+
+from nodelease.simulation.faults.runner import run_seed
+
+
+@pytest.mark.parametrize("first_seed", range(0, 24, 6))
+def test_every_promise_holds(first_seed):
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + 6)]
+    assert [(result.seed, result.detail) for result in results if result.failed_check] == []
+
+
+def test_seeds_reach_every_kind_of_fault_and_work():
+    expected_names = {
+        *("crashes", "pauses", "partitions", "store_outages", "lost_run_directories"),
+        *("loaned_nodes", "loan_extensions", "rescinded_nodes", "granted_runs", "refused_runs"),
+        *("reclaimed_processes", "lost_processes", "succeeded_tasks", "failed_tasks", "cancelled_tasks"),
+        "feasible_requests",
+    }
+    counts = Counter()
+    for seed in range(200):
+        counts += run_seed(seed).counts
+        if expected_names <= counts.keys():
+            break
+    assert expected_names - counts.keys() == set()
+
+
+def run_command(*arguments, hash_seed="0"):
+    return subprocess.run(
+        [sys.executable, "-m", "nodelease.simulation.faults", *arguments],
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+
+def test_trace_is_independent_of_hash_seed():
+    first, second = (run_command("--trace", "0", hash_seed=hash_seed) for hash_seed in ("1", "2"))
+    assert (first.returncode, first.stderr) == (0, "")
+    assert "Launch(" in first.stdout
+    assert first.stdout.splitlines() == second.stdout.splitlines()
+
+
+def test_tracing_does_not_change_the_run():
+    assert run_seed(1, lambda _: None) == run_seed(1)
+
+
+def test_command_runs_seeds_in_parallel():
+    result = run_command("--seeds", "2", "--jobs", "2", "--first-seed", "100")
+    assert (result.returncode, result.stdout.splitlines()[-1]) == (0, "0 of 2 seeds failed")
+
+
+def test_command_rejects_invalid_seed_count():
+    result = run_command("--seeds", "0")
+    assert result.returncode == 2
+    assert "--seeds: '0' is not a positive integer" in result.stderr

@@ -1,0 +1,178 @@
+"""Each test plants one bug, and expects the fault simulator to report the promise that the bug breaks."""
+
+import math
+from dataclasses import replace as replace_fields
+
+import pytest
+from msgspec.structs import replace
+
+from nodelease.agent.fence import Fence
+from nodelease.agent.ownership import Ownership
+from nodelease.allocation.negotiator import Negotiator
+from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.protocol.allocation import OfferOutcome
+from nodelease.protocol.node import RenewNode
+from nodelease.scheduler import handoff
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.ledger import Ledger
+from nodelease.simulation.faults import runner
+from nodelease.simulation.faults.agent import AgentProcess
+from nodelease.simulation.faults.pilot import PilotProcess
+from nodelease.simulation.faults.scheduler import SimulatedLeader
+from nodelease.simulation.faults.store import Writer
+
+MAX_SEED_COUNT = 300
+
+
+def wrap_function(monkeypatch, target, name, wrapper):
+    """Replace `target.name` by `wrapper`, whose first argument is the original function."""
+    original = getattr(target, name)
+    monkeypatch.setattr(target, name, lambda *args, **kwargs: wrapper(original, *args, **kwargs))
+
+
+def grant_before_clean(monkeypatch):
+    """The scheduler takes a draining node for a clean one, and the agent applies its Grant."""
+
+    def is_fenced(node):
+        return node.report is not None and node.report.epoch == node.record.epoch and not node.record.owner
+
+    def apply_grant(original, fence, grant, now_s):
+        if grant.epoch > fence.epoch:
+            fence._ownership = None
+        original(fence, grant, now_s)
+
+    monkeypatch.setattr(Node, "is_clean", property(is_fenced))
+    wrap_function(monkeypatch, Fence, "_apply_grant", apply_grant)
+
+
+def ignore_processes_of_previous_agent(monkeypatch):
+    async def return_at_once(agent):
+        pass
+
+    monkeypatch.setattr(AgentProcess, "wait_for_predecessor", return_at_once)
+
+
+def send_before_commit(monkeypatch, is_early):
+    async def publish_output(original, leader, output, *, needs_commit):
+        early = [item for item in output.messages if is_early(item[2])]
+        late = [item for item in output.messages if not is_early(item[2])]
+        leader.replica.peers.deliver(replace_fields(output, messages=early, fenced_pilots=[]))
+        await original(leader, replace_fields(output, messages=late), needs_commit=needs_commit)
+
+    wrap_function(monkeypatch, SimulatedLeader, "publish_output", publish_output)
+
+
+def grant_before_commit(monkeypatch):
+    send_before_commit(monkeypatch, lambda message: getattr(message, "rank_command", None) is not None)
+
+
+def confirm_before_commit(monkeypatch):
+    send_before_commit(monkeypatch, lambda message: isinstance(message, OfferOutcome))
+
+
+def write_without_guard(monkeypatch):
+    monkeypatch.setattr(Writer, "is_guard_held", lambda writer, guard: True)
+
+
+def acknowledge_tasks_before_commit(monkeypatch):
+    monkeypatch.setattr(PilotProcess, "call_after_commit", lambda pilot, dispatcher, callback: callback())
+
+
+def requeue_attempts_on_disconnect(monkeypatch):
+    def handle_connection(original, dispatcher, node, *, is_open):
+        original(dispatcher, node, is_open=is_open)
+        if not is_open and node in dispatcher.granted_sessions:
+            session = dispatcher.granted_sessions[node]
+            for attempt in list(session.attempts.values()):
+                dispatcher._withdraw_attempt(session, attempt.task, attempt.started_at_s)
+
+    wrap_function(monkeypatch, Dispatcher, "handle_connection", handle_connection)
+
+
+def count_exit_after_sigterm_as_result(monkeypatch):
+    def record_outcomes(original, dispatcher, node, outcomes, now_s):
+        outcomes = [replace(o, kind="exited") if o.exit_code == 0 else o for o in outcomes]
+        original(dispatcher, node, outcomes, now_s)
+
+    wrap_function(monkeypatch, Dispatcher, "_record_outcomes", record_outcomes)
+
+
+def omit_start_deadline(monkeypatch):
+    monkeypatch.setattr(Ledger, "get_start_by_time", lambda ledger, run: math.inf)
+
+
+def omit_return_margin(monkeypatch):
+    """The agent leaves the end of a loan to the scheduler's Revoke."""
+
+    def create_ownership(original, ownership, grant, name, node, return_margin_s):
+        original(ownership, grant, name, node, -60.0)
+
+    wrap_function(monkeypatch, Ownership, "__init__", create_ownership)
+
+
+def recall_loan_early(monkeypatch):
+    def set_node_timer(original, ledger, node, pilot):
+        original(ledger, node, pilot)
+        if node.record.loan_id is not None:
+            time_s = node.record.end_time_s - 2.0
+            ledger.set_timer(f"node/{node.name}", time_s, lambda: ledger.fence_node(node, ledger.now_s))
+
+    wrap_function(monkeypatch, Ledger, "set_node_timer", set_node_timer)
+
+
+def renew_node_leases_only_from_pilot(monkeypatch):
+    def send(original, ledger, role, name, message):
+        if not isinstance(message, RenewNode):
+            original(ledger, role, name, message)
+
+    wrap_function(monkeypatch, Ledger, "send", send)
+
+
+def refuse_when_victims_need_time(monkeypatch):
+    def select_nodes(original, *args):
+        selection = original(*args)
+        selection.nodes = [node for node in selection.nodes if node.record.owner is None]
+        return selection
+
+    wrap_function(monkeypatch, handoff, "select_nodes", select_nodes)
+
+
+def never_report_settled_queue(monkeypatch):
+    wrap_function(
+        monkeypatch,
+        Negotiator,
+        "_get_progress",
+        lambda original, negotiator: original(negotiator)._replace(is_settled=False),
+    )
+
+
+CASES = [  # (plant_bug, profile, expected_checks)
+    (grant_before_clean, "mixed", {"one_owner"}),
+    (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
+    (grant_before_commit, "scheduler", {"committed_grant"}),
+    (confirm_before_commit, "scheduler", {"offer_outcome"}),
+    (write_without_guard, "scheduler", {"epoch_order", "committed_grant", "final_answer", "offer_outcome"}),
+    (write_without_guard, "pilot", {"accepted_task", "one_result", "one_attempt"}),
+    (acknowledge_tasks_before_commit, "pilot", {"accepted_task", "one_result"}),
+    (requeue_attempts_on_disconnect, "mixed", {"one_attempt"}),
+    (count_exit_after_sigterm_as_result, "none", {"true_result"}),
+    (omit_start_deadline, "scheduler", {"start_deadline"}),
+    (omit_return_margin, "scheduler", {"loan_return"}),
+    (recall_loan_early, "none", {"firm_loan"}),
+    (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
+    (refuse_when_victims_need_time, "none", {"feasible_request"}),
+    (never_report_settled_queue, "none", {"liveness"}),
+]
+
+
+@pytest.mark.parametrize(("plant_bug", "profile", "expected_checks"), CASES)
+def test_simulator_catches_planted_bug(plant_bug, profile, expected_checks, monkeypatch):
+    monkeypatch.setattr(runner, "PROFILE_WEIGHTS", {profile: 1})
+    with monkeypatch.context() as bug_patch:
+        plant_bug(bug_patch)
+        results = map(runner.run_seed, range(MAX_SEED_COUNT))
+        failure = next((result for result in results if result.failed_check in expected_checks), None)
+        assert failure is not None
+        print(f"caught by seed {failure.seed}: {failure.detail}")
+        assert runner.run_seed(failure.seed) == failure
+    assert runner.run_seed(failure.seed).failed_check is None
