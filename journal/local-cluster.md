@@ -23,7 +23,7 @@ variable marks the processes too.
 
 **The agents share one session.** With autogroup scheduling the kernel divides the CPU between sessions, so
 1,000 sessions would leave the scheduler's leader 0.1% of a saturated machine. This is reasoning: a session for
-each agent was not measured. With one session the leader kept its first term in both runs below.
+each agent was not measured. With one session the leader kept its first term in all runs below.
 
 **`client.toml` appears last.** A first `up` that fails deletes its data, which is safe only if no client can
 have submitted anything.
@@ -38,9 +38,10 @@ signal until the process is gone: 300 of 300 kills.
 ## Measurements
 
 1,000 nodes of 7 slots, three replicas, real processes (3,008 in all), one run each. Other clusters shared the
-machine, at a load average of 140 to 840 on 32 cores, so these are upper bounds.
+machine, at a load average of 140 to 980 on 32 cores, so these are upper bounds.
 
 | Cores | `up` | `ps` | `down` | Agent PSS, 2 samples |
 | --- | --- | --- | --- | --- |
 | 32 | 26 s | 1.4 s | 3.3 s | 5.2 MiB |
 | 2, by `taskset` | 88 s | 1.8 s | 8.2 s | 5.2 MiB |
+| 32, as uid 65534 | 49 s | 2.4 s | 8.6 s | 5.2 MiB |
