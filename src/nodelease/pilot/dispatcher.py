@@ -112,6 +112,7 @@ class Dispatcher:
     ) -> None:
         """`grants` are the nodes of `allocation` that are not being released."""
         self._clock_offset_s = clock_offset_s
+        self._placement.notice_s = allocation.spec.notice_s
         self.is_active = allocation.phase == "active"
         if not self.is_active:
             grants = {}

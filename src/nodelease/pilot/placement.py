@@ -12,6 +12,7 @@ LAUNCH_OVERHEAD_S = 0.15
 
 class Placement:
     def __init__(self, queue: TaskQueue, return_margin_s: float) -> None:
+        self.notice_s = 0.0  # A reclaimed node's tasks are signalled this long before its reclaim time.
         self._queue = queue
         self._return_margin_s = return_margin_s
         # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
@@ -50,7 +51,7 @@ class Placement:
         # On a reclaimed node, a launch only fills a slot that would idle until the node is empty anyway.
         return (
             is_reliable
-            and end_s + clock_offset_s <= grant.reclaim_time_s
+            and end_s + clock_offset_s <= grant.reclaim_time_s - self.notice_s
             and end_s <= self._predict_empty_time_s(session)
         )
 
