@@ -77,6 +77,10 @@ DEFECTS = {  # Test ID: (inject_defect, expected_kind)
         lambda run: run.records.append(create_record("signal", 19, "n2", PILOT, 1, 1)),
         "wrong_result",
     ),
+    "output_of_killed_attempt": (
+        lambda run: run.history.task_outputs.update({(PILOT, 2): b"result pilot:a 2 1\n"}),
+        "wrong_result",
+    ),
     "wrong_exit_code": (lambda run: setattr(run.tasks[0], "exit_code", 3), "wrong_result"),
     "completed_task_repeated": (repeat_completed_task, "repeated_task"),
     "late_answer": (lambda run: setattr(run.call, "answered_at_s", 15.5), "unanswered_request"),

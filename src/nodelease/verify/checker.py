@@ -137,6 +137,9 @@ def _check_result(owner: str, task: Task, attempts: list[Execution], history: Hi
         or not len(attempts) <= task.attempt_count <= last.attempt
     ):
         yield Violation("wrong_result", f"{owner} recorded {task}, but its last attempt is {last}")
+    output = history.task_outputs.get((owner, task.id))
+    if output not in (None, f"result {owner} {task.id} {last.attempt}\n".encode()):
+        yield Violation("wrong_result", f"{owner} recorded {output=}, but the last attempt is {last}")
     if len({attempt.attempt for attempt in attempts}) < len(attempts):
         yield Violation("repeated_task", f"an attempt number was started twice: {attempts}")
     for attempt in earlier_attempts:

@@ -53,6 +53,7 @@ class History:
     accepted_task_ids: dict[str, list[int]] = field(default_factory=dict)  # By owner.
     # By owner: every listing of its tasks, oldest first. The last is taken after all tasks have ended.
     task_listings: dict[str, list[list[Task]]] = field(default_factory=dict)
+    task_outputs: dict[tuple[str, int], bytes] = field(default_factory=dict)  # Of a sample of the tasks.
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     loaned_nodes: dict[tuple[str, int], LoanedNode] = field(default_factory=dict)  # By node and epoch.
     interruptions: list[Interruption] = field(default_factory=list)

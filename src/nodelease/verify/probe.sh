@@ -8,7 +8,7 @@ read -r started_at_s _ </proc/uptime
 node_directory=$directory/nodes/$NODELEASE_NODE
 ownership=$owner@$NODELEASE_EPOCH
 task_id=${NODELEASE_TASK_ID:--1}
-export PATH=$PATH:/usr/bin:/bin
+export PATH=/usr/bin:/bin:$PATH LC_ALL=C
 umask 0
 
 write_record() { # KIND [DETAIL] [TIME_S]

@@ -1,6 +1,8 @@
 """A local cluster that exists for one run."""
 
 import contextlib
+import os
+import shutil
 import signal
 import tempfile
 from collections.abc import Iterator
@@ -10,6 +12,8 @@ from typing import Any
 from nodelease.local.cluster import LocalCluster
 
 _EXIT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_MEMORY_DIRECTORY = "/dev/shm"
+_MIN_FREE_BYTES = 2**30
 
 
 @contextlib.contextmanager
@@ -33,8 +37,18 @@ def start_temporary_cluster(
         for signal_number in _EXIT_SIGNALS:
             stack.callback(signal.signal, signal_number, signal.signal(signal_number, raise_interrupt))
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="nodelease-")))
+        evidence_parent = stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="nodelease-", dir=_find_memory_directory() or directory)
+        )
         cluster = stack.enter_context(
             LocalCluster.create(directory / "cluster", node_count, slots, **options)
         )
         stack.callback(ignore_signals)
-        yield cluster, directory / "evidence"
+        yield cluster, Path(evidence_parent, "evidence")
+
+
+def _find_memory_directory() -> str | None:
+    """Return a directory in which the probes' writes do not add to the store's file system journal."""
+    if os.access(_MEMORY_DIRECTORY, os.W_OK) and shutil.disk_usage(_MEMORY_DIRECTORY).free > _MIN_FREE_BYTES:
+        return _MEMORY_DIRECTORY
+    return None

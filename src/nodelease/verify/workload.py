@@ -1,6 +1,7 @@
 """The workload that the demo, the benchmarks and the tests share. It uses only the SDK."""
 
 import contextlib
+import heapq
 import random
 import threading
 from collections.abc import Iterator, Mapping
@@ -21,6 +22,7 @@ from nodelease.verify.waiting import start_thread, wait_until
 
 CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
 FEED_INTERVAL_S = 0.2
+OUTPUT_SAMPLE_SIZE = 10  # For each pilot.
 VARIANT_WEIGHTS: Mapping[Variant, float] = {
     "plain": 0.75,
     "ignores_sigterm": 0.08,
@@ -168,6 +170,7 @@ class Workload:
             with contextlib.suppress(WaitTimeoutError):  # The checker reports each unfinished task.
                 self.client.wait_for_tasks(pilot, timeout_s=max(deadline_s - read_clock_s(), 0.1))
         self.record_task_listings()
+        self._record_task_outputs()
         for call in self.history.urgent_calls:
             try:
                 call.final_status = self.client.get_urgent(call.id).status
@@ -177,6 +180,18 @@ class Workload:
         if self._loan_observer is not None:
             self._loan_observer.result()
         return check_gate(self.evidence, self.history)
+
+    def _record_task_outputs(self) -> None:
+        """Read the output of the ended tasks with the most attempts."""
+        for pilot in self.pilots:
+            owner = format_owner("pilot", pilot)
+            tasks = [
+                task
+                for task in self.history.task_listings[owner][-1]
+                if task.state in ("succeeded", "failed")
+            ]
+            for task in heapq.nlargest(OUTPUT_SAMPLE_SIZE, tasks, key=lambda task: task.attempt_count):
+                self.history.task_outputs[owner, task.id] = self.client.read_task_logs(pilot, task.id)
 
     def _raise_feeder_errors(self) -> None:
         for feeder in self._feeders:
