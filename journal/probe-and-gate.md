@@ -35,4 +35,5 @@ records is a second, independent check. Locks are per epoch, not per owner, so A
   probed or timed out. A refusal within 50 ms cannot know that, so the test requires the exact count after
   `node_timeout_s`.
 - The fault tests found one scheduler bug. An intent with grace 0 that was sent as the store lost its quorum
-  committed 40 s later, and the next leader refused the request but still revoked its 32 nodes.
+  committed 40 s later, and the next leader refused the request but still revoked its 32 nodes. The scheduler
+  now confirms a store round trip before it writes an intent, and the unchanged test passes.

@@ -36,7 +36,12 @@ class Run:
         self.tasks = [Task(1, "succeeded", 0, 1, "n2"), Task(2, "succeeded", 0, 2, "n1")]
         self.call = UrgentCall("u", 1, 5, 10, 11, "granted", ["n1"], 1, final_status="granted")
         self.loan = LoanedNode("n2", PILOT, 1, 25, False)
-        self.history = History({PILOT: [1, 2]}, {PILOT: [self.tasks]}, [self.call], {("n2", 1): self.loan})
+        self.history = History(
+            {PILOT: [1, 2]},
+            {PILOT: [self.tasks]},
+            urgent_calls=[self.call],
+            loaned_nodes={("n2", 1): self.loan},
+        )
 
     def create_evidence(self, directory):
         evidence = Evidence(directory / "evidence", ["n1", "n2"])
