@@ -26,6 +26,7 @@ from nodelease.transport.endpoints import split_address
 from nodelease.transport.tls import Identity, create_context
 
 MAX_BODY_BYTES = 256 * 2**20
+PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
 
 ValueT = TypeVar("ValueT")
 DefaultT = TypeVar("DefaultT")
@@ -130,6 +131,8 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
 
 @web.middleware
 async def _authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if (request.match_info.route.name or "").startswith(PUBLIC_ROUTE_PREFIX):
+        return await handler(request)
     scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not secret.strip():
         raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")

@@ -205,6 +205,17 @@ class Status(Struct, kw_only=True):
     task_counts: dict[str, int]
 
 
+class Overview(Struct):
+    """What the dashboard shows. Its pilots and runs have no node lists."""
+
+    status: Status
+    nodes: list[tuple[str, NodeState, str | None, bool]]  # (name, state, owner, is a loan)
+    pilots: list[Pilot]  # Those that have not ended.
+    requests: list[Run]  # The newest, as are the jobs.
+    jobs: list[Run]
+    loans: list[Loan]
+
+
 class ErrorBody(Struct):
     error: str  # A key of `ERROR_TYPES`.
     message: str

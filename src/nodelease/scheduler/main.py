@@ -3,6 +3,7 @@
 import contextlib
 
 from nodelease.api.authentication import Authenticator
+from nodelease.api.dashboard_routes import DashboardRoutes
 from nodelease.api.scheduler_routes import SchedulerRoutes
 from nodelease.api.server import start_api
 from nodelease.config import SchedulerReplica, SiteConfig
@@ -30,7 +31,9 @@ async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
         context = create_context(config.tls_directory, identity, is_server=True)
         listener = await start_listener(settings.address, context, replica.peers.select_handler)
         stack.callback(listener.close)
-        routes = SchedulerRoutes(replica).list_routes()
+        dashboard = DashboardRoutes(replica, client)
+        stack.push_async_callback(dashboard.close)
+        routes = SchedulerRoutes(replica).list_routes() + dashboard.list_routes()
         authenticator = Authenticator(config, client)
         runner = await start_api(routes, settings.http_address, config.tls_directory, identity, authenticator)
         stack.push_async_callback(runner.cleanup)

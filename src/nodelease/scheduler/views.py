@@ -3,11 +3,15 @@
 import itertools
 from collections import Counter
 
+from msgspec.structs import replace
+
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.victims import count_urgent_available_nodes
+
+OVERVIEW_RUN_COUNT = 20
 
 
 class LedgerView:
@@ -145,6 +149,27 @@ class LedgerView:
             )
             for e in events
         ]
+
+    def build_overview(self, leader_name: str) -> resources.Overview:
+        ledger = self._ledger
+
+        def list_newest_runs(*, is_urgent: bool) -> list[resources.Run]:
+            runs = (run for run in reversed(ledger.runs.values()) if bool(run.record.urgent) == is_urgent)
+            newest = itertools.islice(runs, OVERVIEW_RUN_COUNT)
+            return [replace(self.build_run(run, with_ranks=False), nodes=[]) for run in newest]
+
+        pilots = (pilot for _, pilot in sorted(ledger.pilots.items()) if pilot.record.state != "ended")
+        return resources.Overview(
+            self.build_status(leader_name),
+            [
+                (name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None)
+                for name, node in sorted(ledger.nodes.items())
+            ],
+            [replace(self.build_pilot(pilot), nodes=[]) for pilot in pilots],
+            list_newest_runs(is_urgent=True),
+            list_newest_runs(is_urgent=False),
+            self.list_loans(),
+        )
 
     def build_status(self, leader_name: str) -> resources.Status:
         ledger = self._ledger

@@ -1,0 +1,28 @@
+groups:
+  - name: nodelease
+    rules:
+      - alert: NodeleaseNoLeader
+        expr: absent(nodelease_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No scheduler replica leads, so no urgent request can be granted."}
+      - alert: NodeleaseLowUrgentCapacity
+        expr: nodelease_urgent_available_nodes < nodelease_urgent_headroom_nodes
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An urgent request could get only {{ $value }} nodes."}
+      - alert: NodeleaseQuarantinedNodes
+        expr: nodelease_nodes{state="quarantined"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are quarantined; `nodelease node list` gives the reasons."}
+      - alert: NodeleaseStoreNearQuota
+        expr: nodelease_store_usage_ratio > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The store is above half of its quota. Submissions are refused from 60%."}
+      - alert: NodeleaseNoServiceHost
+        expr: nodelease_service_hosts == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No service host is connected, so no pilot can start or fail over."}

@@ -1,0 +1,108 @@
+"""The dashboard and the metrics, which every replica serves."""
+
+import math
+import ssl
+import time
+from importlib import resources
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from nodelease.api.metrics import METRICS_CONTENT_TYPE, render_metrics
+from nodelease.api.server import PUBLIC_ROUTE_PREFIX, get_principal
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import ForbiddenError, UnavailableError
+from nodelease.scheduler.leader import Leader
+from nodelease.scheduler.replica import Replica
+from nodelease.scheduler.views import LedgerView
+from nodelease.store.client import StoreClient
+
+OVERVIEW_LIFETIME_S = 1.0  # All viewers share one overview, so their number does not load the leader.
+FORWARD_TIMEOUT_S = 2.0
+FORWARDED_HEADER = "X-Nodelease-Forwarded"
+STATIC_FILES = {
+    "": ("index.html", "text/html"),
+    "dashboard.js": ("dashboard.js", "text/javascript"),
+    "dashboard.css": ("dashboard.css", "text/css"),
+}
+
+
+class DashboardRoutes:
+    def __init__(self, replica: Replica, store_client: StoreClient) -> None:
+        self._replica, self._store_client = replica, store_client
+        self._overview, self._overview_at_s = b"", -math.inf
+        context = ssl.create_default_context(cafile=Path(replica.config.tls_directory, "ca.pem"))
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(FORWARD_TIMEOUT_S)
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/metrics", self._get_metrics),
+            web.get("/v1/overview", self._get_overview),
+            *(
+                web.get(f"/{path}", _get_static_file, name=f"{PUBLIC_ROUTE_PREFIX}{index}")
+                for index, path in enumerate(STATIC_FILES)
+            ),
+        ]
+
+    def _find_leader(self) -> Leader | None:
+        leader = self._replica.leader
+        return leader if leader is not None and leader.has_authority else None
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        status = usage_fraction = None
+        if leader := self._find_leader():
+            usage_fraction = await self._store_client.get_usage_fraction()
+            status = _create_view(leader).build_status(self._replica.name)
+        return web.Response(
+            body=render_metrics(status, usage_fraction), headers={"Content-Type": METRICS_CONTENT_TYPE}
+        )
+
+    async def _get_overview(self, request: web.Request) -> web.Response:
+        if (role := get_principal(request).role) not in ("viewer", "admin"):
+            raise ForbiddenError(f"the overview shows every user's work; {role=} is neither viewer nor admin")
+        leader = self._find_leader()
+        if leader is None:
+            return await self._forward_request(request)
+        if read_clock_s() > self._overview_at_s + OVERVIEW_LIFETIME_S:
+            overview = msgspec.json.encode(_create_view(leader).build_overview(self._replica.name))
+            self._overview_at_s = read_clock_s()
+            await leader.wait_for_commit()
+            self._overview = overview
+        elif not self._overview:
+            raise UnavailableError("the first overview is not committed yet")
+        return web.Response(body=self._overview, content_type="application/json")
+
+    async def _forward_request(self, request: web.Request) -> web.Response:
+        """Ask the leader, because a browser does not send its token along a redirect."""
+        replica = self._replica
+        addresses = {other.name: other.http_address for other in replica.config.scheduler}
+        address = addresses.get(replica.election.leader_name or "")
+        if address is None or FORWARDED_HEADER in request.headers:
+            raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
+        headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: replica.name}
+        try:
+            async with self._session.get(f"https://{address}{request.path}", headers=headers) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise UnavailableError(f"the leader at {address} does not answer: {error!r}") from None
+        return web.Response(body=body, status=response.status, content_type="application/json")
+
+
+def _create_view(leader: Leader) -> LedgerView:
+    return LedgerView(leader.scheduler.ledger, time.time() - leader.clock.read_time_s())
+
+
+async def _get_static_file(request: web.Request) -> web.Response:
+    name, content_type = STATIC_FILES[request.path.removeprefix("/")]
+    return web.Response(
+        text=resources.files(__package__).joinpath("static", name).read_text(encoding="utf-8"),
+        content_type=content_type,
+        headers={"Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'"},
+    )
