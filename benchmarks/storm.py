@@ -36,7 +36,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--grace", type=float, default=0.0, help="seconds before victims get SIGKILL")
     parser.add_argument("--deadline", type=float, default=120.0, help="seconds until an answer is due")
     parser.add_argument("--hold", type=float, default=0.2, help="seconds that the urgent command runs")
-    parser.add_argument("--task-duration", type=float, default=30.0, help="mean seconds; also the warm-up")
+    parser.add_argument("--task-duration", type=float, default=30.0, help="mean seconds")
+    parser.add_argument("--warm-up", type=float, default=1.0, help="in task durations; waste needs 1")
     parser.add_argument("--sigma", type=float, default=0.0, help="of log-normal task durations")
     parser.add_argument(
         "--pause",
@@ -47,7 +48,7 @@ def parse_options() -> argparse.Namespace:
     )
     options = parser.parse_args()
     for name, value in vars(options).items():
-        if value < 0 or (value == 0 and name not in ("grace", "hold", "sigma", "pause")):
+        if value < 0 or (value == 0 and name not in ("grace", "hold", "sigma", "pause", "warm_up")):
             parser.error(f"--{name.replace('_', '-')}={value} is too small")
     for name in ("request_nodes", "pilots"):
         if getattr(options, name) > options.nodes:
@@ -107,8 +108,9 @@ def run_storm(options: argparse.Namespace) -> bool:
         ) as workload,
     ):
         workload.fill_cluster(options.pilots)
-        print(f"the cluster is busy; warming up for {options.task_duration:g} s", file=sys.stderr)
-        time.sleep(options.task_duration)
+        warm_up_s = options.warm_up * options.task_duration
+        print(f"the cluster is busy; warming up for {warm_up_s:g} s", file=sys.stderr)
+        time.sleep(warm_up_s)
         started_at_s = read_clock_s()
         send_requests(workload, options)
         elapsed_s = read_clock_s() - started_at_s
@@ -128,7 +130,7 @@ def run_storm(options: argparse.Namespace) -> bool:
     print(f"granted: {granted_count} of {len(calls)} requests in {elapsed_s:.0f} s")
     if len(calls) < MIN_P99_SAMPLE_COUNT:
         print(f"note: a p99 needs --count {MIN_P99_SAMPLE_COUNT}")
-    print(f"waste, first request (steady state): {format_waste(wastes[:1])}")
+    print(f"waste, first request: {format_waste(wastes[:1])}")
     print(f"waste, mean of all requests: {format_waste(wastes)}")
     print(f"steps, p50: {format_steps(timelines)}")
     print(f"regrowth: {format_distribution([measure_regrowth(evidence, call) for call in calls])}")
