@@ -101,9 +101,17 @@ def _list_children() -> list[int]:
         return [int(pid) for pid in file.read().split()]
 
 
+def _is_proc_private() -> bool:
+    return os.readlink("/proc/self") == "1"
+
+
+def _list_other_pids() -> set[int]:
+    return {int(name) for name in os.listdir("/proc") if name.isdecimal()} - {1}
+
+
 def _read_local_pid(proc_pid: int) -> int:
     """Return the pid in this namespace of a child that /proc numbers `proc_pid`."""
-    if os.readlink("/proc/self") == "1":
+    if _is_proc_private():
         return proc_pid
     with open(f"/proc/{proc_pid}/status", "rb") as file:
         return int(file.read().partition(b"\nNSpid:")[2].partition(b"\n")[0].split()[-1])
@@ -112,6 +120,22 @@ def _read_local_pid(proc_pid: int) -> int:
 def _send_signal(pid: int, signal_number: int) -> None:
     with contextlib.suppress(OSError):
         os.kill(pid, signal_number)
+
+
+def _kill_all_processes() -> None:
+    """Send SIGKILL to every other process of this namespace.
+
+    kill(-1) scans all processes of the machine under a lock that blocks each fork and exit, so it is used
+    only when processes fork during the listing. See journal/handoff-latency.md.
+    """
+    with contextlib.suppress(OSError):
+        if _is_proc_private():
+            pids = _list_other_pids()
+            for pid in pids:
+                _send_signal(pid, signal.SIGKILL)
+            if _list_other_pids() <= pids:
+                return
+    _send_signal(-1, signal.SIGKILL)
 
 
 class _Init:
@@ -192,7 +216,7 @@ class _Init:
                 self._is_closing = True
                 for attempt in self._running.values():
                     self._kill_main_process(attempt, command.kind)
-                _send_signal(-1, signal.SIGKILL)
+                _kill_all_processes()
             case ReadAttemptOutput():
                 self._channel.enqueue(OutputChunk(command.request_id, self._read_output(command)))
             case OpenContainment():
