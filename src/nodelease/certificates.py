@@ -5,6 +5,7 @@ import os
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Self, cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -26,8 +27,8 @@ def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity
     signs the role "store", which store members, schedulers and service hosts need. The authorities' keys
     are not saved.
     """
-    authority = _Authority("nodelease")
-    store_authority = _Authority("nodelease store")
+    authority = Authority.create("nodelease")
+    store_authority = Authority.create("nodelease store")
     tls_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_private_file(tls_directory / "ca.pem", authority.certificate_pem)
     write_private_file(tls_directory / "store-ca.pem", store_authority.certificate_pem)
@@ -40,17 +41,51 @@ def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity
 
 
 def write_private_file(path: Path, content: bytes) -> None:
-    """Write a file that only its owner can read."""
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+    """Replace `path` atomically with a file that only its owner can read."""
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         os.fchmod(file.fileno(), 0o600)
         file.write(content)
+    temporary_path.replace(path)
 
 
-class _Authority:
-    def __init__(self, common_name: str) -> None:
-        self._key = ec.generate_private_key(ec.SECP256R1())
-        self._subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
-        self.certificate_pem = self._sign(self._create_builder(self._subject, self._key, is_authority=True))
+def get_hosts(certificate: x509.Certificate) -> list[str]:
+    """Return the IP addresses and DNS names for which `certificate` is valid."""
+    return [
+        str(name.value)
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value
+    ]
+
+
+class Authority:
+    def __init__(self, key: ec.EllipticCurvePrivateKey, subject: x509.Name) -> None:
+        self._key = key
+        self._subject = subject
+        self.certificate_pem = b""
+
+    @classmethod
+    def create(cls, common_name: str) -> Self:
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        authority = cls(key, subject)
+        authority.certificate_pem = authority._sign(
+            authority._create_builder(subject, key, is_authority=True)
+        )
+        return authority
+
+    @classmethod
+    def decode_pem(cls, pem: str) -> Self:
+        certificate = x509.load_pem_x509_certificate(pem.encode())
+        key = serialization.load_pem_private_key(pem.encode(), password=None)
+        authority = cls(cast(ec.EllipticCurvePrivateKey, key), certificate.subject)
+        authority.certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
+        return authority
+
+    def encode_pem(self) -> str:
+        """Return the certificate, followed by the key."""
+        return (self.certificate_pem + _encode_key(self._key)).decode()
 
     def issue_certificate(self, identity: Identity, hosts: Sequence[str]) -> bytes:
         """Return a new certificate for both ends of a connection, followed by its key."""
@@ -66,9 +101,7 @@ class _Authority:
         if hosts:
             names = x509.SubjectAlternativeName([_parse_host(host) for host in hosts])
             builder = builder.add_extension(names, critical=False)
-        return self._sign(builder) + key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        )
+        return self._sign(builder) + _encode_key(key)
 
     def _create_builder(
         self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
@@ -103,6 +136,12 @@ class _Authority:
 
     def _sign(self, builder: x509.CertificateBuilder) -> bytes:
         return builder.sign(self._key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
 
 
 def _parse_host(host: str) -> x509.GeneralName:

@@ -1,6 +1,7 @@
 """The site configuration: one TOML file that every daemon reads."""
 
 import math
+import re
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -10,6 +11,8 @@ from msgspec import Meta, Struct
 
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import split_address, validate_name
+from nodelease.protocol.validation import describe_validation_error
 
 Seconds = Annotated[float, Meta(gt=0)]
 SectionT = TypeVar("SectionT", bound=Struct)
@@ -97,14 +100,45 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
 
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"([0-9a-fA-F]{64})?", self.admin_token_sha256.strip()):
+            # The value is omitted because it may be the token itself.
+            raise ValueError("admin_token_sha256 is not a SHA-256 digest of 64 hexadecimal digits")
+        for table_name in ("store", "scheduler"):
+            entries = getattr(self, table_name)
+            names = {f"{table_name}[{index}].name": entry.name for index, entry in enumerate(entries)}
+            for key, name in names.items():
+                validate_name(key, name)
+            _reject_duplicates(names)
+        addresses = {
+            f"{table_name}[{index}].{key}": getattr(entry, key)
+            for table_name in ("store", "scheduler")
+            for index, entry in enumerate(getattr(self, table_name))
+            for key in entry.__struct_fields__
+            if key.endswith("address")
+        }
+        for key, address in addresses.items():
+            split_address(address, key)
+        _reject_duplicates({key: value for key, value in addresses.items() if not value.endswith(":0")})
+
+
+def _reject_duplicates(values_by_key: dict[str, str]) -> None:
+    first_keys: dict[str, str] = {}
+    for key, value in values_by_key.items():
+        if first_keys.setdefault(value, key) != key:
+            raise ValueError(f"{key}={value!r} duplicates {first_keys[value]}")
+
 
 def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
     """Read and validate a configuration file. A key that ends in `_s` also takes a duration such as "2m"."""
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
-    except (OSError, ValueError, msgspec.ValidationError, InvalidInputError) as error:
-        raise InvalidInputError(f"configuration file {path}: {error}") from None
+    except msgspec.ValidationError as error:
+        cause = str(error) if error.__cause__ else describe_validation_error(error, table)
+    except (OSError, ValueError, InvalidInputError) as error:
+        cause = str(error)
+    raise InvalidInputError(f"configuration file {path}: {cause}")
 
 
 def load_site_config(path: Path) -> SiteConfig:

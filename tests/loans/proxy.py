@@ -4,7 +4,7 @@ import contextlib
 import socket
 import threading
 
-from nodelease.transport.endpoints import split_address
+from nodelease.protocol.identifiers import split_address
 
 
 class Proxies:

@@ -18,10 +18,10 @@ from nodelease.agent.succession import kill_predecessor_processes, lock_run_dire
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.node import NodeDescription
 from nodelease.transport.connection import Handler
-from nodelease.transport.endpoints import split_address, start_listener
+from nodelease.transport.endpoints import start_listener
 from nodelease.transport.tls import Identity, create_context
 
 

@@ -19,10 +19,10 @@ from nodelease.protocol.errors import (
     RefusedError,
     UnauthenticatedError,
 )
+from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.resources import ErrorBody, Principal
 from nodelease.protocol.tokens import TokenSpec
 from nodelease.protocol.validation import describe_validation_error
-from nodelease.transport.endpoints import split_address
 from nodelease.transport.tls import Identity, create_context
 
 MAX_BODY_BYTES = 256 * 2**20

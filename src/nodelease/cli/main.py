@@ -23,11 +23,13 @@ NOUNS = {
     "events": "Show the history of node ownership.",
     "token": "Create and revoke users' tokens.",
     "simulate": "Replay a workload trace on virtual time.",
+    "site": "Create a site's certificates, enrol machines and rotate certificates.",
+    "doctor": "Check this machine: containment, certificates, clock and the store.",
     "store": "Run a store member.",
     "scheduler": "Run a scheduler replica.",
     "agent": "Run the agent of a node or of a service host.",
 }
-_NOUNS_WITHOUT_VERBS = {"demo", "status", "events", "simulate"}
+_NOUNS_WITHOUT_VERBS = {"doctor", "demo", "status", "events", "simulate"}
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 

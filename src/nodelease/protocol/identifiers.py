@@ -1,4 +1,4 @@
-"""Names, owners, epochs and terms."""
+"""Names, addresses, owners, epochs and terms."""
 
 import re
 from typing import Literal
@@ -32,3 +32,10 @@ def validate_name(parameter: str, value: str) -> str:
             "starting with a letter or a digit"
         )
     return value
+
+
+def split_address(address: str, parameter: str = "address") -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise InvalidInputError(f"{parameter}={address!r} is not of the form HOST:PORT")
+    return host.strip("[]"), int(port)

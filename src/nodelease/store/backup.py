@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
-from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.maintenance import clear_space_alarms
@@ -31,7 +31,6 @@ from nodelease.store.process import (
     run_child_etcd,
 )
 from nodelease.store.writer import GENERATION_KEY, decode_generation
-from nodelease.transport.endpoints import split_address
 
 MAX_GENERATION = (1 << 53 - GENERATION_SHIFT) - 1
 SNAPSHOT_TIMEOUT_S = 3600.0

@@ -11,10 +11,10 @@ from pathlib import Path
 
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_etcd
 from nodelease.store.credentials import find_credentials
 from nodelease.store.maintenance import get_backend_quota_bytes
-from nodelease.transport.endpoints import split_address
 
 MAX_TRANSACTION_OPERATIONS = 65_536
 MAX_TRANSACTION_BYTES = 32 << 20

@@ -11,12 +11,12 @@ from aiohttp import web
 
 from nodelease.config import StoreMember
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import split_address
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import Credentials
 from nodelease.store.gate import PeerState
 from nodelease.store.process import get_peer_url
 from nodelease.store.wal import DiskState
-from nodelease.transport.endpoints import split_address
 
 DISK_STATE_PATH = "/nodelease/v1/disk-state"
 SURVEY_TIMEOUT_S = 1.0

@@ -8,6 +8,7 @@ import ssl
 from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.identifiers import split_address
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 
@@ -17,13 +18,6 @@ MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 2.0
 
 _logger = logging.getLogger(__name__)
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise InvalidInputError(f"{address=} is not of the form HOST:PORT")
-    return host.strip("[]"), int(port)
 
 
 async def start_listener(

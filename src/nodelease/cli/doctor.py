@@ -1,0 +1,19 @@
+"""`nodelease doctor`."""
+
+import typer
+
+from nodelease.cli.common import SiteConfigOption, print_result, print_table
+from nodelease.config import load_site_config
+from nodelease.deployment.doctor import check_machine
+
+app = typer.Typer()
+
+
+@app.command()
+def run_doctor(config_path: SiteConfigOption) -> None:
+    """Check this machine's containment, certificates and clock, and the store. An error exits with 1."""
+    findings = check_machine(load_site_config(config_path))
+    rows = ((finding.check, finding.status, finding.detail) for finding in findings)
+    print_result(findings, lambda: print_table(("CHECK", "STATUS", "DETAIL"), rows))
+    if any(finding.status == "error" for finding in findings):
+        raise typer.Exit(1)

@@ -1,0 +1,80 @@
+"""`nodelease site`: the certificate authorities of a site, and its daemons' certificates."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import SiteConfigOption, print_result
+from nodelease.client.host_lists import expand_host_list, format_host_list
+from nodelease.config import load_site_config
+from nodelease.deployment.authorities import DaemonKind, RotationStage, SiteDirectory, create_site
+from nodelease.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+DirectoryOption = Annotated[
+    Path, typer.Option("--site-dir", metavar="DIR", help="Holds the authorities' keys and the bundles.")
+]
+
+
+@app.command("init")
+def initialize_site(config_path: SiteConfigOption, directory: DirectoryOption) -> None:
+    """Create the authorities, the admin token, and bundles for the store members and the schedulers.
+
+    The token is written to DIR/client.toml, and its digest is added to the site configuration.
+    """
+    with _convert_file_errors(directory):
+        _print_bundles(directory, create_site(config_path, directory))
+
+
+@app.command("enrol")
+def enrol_daemons(
+    host_list: Annotated[str, typer.Argument(metavar="NAMES", help="A host list, such as node[001-300].")],
+    directory: DirectoryOption,
+    role: Annotated[DaemonKind, typer.Option(case_sensitive=False, help="What the names run.")] = "agent",
+    hosts: Annotated[
+        list[str] | None,
+        typer.Option("--host", help="Another DNS name or IP address of a single daemon. Repeatable."),
+    ] = None,
+    config_path: Annotated[
+        Path | None,
+        typer.Option("--config", metavar="FILE", help="The site configuration, for a store or a scheduler."),
+    ] = None,
+) -> None:
+    """Write DIR/bundles/NAME for each name. Copy it into the tls_directory of that machine."""
+    names = expand_host_list("names", host_list)
+    config = load_site_config(config_path) if config_path else None
+    with _convert_file_errors(directory):
+        SiteDirectory.open(directory).enrol_daemons(role, names, hosts or (), config)
+    _print_bundles(directory, names)
+
+
+@app.command("rotate")
+def rotate_certificates(
+    stage: Annotated[RotationStage, typer.Argument(case_sensitive=False)], directory: DirectoryOption
+) -> None:
+    """Replace the authorities and all certificates, in the stages trust, issue and retire.
+
+    After each stage, distribute the bundles and restart the daemons one at a time.
+    """
+    site = SiteDirectory.open(directory)
+    with _convert_file_errors(directory):
+        site.rotate_certificates(stage)
+    _print_bundles(directory, site.list_bundles())
+
+
+@contextlib.contextmanager
+def _convert_file_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InvalidInputError(f"cannot update the site in --site-dir={directory}: {error}") from None
+
+
+def _print_bundles(directory: Path, names: list[str]) -> None:
+    print_result(
+        {"bundles": names}, f"Wrote the bundles of {format_host_list(names)} to {directory}/bundles."
+    )

@@ -1,0 +1,132 @@
+"""Checks of one machine. Its certificates determine which daemons it runs, and so which checks apply."""
+
+import asyncio
+import os
+import signal
+import ssl
+import tempfile
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
+from email.utils import parsedate_to_datetime
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from msgspec import Struct
+
+from nodelease.agent import linux
+from nodelease.agent.containment import Containment
+from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.process_tags import compute_daemon_tag
+from nodelease.agent.spool import Spool
+from nodelease.certificates import STORE_ROLE
+from nodelease.config import SchedulerReplica, SiteConfig
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.store.credentials import find_certificate_name
+from nodelease.store.status import get_store_status
+from nodelease.transport.tls import Identity
+
+EXPIRY_WARNING_PERIOD = timedelta(days=90)
+MAX_CLOCK_OFFSET_S = 5.0
+MIN_STORE_VERSION = (3, 4)
+REQUEST_TIMEOUT_S = 3.0
+
+
+class Finding(Struct, frozen=True):
+    check: str
+    status: Literal["ok", "warning", "error"]
+    detail: str
+
+
+def check_machine(config: SiteConfig) -> list[Finding]:
+    paths = sorted(Path(config.tls_directory).glob("*/*.pem"))
+    if not paths:
+        return [Finding("certificates", "error", f"tls_directory={config.tls_directory} has no certificate")]
+    roles = {path.parent.name for path in paths}
+    findings = [_check_certificate(path) for path in paths]
+    if "agent" in roles:
+        findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
+    findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
+    if STORE_ROLE in roles:
+        findings += _check_store(config)
+    return findings
+
+
+def _check_certificate(path: Path) -> Finding:
+    check = f"certificate {path.parent.name}/{path.name}"
+    authority_path = path.parents[1] / ("store-ca.pem" if path.parent.name == STORE_ROLE else "ca.pem")
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(path)  # Verifies that the key matches.
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        authorities = x509.load_pem_x509_certificates(authority_path.read_bytes())
+        issuers = [authority for authority in authorities if authority.subject == certificate.issuer]
+        if not issuers:
+            return Finding(check, "error", f"its issuer is not in {authority_path}")
+        certificate.verify_directly_issued_by(issuers[0])
+    except (OSError, ValueError, InvalidSignature) as error:
+        return Finding(check, "error", f"cannot verify it with {authority_path}: {error!r}")
+    if (mode := path.stat().st_mode & 0o777) & 0o077:
+        return Finding(check, "error", f"other accounts can access its key: {mode=:o}, expected 600")
+    now, starts_at = datetime.now(UTC), certificate.not_valid_before_utc
+    expires_at = min(certificate.not_valid_after_utc, issuers[0].not_valid_after_utc)
+    validity = f"valid from {starts_at:%Y-%m-%d} until {expires_at:%Y-%m-%d}"
+    if not starts_at <= now <= expires_at:
+        return Finding(check, "error", f"{validity}, but this machine's date is {now:%Y-%m-%d}")
+    return Finding(check, "warning" if expires_at - now < EXPIRY_WARNING_PERIOD else "ok", validity)
+
+
+async def _check_containment() -> Finding:
+    """Create and destroy a containment, as an agent does for each grant."""
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
+    with tempfile.TemporaryDirectory() as directory:
+        tag = compute_daemon_tag(directory, Identity("agent", "doctor"))
+        settings = ContainmentSettings(tag, Spool(Path(directory)), directory)
+        containment = Containment(settings, lambda _: None, lambda _: None)
+        await containment.is_settled.wait()
+        containment.kill()
+        await containment.task
+    if containment.error:
+        return Finding("containment", "error", containment.error)
+    if os.geteuid() != 0:
+        return Finding("containment", "warning", "without root, all commands run under the agent's account")
+    return Finding("containment", "ok", "PID namespaces and kernel timers work")
+
+
+async def _check_scheduler(config: SiteConfig, replica: SchedulerReplica) -> Finding:
+    """Verify the replica's certificate as a client does, and compare wall clocks by its Date header."""
+    check = f"scheduler {replica.name}"
+    try:
+        context = ssl.create_default_context(cafile=Path(config.tls_directory, "ca.pem"))
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session,
+            session.get(f"https://{replica.http_address}/", ssl=context, allow_redirects=False) as response,
+        ):
+            # The header is rounded down to a second.
+            offset_s = time.time() - parsedate_to_datetime(response.headers["Date"]).timestamp() - 0.5
+    except (OSError, aiohttp.ClientError) as error:
+        return Finding(check, "error", f"{replica.http_address}: {str(error) or 'timeout'}")
+    status: Literal["ok", "warning"] = "warning" if abs(offset_s) > MAX_CLOCK_OFFSET_S else "ok"
+    return Finding(check, status, f"this machine's wall clock differs from its by {round(offset_s):+d} s")
+
+
+def _check_store(config: SiteConfig) -> Iterator[Finding]:
+    try:
+        status = asyncio.run(get_store_status(config, find_certificate_name(config)))
+    except NodeleaseError as error:
+        yield Finding("store", "error", str(error))
+        return
+    if not status.has_quorum:
+        yield Finding("store", "error", "no quorum")
+    for member in status.members:
+        check = f"store {member.name}"
+        detail = ", ".join([member.state, f"etcd {member.version or 'version unknown'}", *member.errors])
+        if member.version is None or member.errors:
+            yield Finding(check, "error", detail)
+        elif tuple(map(int, member.version.split(".")[:2])) < MIN_STORE_VERSION:
+            yield Finding(check, "error", f"{detail}; expected etcd 3.4 or later")
+        else:
+            yield Finding(check, "ok" if member.state in ("leader", "follower") else "warning", detail)
