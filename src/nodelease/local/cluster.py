@@ -78,11 +78,13 @@ class LocalCluster:
         timeouts: Mapping[str, object] | None = None,
         policy: Mapping[str, object] | None = None,
         report_progress: Callable[[str], object] = lambda _: None,
+        external_agent_names: Sequence[str] = (),
     ) -> Self:
         """Start a new cluster or resume a stopped one, and return when every node has registered.
 
         An omitted argument keeps its stored value. `timeouts` and `policy` are merged into the sections
-        of site.toml. A failure or an interrupt leaves no process behind.
+        of site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
+        certificates for `external_agent_names`, whose agents the caller runs.
         """
         cluster = cls(state_directory)
         state = cluster._state
@@ -98,7 +100,7 @@ class LocalCluster:
                 manifest = cluster._plan_manifest(node_count, slots, replicas)
                 try:
                     cluster._kill_processes()
-                    cluster._write_files(manifest, timeouts or {}, policy or {})
+                    cluster._write_files(manifest, timeouts or {}, policy or {}, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:
                     cluster._kill_processes()
@@ -210,7 +212,11 @@ class LocalCluster:
         return Manifest(topology=topology, is_initialized=False)
 
     def _write_files(
-        self, manifest: Manifest, timeouts: Mapping[str, object], policy: Mapping[str, object]
+        self,
+        manifest: Manifest,
+        timeouts: Mapping[str, object],
+        policy: Mapping[str, object],
+        external_agent_names: Sequence[str],
     ) -> None:
         state, topology = self._state, manifest.topology
         if not manifest.is_initialized:
@@ -222,7 +228,7 @@ class LocalCluster:
             configuration.create_config_files(state, topology)
         configuration.update_site_config(state, timeouts=timeouts, policy=policy)
         if not manifest.is_initialized or topology.node_count != self.read_topology().node_count:
-            configuration.create_cluster_certificates(state, topology)
+            configuration.create_cluster_certificates(state, topology, external_agent_names)
         state.write_manifest(manifest)
 
     def _start_cluster(self, manifest: Manifest, report_progress: Callable[[str], object]) -> None:

@@ -5,7 +5,7 @@ import os
 import pwd
 import secrets
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from nodelease.certificates import STORE_ROLE, create_certificates, write_private_file
@@ -70,8 +70,10 @@ def update_site_config(state: StateDirectory, **sections: Mapping[str, object]) 
     candidate_path.replace(state.site_config_path)
 
 
-def create_cluster_certificates(state: StateDirectory, topology: Topology) -> None:
-    hosts_by_identity = {}
+def create_cluster_certificates(
+    state: StateDirectory, topology: Topology, external_agent_names: Sequence[str] = ()
+) -> None:
+    hosts_by_identity = {Identity("agent", name): [_SOURCE_HOST] for name in external_agent_names}
     for daemon in topology.list_daemons():
         if daemon.kind != "store":
             role = "agent" if daemon.kind == "node" else daemon.kind
