@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from nodelease.client.client import Client
     from nodelease.client.task_file import read_task_file
     from nodelease.client.waiting import WaitTimeoutError
+    from nodelease.functions.executor import Executor, TaskFailedError
     from nodelease.protocol.errors import (
         ConflictError,
         ForbiddenError,
@@ -25,11 +26,13 @@ if TYPE_CHECKING:
 __all__ = [
     "Client",
     "ConflictError",
+    "Executor",
     "ForbiddenError",
     "InvalidInputError",
     "NodeleaseError",
     "NotFoundError",
     "RefusedError",
+    "TaskFailedError",
     "TaskSpec",
     "UnauthenticatedError",
     "UnavailableError",
@@ -39,6 +42,8 @@ __all__ = [
 
 _MODULES = {
     "Client": "client.client",
+    "Executor": "functions.executor",
+    "TaskFailedError": "functions.executor",
     "TaskSpec": "protocol.tasks",
     "WaitTimeoutError": "client.waiting",
     "read_task_file": "client.task_file",

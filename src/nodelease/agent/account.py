@@ -51,7 +51,13 @@ class Account:
             PR_SET_DUMPABLE, 0
         )  # This process's memory is a copy of the agent's, with its key.
 
-    def spawn_command(self, command: Command, stdout_descriptor: int, stderr_descriptor: int) -> int:
+    def spawn_command(
+        self,
+        command: Command,
+        stdout_descriptor: int,
+        stderr_descriptor: int,
+        stdin_descriptor: int | None = None,
+    ) -> int:
         """Start `command` in a new session and return its pid, or raise OSError or ValueError."""
         if self._error:
             raise ValueError(self._error)
@@ -72,6 +78,7 @@ class Account:
                 command.argv,
                 environment,
                 file_actions=[
+                    *([] if stdin_descriptor is None else [(os.POSIX_SPAWN_DUP2, stdin_descriptor, 0)]),
                     (os.POSIX_SPAWN_DUP2, stdout_descriptor, 1),
                     (os.POSIX_SPAWN_DUP2, stderr_descriptor, 2),
                 ],

@@ -30,6 +30,7 @@ from nodelease.agent.effects import (
 from nodelease.agent.output import OutputCapture, OutputDirectory, create_log_file
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags, set_attempt_tag
 from nodelease.agent.spool import Spool, write_outcome
+from nodelease.agent.workers import Worker, WorkerPool
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
@@ -44,6 +45,7 @@ class _Attempt:
     tag: int
     started_at_s: float
     pid: int = 0
+    worker: Worker | None = None  # Set while its answer is awaited.
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     pipes: list[int] = field(default_factory=list)
     signal_kind: OutcomeKind | None = None  # Set by a signal that it can handle.
@@ -147,6 +149,8 @@ class _Init:
         self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
         self._ending: list[_Attempt] = []  # The main process is reaped; descendants may remain.
         self._captures: dict[int, OutputCapture] = {}  # By pipe.
+        self._workers = WorkerPool(self._account)
+        self._worker_attempts: dict[int, _Attempt] = {}  # By the descriptor of the worker's socket.
         self._is_closing = False
         self._poller = select.poll()
         self._spool_descriptor: int | None = None
@@ -172,13 +176,18 @@ class _Init:
             if self._is_closing and not self._running and not self._ending:
                 return  # The agent reads from the spool what the socket did not take.
             self._poller.register(self._channel.socket, select.POLLIN | (0 if is_flushed else select.POLLOUT))
+            answered_attempts = []
             for descriptor, events in self._poller.poll():
                 if descriptor == wakeup_reader:
                     os.read(wakeup_reader, 4096)
+                elif descriptor in self._worker_attempts:
+                    answered_attempts.append(self._worker_attempts[descriptor])
                 elif descriptor not in self._captures:
                     commands = self._channel.receive()
                 elif not self._captures[descriptor].read_pipe(descriptor) and events & select.POLLHUP:
                     self._poller.unregister(descriptor)
+            for attempt in answered_attempts:
+                self._receive_answer(attempt)
 
     def _open_files(self, spool: Spool) -> None:
         """Open, while still privileged, what the owner's account could not create. No failure is fatal."""
@@ -233,8 +242,14 @@ class _Init:
         try:
             for stream in ("stdout", "stderr"):
                 writers.append(self._open_stream(attempt, stream))
-            set_attempt_tag(attempt.tag)
-            attempt.pid = self._account.spawn_command(start.command, *writers)
+            if start.command.worker_request is not None and self._grant.queue_id:
+                worker = attempt.worker = self._workers.send_request(start.command, attempt.tag, writers)
+                attempt.pid, attempt.tag = worker.pid, worker.tag
+                self._worker_attempts[worker.socket.fileno()] = attempt
+                self._poller.register(worker.socket, select.POLLIN)
+            else:
+                set_attempt_tag(attempt.tag)
+                attempt.pid = self._account.spawn_command(start.command, *writers)
             self._running[attempt.pid] = attempt
         except (OSError, ValueError) as error:
             if writers:
@@ -247,6 +262,26 @@ class _Init:
             os.close(writer)
         if start.start_by_s is not None:
             self._channel.enqueue(RankStarted(True))
+
+    def _receive_answer(self, attempt: _Attempt) -> None:
+        """End `attempt` if its worker has answered. Otherwise it ends with the worker's process."""
+        if (worker := self._detach_worker(attempt)) is None:
+            return
+        exit_code = worker.receive_exit_code()
+        if exit_code is None or attempt.kill_kind or attempt.signal_kind:
+            worker.socket.close()
+            return
+        attempt.exit_code, attempt.duration_s = exit_code, read_clock_s() - attempt.started_at_s
+        del self._running[worker.pid]
+        self._workers.idle_workers[worker.pid] = worker
+        self._publish_outcome(attempt)
+
+    def _detach_worker(self, attempt: _Attempt) -> Worker | None:
+        worker, attempt.worker = attempt.worker, None
+        if worker is not None:
+            del self._worker_attempts[worker.socket.fileno()]
+            self._poller.unregister(worker.socket)
+        return worker
 
     def _open_stream(self, attempt: _Attempt, stream: str) -> int:
         """Return the descriptor to which the attempt writes `stream`."""
@@ -278,7 +313,10 @@ class _Init:
     def _reap_children(self) -> None:
         with contextlib.suppress(ChildProcessError):
             while (child := os.waitpid(-1, os.WNOHANG))[0]:
+                self._workers.discard_worker(child[0])
                 if (attempt := self._running.pop(child[0], None)) is not None:
+                    if (worker := self._detach_worker(attempt)) is not None:
+                        worker.socket.close()
                     attempt.exit_code = os.waitstatus_to_exitcode(child[1])
                     attempt.duration_s = read_clock_s() - attempt.started_at_s
                     self._ending.append(attempt)
@@ -295,7 +333,8 @@ class _Init:
         if len(children) > len(self._running):
             running_tags = {attempt.tag for attempt in self._running.values()}
             for proc_pid in children:
-                if (pid := _read_local_pid(proc_pid)) not in self._running:
+                pid = _read_local_pid(proc_pid)
+                if pid not in self._running and pid not in self._workers.idle_workers:
                     tag = tags[0] if (tags := read_tags(proc_pid)) is not None else None
                     if tag not in running_tags:
                         orphan_tags.add(tag)

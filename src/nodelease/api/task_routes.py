@@ -27,6 +27,7 @@ class TaskRoutes:
             self._create_route("POST", "", self._submit_tasks),
             self._create_route("GET", "", self._list_tasks),
             self._create_route("GET", "/summary", self._summarize_tasks),
+            self._create_route("GET", "/results", self._list_results),
             self._create_route("POST", "/cancel", self._cancel_tasks),
             self._create_route("GET", "/{id:[0-9]{1,18}}", self._explain_task),
             self._create_route("GET", "/{id:[0-9]{1,18}}/logs", self._read_logs),
@@ -60,6 +61,11 @@ class TaskRoutes:
 
     async def _summarize_tasks(self, request: web.Request) -> object:
         return await self._service.wait_for_tasks(min(get_query(request, "wait", float, 0.0), MAX_WAIT_S))
+
+    async def _list_results(self, request: web.Request) -> object:
+        cursor: int | None = get_query(request, "cursor", Annotated[int, Meta(ge=0)], None)
+        wait_s = min(get_query(request, "wait", float, 0.0), MAX_WAIT_S)
+        return await self._service.wait_for_results(cursor, wait_s)
 
     async def _cancel_tasks(self, request: web.Request) -> object:
         return await self._service.cancel_tasks(await read_body(request, TaskSelection))

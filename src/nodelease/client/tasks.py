@@ -19,6 +19,7 @@ from nodelease.client.waiting import wait_until
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import (
     Receipt,
+    ResultPage,
     Submission,
     Task,
     TaskDetail,
@@ -86,6 +87,14 @@ class TaskMethods(PilotMethods):
 
     def get_task_summary(self, pilot: str) -> TaskSummary:
         return self._session.request("GET", "/summary", TaskSummary, pilot=pilot)
+
+    def read_task_results(self, pilot: str, cursor: int | None = None, *, wait_s: float = 0.0) -> ResultPage:
+        """Return the tasks that finished after `cursor`, waiting up to `wait_s` for the first.
+
+        Cursor 0 is the start of the queue. Without `cursor`, return only the present cursor.
+        """
+        query = {"cursor": cursor}
+        return self._session.request("GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s)
 
     def wait_for_tasks(
         self,

@@ -107,4 +107,4 @@ def create_command(spec: TaskSpec, submission: Submission) -> Command:
     if not working_directory.startswith("/"):
         working_directory = f"{submission.working_directory.rstrip('/')}/{working_directory}"
     environment = submission.environment | spec.environment if spec.environment else submission.environment
-    return Command(spec.command, working_directory, environment)
+    return Command(spec.command, working_directory, environment, spec.worker_request)

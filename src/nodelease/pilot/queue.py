@@ -45,6 +45,7 @@ class TaskQueue:
         self.groups: dict[Shape, TaskGroup] = {}
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
+        self.finished_ids: list[int | range] = []  # In log order. A range holds cancelled tasks.
         self.next_id = 1
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
@@ -245,6 +246,7 @@ class TaskQueue:
             return
         self._discard_if_empty(group)
         del self.unfinished_tasks[task.id]
+        self.finished_ids.append(range(task.id, task.id + 1) if phase == "cancelled" else task.id)
         entry = task.entry
         entry.unfinished_count -= 1
         if phase != "succeeded":
@@ -286,6 +288,7 @@ class TaskQueue:
             kept.append(range(max(ids.start, selection.stop), ids.stop))
         if task_count := sum(map(len, cancelled)):
             entry.pending = tuple(filter(None, kept))
+            self.finished_ids += filter(None, cancelled)
             entry.unfinished_count -= task_count
             entry.has_failure = True
             self.counts["queued"] -= task_count

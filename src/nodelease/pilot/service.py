@@ -20,7 +20,7 @@ from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPil
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError, UnavailableError
-from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSummary
+from nodelease.protocol.tasks import Receipt, ResultPage, Submission, TaskSelection, TaskSummary
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
 from nodelease.transport.leader_link import LeaderLink
@@ -129,6 +129,11 @@ class PilotService:
         counts = self._get_dispatcher().queue.counts
         await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
         return await self.run_query(views.summarize_tasks)
+
+    async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
+        finished_ids = self._get_dispatcher().queue.finished_ids
+        await self._wait_until(lambda: len(finished_ids) != cursor, timeout_s)
+        return await self.run_query(lambda dispatcher: views.list_results(dispatcher.queue, cursor))
 
     async def read_logs(
         self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int

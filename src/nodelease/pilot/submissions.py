@@ -20,6 +20,7 @@ MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished task
 CANCELLATION_ENTRY_COUNT = 5_000  # For one record.
 MAX_ARRAY_RANGES = 10_000
 MAX_KEY_LENGTH = 1024
+MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 # The rest of the store's quota is left to results and to the scheduler's ledger.
 MAX_STORE_USAGE_FRACTION = 0.6
@@ -140,6 +141,8 @@ def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
     )
     if length > MAX_COMMAND_LENGTH:
         raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
+    if (byte_count := len(spec.worker_request or b"")) > MAX_WORKER_REQUEST_BYTES:
+        raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
     if spec.key is not None:
         _validate_key(f"{prefix}key", spec.key)
     if spec.array:

@@ -6,9 +6,19 @@ from nodelease.pilot.dispatcher import Dispatcher
 from nodelease.pilot.entries import Entry, TaskStatus, compute_shape
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS, TaskQueue
 from nodelease.protocol.errors import NotFoundError
-from nodelease.protocol.tasks import Attempt, Task, TaskDetail, TaskPage, TaskState, TaskSummary
+from nodelease.protocol.tasks import (
+    Attempt,
+    ResultPage,
+    Task,
+    TaskDetail,
+    TaskPage,
+    TaskResult,
+    TaskState,
+    TaskSummary,
+)
 
 MAX_SCANNED_TASKS = 50_000  # For one page, so that a filter cannot block the dispatcher for long.
+MAX_RESULT_COUNT = 1_000  # For one page.
 
 
 def summarize_tasks(dispatcher: Dispatcher) -> TaskSummary:
@@ -30,6 +40,23 @@ def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState | None
             task_id = ids[-1]
         task_id += 1
     return TaskPage(tasks, task_id - 1 if task_id < queue.next_id else None)
+
+
+def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
+    """Return the tasks that finished after `cursor`. None is the present."""
+    if cursor is None:
+        cursor = len(queue.finished_ids)
+    elif cursor > len(queue.finished_ids):
+        raise NotFoundError(f"{cursor=} is beyond the last result, {len(queue.finished_ids)}")
+    page = ResultPage([], [], min(cursor + MAX_RESULT_COUNT, len(queue.finished_ids)))
+    for item in queue.finished_ids[cursor : page.next_cursor]:
+        if isinstance(item, range):
+            page.cancelled_id_ranges.append((item[0], item[-1]))
+        else:
+            output = get_task_status(queue, item).history[-1].outcome.stdout
+            stdout = b"" if output is None else None if output.path else output.inline
+            page.results.append(TaskResult(describe_task(queue, item), stdout))
+    return page
 
 
 def get_task_status(queue: TaskQueue, task_id: int) -> TaskStatus:

@@ -26,3 +26,4 @@ class Command(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     argv: tuple[str, ...]
     working_directory: str = "/"
     environment: dict[str, str] = {}
+    worker_request: bytes | None = None  # See `TaskSpec`. Only a task has one.

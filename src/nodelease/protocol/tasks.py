@@ -26,6 +26,8 @@ class TaskSpec(Spec, frozen=True, kw_only=True):
     memory_mb: Count = 0
     gpus: Count = 0
     after: tuple[int | str, ...] = ()  # Task ids or entry keys that must succeed first.
+    # If set, `command` starts a worker that serves many attempts, and the task sends it these opaque bytes.
+    worker_request: bytes | None = None
 
 
 class Submission(Spec, frozen=True, kw_only=True):
@@ -61,6 +63,19 @@ class Task(Struct):
 class TaskPage(Struct):
     tasks: list[Task]
     next_after: int | None  # The `after` parameter of the next page.
+
+
+class TaskResult(Struct):
+    task: Task
+    stdout: bytes | None  # Of the recorded attempt. None if it is a file; read it from the task's logs.
+
+
+class ResultPage(Struct):
+    """Tasks in the order in which they finished."""
+
+    results: list[TaskResult]  # Succeeded or failed.
+    cancelled_id_ranges: list[tuple[int, int]]
+    next_cursor: int  # The `cursor` parameter of the next page. It stays valid across failovers.
 
 
 class Attempt(Struct):

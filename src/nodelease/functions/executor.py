@@ -1,0 +1,298 @@
+"""`concurrent.futures.Executor` on a pilot's task queue."""
+
+import concurrent.futures
+import contextlib
+import os
+import sys
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import BrokenExecutor, CancelledError, Future
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any, ParamSpec, TypeVar
+
+from msgspec.structs import replace
+
+from nodelease.client.client import Client
+from nodelease.client.specs import PathLike, create_spec, resolve_directory
+from nodelease.client.tasks import OutputStream
+from nodelease.functions import payloads
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.tasks import TaskResult, TaskSpec
+
+TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s")
+MAX_BATCH_CALLS = 500  # For one submission.
+RESULT_WAIT_S = 1.0  # A paused pilot process is noticed only after this long poll.
+RETRY_INTERVAL_S = 0.5
+MAX_LOG_EXCERPT_BYTES = 2000
+
+ParametersT = ParamSpec("ParametersT")
+ValueT = TypeVar("ValueT")
+
+
+class TaskFailedError(NodeleaseError):
+    """A call ended without a value or an exception: its worker died, or it reached `time_limit_s`."""
+
+
+@dataclass(eq=False, slots=True)
+class _Call:
+    future: Future[Any]
+    spec: TaskSpec
+    payload_path: Path | None
+
+
+class Executor(concurrent.futures.Executor):
+    """Runs each call as a task of `pilot`, on a worker process that stays alive between calls.
+
+    `task_options` are the `TASK_OPTIONS` fields of `TaskSpec`. Calls above 16 KiB are files in
+    `payload_directory` (default: `working_directory`), which the nodes must share with this process.
+    """
+
+    def __init__(
+        self,
+        pilot: str,
+        config_path: PathLike | None = None,
+        *,
+        working_directory: PathLike | None = None,
+        payload_directory: PathLike | None = None,
+        environment: Mapping[str, str] | None = None,
+        **task_options: Any,
+    ) -> None:
+        self.pilot = pilot
+        self._task_options = task_options
+        # The random argument keeps workers with modules of an earlier run from serving this executor.
+        self._command = (sys.executable, "-P", "-m", "nodelease.functions.worker", os.urandom(8).hex())
+        self._default_spec = self._create_spec({})
+        self._working_directory = resolve_directory(working_directory)
+        self._payload_directory = Path(resolve_directory(payload_directory or self._working_directory))
+        module_path = os.pathsep.join(map(os.path.abspath, sys.path))
+        self._environment = {"PYTHONPATH": module_path, **(environment or {})}
+        self._client = Client(config_path)
+        self._cursor = self._client.read_task_results(pilot).next_cursor
+        # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
+        slots = max((node.slots for node in self._client.list_nodes()), default=1)
+        self._max_workers = 2 * max(slots, 1) * self._client.get_pilot(pilot).spec.node_limit
+
+        self._condition = threading.Condition()  # Guards the attributes below.
+        self._unsent_calls: deque[_Call] = deque()
+        self._sent_calls: dict[int, _Call] = {}  # By task id.
+        self._batch_in_flight: list[_Call] | None = None
+        self._is_shut_down = False
+        self._is_cancel_requested = False
+        self._is_sender_finished = False
+        self._error: BaseException | None = None
+        self._threads = [
+            threading.Thread(target=self._run_thread, args=(loop,), name="nodelease-executor", daemon=True)
+            for loop in (self._send_calls, self._receive_results)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def submit(
+        self, fn: Callable[ParametersT, ValueT], /, *args: ParametersT.args, **kwargs: ParametersT.kwargs
+    ) -> Future[ValueT]:
+        return self.submit_with_options({}, fn, *args, **kwargs)
+
+    def submit_with_options(
+        self,
+        task_options: Mapping[str, Any],
+        fn: Callable[ParametersT, ValueT],
+        /,
+        *args: ParametersT.args,
+        **kwargs: ParametersT.kwargs,
+    ) -> Future[ValueT]:
+        """Like `submit`, with `task_options` that override those of the executor."""
+        spec = self._create_spec(task_options) if task_options else self._default_spec
+        request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_directory)
+        call = _Call(Future(), replace(spec, worker_request=request), payload_path)
+        with self._condition:
+            if self._error is None and not self._is_shut_down:
+                self._unsent_calls.append(call)
+                self._condition.notify_all()
+                return call.future
+        _delete_payload(call)
+        if self._error is not None:
+            raise BrokenExecutor(f"the executor of pilot {self.pilot} has failed: {self._error}")
+        raise RuntimeError("cannot schedule new futures after shutdown")
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """`cancel_futures` also kills running calls. Their futures raise `CancelledError`."""
+        with self._condition:
+            self._is_shut_down = True
+            self._is_cancel_requested |= cancel_futures
+            unsent_calls = list(self._unsent_calls) if cancel_futures else []
+            self._condition.notify_all()
+        for call in unsent_calls:
+            call.future.cancel()
+        if cancel_futures:
+            self._wait_for_batch()
+            with self._condition:
+                task_ids = list(self._sent_calls)
+            if task_ids:
+                self._client.cancel_tasks(self.pilot, task_ids)
+        if wait:
+            for thread in self._threads:
+                thread.join()
+
+    def _create_spec(self, task_options: Mapping[str, Any]) -> TaskSpec:
+        options = {**self._task_options, **task_options}
+        if unknown_names := sorted(options.keys() - set(TASK_OPTIONS)):
+            raise InvalidInputError(f"unknown task options {unknown_names}; expected {list(TASK_OPTIONS)}")
+        return create_spec(TaskSpec, command=self._command, **options)
+
+    def _run_thread(self, loop: Callable[[], None]) -> None:
+        """Run `loop`. If it raises, fail every unfinished future."""
+        try:
+            loop()
+        except BaseException as error:
+            with self._condition:
+                self._error = self._error or error
+                self._condition.notify_all()
+                unsent_calls = [call for call in self._unsent_calls if _start_call(call)]
+                self._unsent_calls.clear()
+            self._wait_for_batch()
+            with self._condition:
+                calls, self._sent_calls = [*unsent_calls, *self._sent_calls.values()], {}
+            for call in calls:
+                _fail_call(call, BrokenExecutor(f"the executor of pilot {self.pilot} has failed: {error!r}"))
+
+    def _send_calls(self) -> None:
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: self._unsent_calls or self._is_shut_down or self._error)
+                if not self._unsent_calls:
+                    self._is_sender_finished = True
+                    self._condition.notify_all()
+                    return
+                call_count = min(len(self._unsent_calls), MAX_BATCH_CALLS)
+                calls = [self._unsent_calls.popleft() for _ in range(call_count)]
+                if self._is_cancel_requested:
+                    for call in calls:
+                        call.future.cancel()
+                batch = self._batch_in_flight = [call for call in calls if _start_call(call)]
+            self._send_batch(batch)
+
+    def _send_batch(self, batch: list[_Call]) -> None:
+        submit_tasks = partial(
+            self._client.submit_tasks,
+            self.pilot,
+            [call.spec for call in batch],
+            key=os.urandom(16).hex(),
+            working_directory=self._working_directory,
+            environment=self._environment,
+        )
+        sent_calls, failure = {}, None
+        try:
+            if batch:
+                id_ranges = _retry_while_unavailable(submit_tasks).id_ranges
+                sent_calls = {first: call for (first, _), call in zip(id_ranges, batch, strict=True)}
+        except Exception as error:
+            failure = error
+        with self._condition:
+            self._sent_calls.update(sent_calls)
+            self._batch_in_flight = None
+            self._condition.notify_all()
+        if failure is not None:
+            for call in batch:
+                _fail_call(call, failure)
+
+    def _wait_for_batch(self) -> None:
+        """Return once `_sent_calls` has the ids of every task that the queue has accepted until now."""
+        with self._condition:
+            batch = self._batch_in_flight
+            self._condition.wait_for(lambda: batch is None or self._batch_in_flight is not batch)
+
+    def _receive_results(self) -> None:
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: self._sent_calls or self._is_sender_finished)
+                if not self._sent_calls:
+                    self._client.close()
+                    return
+            page = _retry_while_unavailable(
+                partial(self._client.read_task_results, self.pilot, self._cursor, wait_s=RESULT_WAIT_S)
+            )
+            self._cursor = page.next_cursor
+            if page.cancelled_id_ranges or any(item.task.id not in self._sent_calls for item in page.results):
+                self._wait_for_batch()
+            for result in page.results:
+                if call := self._take_call(result.task.id):
+                    self._finish_call(call, result)
+            for first, last in page.cancelled_id_ranges:
+                with self._condition:
+                    task_ids = range(first, last + 1)
+                    candidate_ids = (
+                        task_ids if len(task_ids) < len(self._sent_calls) else list(self._sent_calls)
+                    )
+                for task_id in candidate_ids:
+                    if task_id in task_ids and (call := self._take_call(task_id)):
+                        _fail_call(
+                            call, CancelledError(f"task {task_id} of pilot {self.pilot} was cancelled")
+                        )
+
+    def _take_call(self, task_id: int) -> _Call | None:
+        with self._condition:
+            return self._sent_calls.pop(task_id, None)
+
+    def _finish_call(self, call: _Call, result: TaskResult) -> None:
+        task = result.task
+        try:
+            output = self._read_output(task.id, "stdout") if result.stdout is None else result.stdout
+            if task.state != "succeeded":
+                raise (task.exit_code == 1 and payloads.decode_exception(output)) or self._create_error(
+                    result
+                )
+            if not output:  # The function called os._exit(0).
+                raise self._create_error(result)
+            value = payloads.decode_value(output)
+        except BaseException as error:
+            _fail_call(call, error)
+        else:
+            _delete_payload(call)
+            call.future.set_result(value)
+
+    def _create_error(self, result: TaskResult) -> TaskFailedError:
+        task = result.task
+        log = self._read_output(task.id, "stderr")[-MAX_LOG_EXCERPT_BYTES:].decode(errors="replace")
+        reason = task.reason or f"its worker exited with exit code {task.exit_code}"
+        return TaskFailedError(
+            f"task {task.id} of pilot {self.pilot} on {task.node}: {reason}\n{log}".strip()
+        )
+
+    def _read_output(self, task_id: int, stream: OutputStream) -> bytes:
+        output = bytearray()
+        while chunk := _retry_while_unavailable(
+            partial(self._client.read_task_logs, self.pilot, task_id, stream=stream, offset=len(output))
+        ):
+            output += chunk
+        return bytes(output)
+
+
+def _retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:
+    while True:
+        try:
+            return request()
+        except UnavailableError:
+            time.sleep(RETRY_INTERVAL_S)
+
+
+def _start_call(call: _Call) -> bool:
+    """Return False if the call's future is cancelled. Otherwise it can no longer be."""
+    if call.future.set_running_or_notify_cancel():
+        return True
+    _delete_payload(call)
+    return False
+
+
+def _fail_call(call: _Call, error: BaseException) -> None:
+    _delete_payload(call)
+    call.future.set_exception(error)
+
+
+def _delete_payload(call: _Call) -> None:
+    if call.payload_path is not None:
+        with contextlib.suppress(OSError):
+            call.payload_path.unlink()

@@ -1,0 +1,71 @@
+"""The encoding of calls and of their results. The first byte is the kind; a new format takes a new kind."""
+
+import os
+import pickle
+import tempfile
+import traceback
+from pathlib import Path
+from typing import Any
+
+import cloudpickle
+
+MAX_INLINE_CALL_BYTES = 16 * 2**10  # A larger call is a file, and the queue stores only its path.
+
+_INLINE_CALL, _FILE_CALL, _VALUE, _EXCEPTION = b"c", b"f", b"v", b"e"
+
+
+class RemoteTraceback(Exception):
+    """The `__cause__` of an exception that a function raised. Its text is the traceback on the worker."""
+
+
+def encode_call(call: tuple[Any, Any, Any], payload_directory: Path) -> tuple[bytes, Path | None]:
+    """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
+    data: bytes = cloudpickle.dumps(call)
+    if len(data) <= MAX_INLINE_CALL_BYTES:
+        return _INLINE_CALL + data, None
+    descriptor, path = tempfile.mkstemp(prefix=".nodelease-call-", dir=payload_directory)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+    except BaseException:
+        os.unlink(path)
+        raise
+    return _FILE_CALL + os.fsencode(path), Path(path)
+
+
+def run_call(request: bytes) -> tuple[bytes, int]:
+    """Return the encoded result and the attempt's exit code."""
+    try:
+        kind, data = request[:1], request[1:]
+        if kind == _FILE_CALL:
+            data = Path(os.fsdecode(data)).read_bytes()
+        elif kind != _INLINE_CALL:
+            raise ValueError(f"the request has the unknown {kind=}; use one nodelease version on all hosts")
+        function, args, kwargs = pickle.loads(data)
+        return _VALUE + cloudpickle.dumps(function(*args, **kwargs)), 0
+    except BaseException as error:
+        traceback.print_exc()
+        try:
+            pickled_error = cloudpickle.dumps(error)
+        except Exception:
+            pickled_error = b""
+        summary = traceback.format_exception_only(error)[-1].strip()
+        return _EXCEPTION + pickle.dumps((pickled_error, summary, traceback.format_exc())), 1
+
+
+def decode_value(result: bytes) -> Any:
+    return pickle.loads(memoryview(result)[1:])
+
+
+def decode_exception(result: bytes) -> BaseException | None:
+    """Return the exception that the function raised, or None if `result` holds none."""
+    if result[:1] != _EXCEPTION:
+        return None
+    pickled_error, summary, traceback_text = decode_value(result)
+    error: BaseException
+    try:
+        error = pickle.loads(pickled_error)
+    except Exception:
+        error = RuntimeError(f"the function raised an exception that cannot be pickled: {summary}")
+    error.__cause__ = RemoteTraceback(f"\n{traceback_text}")
+    return error

@@ -1,0 +1,66 @@
+"""A worker process for Python functions. docs/python.md has its protocol with the containment's init."""
+
+import contextlib
+import os
+import socket
+import sys
+import threading
+
+from nodelease.agent.linux import PR_SET_CHILD_SUBREAPER, set_process_option
+from nodelease.functions.payloads import run_call
+
+MAX_MESSAGE_BYTES = 2**17
+
+
+def serve_requests() -> None:
+    connection = socket.socket(fileno=os.dup(0))
+    null_descriptor = os.open(os.devnull, os.O_RDWR)
+    os.dup2(null_descriptor, 0)
+    set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `_has_children` sees every descendant.
+    worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
+        if not message:
+            return
+        result_descriptor, log_descriptor = descriptors
+        os.set_inheritable(result_descriptor, False)
+        _redirect_output(log_descriptor)
+        os.close(log_descriptor)
+        header, _, request = message.partition(b"\n")
+        _set_environment(environment | dict(item.partition(b"=")[::2] for item in header.split()))
+        os.chdir(working_directory)
+        result, exit_code = run_call(request)
+        _redirect_output(null_descriptor)
+        if os.getpid() != worker_pid:  # The function forked, and this is the child.
+            os._exit(exit_code)
+        with open(result_descriptor, "wb") as result_file:
+            result_file.write(result)
+        if _has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1:
+            os._exit(exit_code)  # The init kills what the call left running before it reports the outcome.
+        connection.send(bytes([exit_code]))
+
+
+def _redirect_output(descriptor: int) -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(OSError, ValueError):
+            stream.flush()
+    os.dup2(descriptor, 1)
+    os.dup2(descriptor, 2)
+
+
+def _set_environment(environment: dict[bytes, bytes]) -> None:
+    for name in os.environb.keys() - environment.keys():
+        del os.environb[name]
+    os.environb.update(environment)
+
+
+def _has_children() -> bool:
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True
+
+
+if __name__ == "__main__":
+    serve_requests()

@@ -1,0 +1,126 @@
+import os
+import signal
+import subprocess
+import threading
+import time
+import traceback
+from concurrent.futures import CancelledError
+from pathlib import Path
+
+import pytest
+
+from nodelease import Client, Executor, InvalidInputError, NotFoundError, TaskFailedError
+from nodelease.verify.waiting import wait_until
+
+TIMEOUT_S = 120
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(2, 2)
+    monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
+    monkeypatch.chdir(tmp_path)
+    with Client() as client:
+        client.start_pilot("functions", 2)
+        client.wait_for_pilot("functions", node_count=2, timeout_s=TIMEOUT_S)
+    return cluster
+
+
+def test_values_errors_and_large_payloads(cluster, tmp_path):
+    def divide(numerator, denominator):
+        print("dividing")
+        return numerator / denominator
+
+    def raise_unpicklable():
+        raise ValueError("holds a lock", threading.Lock())
+
+    def get_identity(_):
+        return os.environ["NODELEASE_NODE"], os.environ["NODELEASE_EPOCH"], os.getpid()
+
+    with pytest.raises(NotFoundError):
+        Executor("absent")
+    with pytest.raises(InvalidInputError, match="cores"):
+        Executor("functions", cores=2)
+    with Executor("functions") as executor, Executor("functions") as other_executor, Client() as client:
+        assert executor.submit(divide, 6, denominator=3).result(TIMEOUT_S) == 2
+        assert client.read_task_logs("functions", 1, stream="stderr") == b"dividing\n"
+        assert len(set(executor.map(get_identity, range(200), timeout=TIMEOUT_S))) < 50
+        squares = executor.map(lambda value: value**2, range(100), timeout=TIMEOUT_S)
+        cubes = other_executor.map(lambda value: value**3, range(100), timeout=TIMEOUT_S)
+        assert list(zip(squares, cubes, strict=True)) == [(value**2, value**3) for value in range(100)]
+
+        error = executor.submit(divide, 1, 0).exception(TIMEOUT_S)
+        assert isinstance(error, ZeroDivisionError)
+        assert "in divide" in "".join(traceback.format_exception(error))
+        with pytest.raises(RuntimeError, match="holds a lock"):
+            executor.submit(raise_unpicklable).result(TIMEOUT_S)
+        with pytest.raises(TypeError, match="pickle"):
+            executor.submit(threading.Lock).result(TIMEOUT_S)
+        for exit_code in (0, 1, 7):
+            with pytest.raises(TaskFailedError, match=f"exit code {exit_code}"):
+                executor.submit(os._exit, exit_code).result(TIMEOUT_S)
+        with pytest.raises(TaskFailedError, match="time_limit_s"):
+            executor.submit_with_options({"time_limit_s": 0.2}, time.sleep, 1000).result(TIMEOUT_S)
+
+        data = os.urandom(5 * 2**20)
+        assert executor.submit(lambda value: value[::-1], data).result(TIMEOUT_S) == data[::-1]
+        assert not list(tmp_path.glob(".nodelease-call-*"))
+    with pytest.raises(RuntimeError, match="shutdown"):
+        executor.submit(int)
+
+
+def test_call_leaves_no_state_and_shutdown_cancels(cluster, tmp_path):
+    fifo_path = tmp_path / "fifo"
+    os.mkfifo(fifo_path)
+    reader = os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK)
+
+    def start_descendant():
+        with open(fifo_path, "wb") as writer:
+            subprocess.run(["sh", "-c", "setsid sleep 1000 &"], stdout=writer, check=True)
+
+    def change_state(_):
+        previous_state = os.environ.get("CHANGED"), os.getcwd()
+        os.environ["CHANGED"] = "1"
+        os.chdir("/")
+        return previous_state
+
+    executor = Executor("functions")
+    executor.submit(start_descendant).result(TIMEOUT_S)
+    assert os.read(reader, 1) == b""  # A live writer would raise BlockingIOError.
+    os.close(reader)
+    assert set(executor.map(change_state, range(20), timeout=TIMEOUT_S)) == {(None, str(tmp_path))}
+
+    futures = [executor.submit(time.sleep, 1000) for _ in range(300)]
+    with Client() as client:
+        wait_until(
+            lambda: client.get_task_summary("functions").counts["running"], TIMEOUT_S, "a running call"
+        )
+        executor.shutdown(cancel_futures=True)
+        counts = client.get_task_summary("functions").counts
+    assert counts["queued"] == counts["running"] == 0
+    for future in futures:
+        with pytest.raises(CancelledError):
+            future.result(0)
+
+
+def test_futures_stay_pending_across_reclaim_and_failover(cluster, tmp_path):
+    def wait_for_release(index):
+        Path(f"started-{index}").touch()
+        while not Path("release").exists():
+            time.sleep(0.02)
+        return index, int(os.environ["NODELEASE_ATTEMPT"])
+
+    with Client() as client, Executor("functions") as executor:
+        try:
+            futures = [executor.submit(wait_for_release, index) for index in range(12)]
+            wait_until(lambda: len(list(tmp_path.glob("started-*"))) >= 4, TIMEOUT_S, "four running calls")
+            request = client.request_urgent(["true"], nodes=1, deadline_s=60, grace_s=0, walltime_s=60)
+            assert request.status == "granted"
+            (pilot,) = [process for process in cluster.list_processes() if process.role == "pilot"]
+            os.kill(pilot.pid, signal.SIGKILL)
+            assert not any(future.done() for future in futures)
+        finally:
+            (tmp_path / "release").touch()
+        results = [future.result(TIMEOUT_S) for future in futures]
+    assert [index for index, _ in results] == list(range(12))
+    assert sum(attempt > 1 for _, attempt in results) >= 2
