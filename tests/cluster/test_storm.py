@@ -23,9 +23,10 @@ def test_storm_passes_the_gate(start_cluster, start_workload):
     shares[0] += REQUEST_NODE_COUNT - sum(shares)
     for index, (size, share) in enumerate(zip(sizes, shares, strict=True)):
         workload.start_pilot(f"pilot{index}", size, min_nodes=size - share)
-    workload.wait_until_busy(180)
 
     for grace_s in (5.0, 0.0, 1.0):
+        # The emptiest nodes are taken, so they could hold every idle slot. A few are always between tasks.
+        workload.wait_until_busy(180, slot_fraction=0.997)
         call = workload.request_urgent(REQUEST_NODE_COUNT, deadline_s=120, grace_s=grace_s, duration_s=2)
         assert_granted(call)
         assert workload.client.wait_for_urgent(call.id, timeout_s=60).state == "succeeded"
@@ -36,8 +37,8 @@ def test_storm_passes_the_gate(start_cluster, start_workload):
         ]
         assert len(victims) >= math.floor(2000 * SCALE)
         assert len({victim.owner for victim in victims}) == PILOT_COUNT
-        workload.wait_until_busy()
 
+    workload.wait_until_busy()
     verdict = assert_gate_passes(workload)
     assert verdict.requeued_task_count >= REQUEST_NODE_COUNT
     assert any(execution.is_signalled for execution in workload.evidence.executions)

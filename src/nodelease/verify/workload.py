@@ -2,6 +2,7 @@
 
 import contextlib
 import heapq
+import math
 import random
 import threading
 from collections.abc import Iterator, Mapping
@@ -100,10 +101,12 @@ class Workload:
             self.start_pilot(f"pilot{index + 1:02d}", size)
         self.wait_until_busy(timeout_s)
 
-    def wait_until_busy(self, timeout_s: float = 60.0, node_count: int | None = None) -> None:
-        """Wait until `node_count` nodes, by default all, run tasks on 98% of their slots."""
+    def wait_until_busy(
+        self, timeout_s: float = 60.0, node_count: int | None = None, slot_fraction: float = 0.98
+    ) -> None:
+        """Wait until `node_count` nodes, by default all, run tasks on `slot_fraction` of their slots."""
         nodes = self.evidence.executions_by_node
-        expected_count = int(0.98 * self.slots * (node_count or len(nodes)))
+        expected_count = math.ceil(slot_fraction * self.slots * (node_count or len(nodes)))
 
         def is_busy() -> bool:
             self._raise_feeder_errors()
