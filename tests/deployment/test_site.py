@@ -1,0 +1,133 @@
+import json
+import shutil
+import ssl
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from nodelease.cli.main import run_command
+from nodelease.client.config import load_client_config
+from nodelease.config import load_site_config
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.tokens import hash_token
+from nodelease.transport.tls import Identity, create_context
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "deploy" / "site.toml"
+
+
+def run_site(directory, *arguments):
+    return run_command(["site", *map(str, arguments), "--site-dir", str(directory)])
+
+
+@pytest.fixture
+def site(tmp_path):
+    shutil.copy(EXAMPLE_PATH, tmp_path)
+    assert run_site(tmp_path / "site", "init", "--config", tmp_path / "site.toml") == 0
+    assert run_site(tmp_path / "site", "enrol", "cn[01-03]") == 0
+    return tmp_path / "site"
+
+
+def load_contexts(site):
+    return (
+        create_context(f"{site}/bundles/scheduler1", Identity("scheduler", "scheduler1"), is_server=True),
+        create_context(f"{site}/bundles/cn01", Identity("agent", "cn01"), is_server=False),
+    )
+
+
+def is_handshake_accepted(server_context, client_context):
+    requests, responses = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(responses, requests)
+    server = server_context.wrap_bio(requests, responses, server_side=True)
+    for endpoint in (client, server, client, server):
+        try:
+            endpoint.do_handshake()
+        except ssl.SSLWantReadError:
+            continue
+        except ssl.SSLError:
+            return False
+    return bool(server.getpeercert())
+
+
+def test_init_creates_a_matching_token_and_never_replaces_a_site(site):
+    config_path = site.parent / "site.toml"
+    token = load_client_config(site / "client.toml").token
+    assert load_site_config(config_path).admin_token_sha256 == hash_token(token)
+    state = (site / "authorities.json").read_bytes()
+    assert run_site(site, "init", "--config", config_path) == 2
+    assert run_site(site.parent / "other", "init", "--config", config_path) == 2
+    assert (site / "authorities.json").read_bytes() == state
+
+
+def test_agent_bundle_has_only_its_own_key(site):
+    bundle = site / "bundles" / "cn02"
+    key_paths = [path for path in bundle.rglob("*.pem") if b"PRIVATE KEY" in path.read_bytes()]
+    assert key_paths == [bundle / "agent" / "cn02.pem"]
+    assert key_paths[0].stat().st_mode & 0o777 == 0o600
+
+
+def test_consecutive_rotation_stages_interoperate_and_old_keys_end_up_rejected(site):
+    first = previous = load_contexts(site)
+    trusting_client = None
+    for stage in ("trust", "trust", "issue", "issue", "retire", "retire"):
+        assert run_site(site, "rotate", stage) == 0
+        current = load_contexts(site)
+        assert is_handshake_accepted(previous[0], current[1])
+        assert is_handshake_accepted(current[0], previous[1])
+        previous, trusting_client = current, trusting_client or current[1]
+    assert not is_handshake_accepted(previous[0], trusting_client)
+    assert not is_handshake_accepted(first[0], previous[1])
+
+
+def test_rotation_stages_cannot_be_skipped(site):
+    assert run_site(site, "rotate", "issue") == 2
+    assert run_site(site, "rotate", "trust") == 0
+    assert run_site(site, "rotate", "retire") == 2
+
+
+def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_path):
+    tls_directory = tmp_path / "tls"
+    shutil.copytree(site / "bundles" / "cn01", tmp_path / "old")
+    for stage in ("trust", "issue", "retire"):
+        run_site(site, "rotate", stage)
+    for bundle in (tmp_path / "old", site / "bundles" / "cn02", site / "bundles" / "cn03"):
+        shutil.copytree(bundle, tls_directory, dirs_exist_ok=True)
+    (tls_directory / "agent" / "cn03.pem").chmod(0o644)
+    config_path = tmp_path / "doctor.toml"
+    config_path.write_text(  # No server can listen on port 0.
+        'tls_directory = "tls"\noutput_directory = "output"\n'
+        'store = [{name = "a", address = "127.0.0.1:0", peer_address = "127.0.0.1:0"}]\n'
+        'scheduler = [{name = "b", address = "127.0.0.1:0", http_address = "127.0.0.1:0"}]\n'
+    )
+    command = [sys.executable, "-m", "nodelease", "doctor", "--config", config_path, "--json"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert result.returncode == 1, result.stderr
+    statuses = {finding["check"]: finding["status"] for finding in json.loads(result.stdout)}
+    assert statuses.pop("containment") != "error"
+    assert statuses == {
+        "certificate agent/cn01.pem": "error",
+        "certificate agent/cn02.pem": "ok",
+        "certificate agent/cn03.pem": "error",
+        "scheduler b": "error",
+    }
+
+
+@pytest.mark.parametrize(
+    ("original", "replacement", "expected"),
+    [
+        ('"store2"', '""', "store[1].name='' is not a valid name"),
+        ('"scheduler3"', '"scheduler1"', "scheduler[2].name='scheduler1' duplicates scheduler[0].name"),
+        ("org:7421", "org", "scheduler[0].http_address='head1.example.org' is not of the form"),
+        ("org:7420", "org:2379", "scheduler[0].address='head1.example.org:2379' duplicates store[0].address"),
+        ('admin_user = "nobody"', "store_quota_mb = 3", "store_quota_mb=3: Expected"),
+        ('admin_user = "nobody"', "timeouts = {node_lease_s = -1}", "timeouts.node_lease_s=-1: Expected"),
+        ('admin_user = "nobody"', 'admin_token_sha256 = "secret"', "admin_token_sha256 is not a SHA-256"),
+    ],
+)
+def test_configuration_error_names_the_key_and_value(tmp_path, original, replacement, expected):
+    path = tmp_path / "site.toml"
+    path.write_text(EXAMPLE_PATH.read_text().replace(original, replacement))
+    with pytest.raises(InvalidInputError) as error:
+        load_site_config(path)
+    assert expected in str(error.value)
