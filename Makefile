@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 2 ? 2 : n < 6 ? n + 1 : n < 24 ? n / 2 + 3 : 16)))
 
-.PHONY: install demo test lint benchmark check-install
+.PHONY: install demo test test-peers lint benchmark check-install
 
 install: .venv/installed
 	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
@@ -19,6 +19,15 @@ demo: install
 
 test: install
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
+
+# The peers have their own environment, because they need an older pytest.
+.venv/peers/installed: pyproject.toml | install
+	$(PYTHON) -m venv .venv/peers
+	.venv/peers/bin/pip install --quiet --disable-pip-version-check --editable '.[peers]'
+	touch $@
+
+test-peers: .venv/peers/installed
+	.venv/peers/bin/pytest --numprocesses 2 tests/peers/test_*.py $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -187,7 +187,7 @@ class Executor(concurrent.futures.Executor):
         sent_calls, failure = {}, None
         try:
             if batch:
-                id_ranges = _retry_while_unavailable(submit_tasks).id_ranges
+                id_ranges = retry_while_unavailable(submit_tasks).id_ranges
                 sent_calls = {first: call for (first, _), call in zip(id_ranges, batch, strict=True)}
         except Exception as error:
             failure = error
@@ -212,7 +212,7 @@ class Executor(concurrent.futures.Executor):
                 if not self._sent_calls:
                     self._client.close()
                     return
-            page = _retry_while_unavailable(
+            page = retry_while_unavailable(
                 partial(self._client.read_task_results, self.pilot, self._cursor, wait_s=RESULT_WAIT_S)
             )
             self._cursor = page.next_cursor
@@ -264,14 +264,14 @@ class Executor(concurrent.futures.Executor):
 
     def _read_output(self, task_id: int, stream: OutputStream) -> bytes:
         output = bytearray()
-        while chunk := _retry_while_unavailable(
+        while chunk := retry_while_unavailable(
             partial(self._client.read_task_logs, self.pilot, task_id, stream=stream, offset=len(output))
         ):
             output += chunk
         return bytes(output)
 
 
-def _retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:
+def retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:
     while True:
         try:
             return request()

@@ -1,0 +1,33 @@
+import subprocess
+import sys
+from pathlib import Path
+
+from nodelease import Client
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+def run_example(name, *arguments):
+    return subprocess.run(
+        [sys.executable, EXAMPLE_DIRECTORY / name, *arguments], capture_output=True, text=True
+    )
+
+
+def test_examples(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(3, 1).client_config_path))
+    monkeypatch.chdir(tmp_path)
+    with Client() as client:
+        client.start_pilot("tomo", 3)
+        client.wait_for_pilot("tomo", node_count=3, timeout_s=120)
+
+    for _ in range(2):  # The second trigger is the same request.
+        command = ("sh", "-c", "echo $SCAN part $NODELEASE_RANK | tee -a runs")
+        trigger = run_example("beamline_trigger.py", "scan-1", "--", *command)
+        assert (trigger.returncode, trigger.stdout) == (0, "scan-1 part 0\nscan-1 part 1\n"), trigger.stderr
+    assert len((tmp_path / "runs").read_text().splitlines()) == 2
+
+    trigger = run_example("beamline_trigger.py", "scan-2", "--nodes", "4", "--", "true")
+    assert trigger.returncode == 3 and "scan-2 is refused" in trigger.stderr
+
+    pipeline = run_example("tomography.py", "--pilot", "tomo", "--slices", "16")
+    assert pipeline.stdout == "densest voxel: (20, 11, 8)\n", pipeline.stderr

@@ -1,0 +1,49 @@
+import subprocess
+import sys
+
+import pytest
+import snakemake.common.tests
+
+from snakemake_executor_plugin_nodelease import ExecutorSettings
+
+# Each job appends, so output that a killed attempt left behind would change the total.
+SNAKEFILE = """
+rule total:
+    input: expand("parts/{index}.txt", index=range(16))
+    output: "total.txt"
+    shell: "cat {input} | awk '{{total += $1}} END {{print total}}' > {output}"
+
+rule part:
+    output: "parts/{index}.txt"
+    shell: "echo {wildcards.index} >> {output}; sleep 6; echo 100 >> {output}"
+
+rule fail:
+    output: "never.txt"
+    shell: "exit 3"
+"""
+COMMAND = [sys.executable, "-m", "snakemake", "--executor", "nodelease", "--nodelease-pilot", "peers", "-j16"]
+
+
+@pytest.mark.usefixtures("client")
+class TestBundledWorkflows(snakemake.common.tests.TestWorkflowsLocalStorageBase):
+    __test__ = True
+
+    def get_executor(self):
+        return "nodelease"
+
+    def get_executor_settings(self):
+        return ExecutorSettings(pilot="peers")
+
+
+def test_reclaimed_jobs_replace_partial_output(reclaim_repeatedly, tmp_path):
+    (tmp_path / "Snakefile").write_text(SNAKEFILE)
+    with reclaim_repeatedly(delay_s=4):
+        subprocess.run(COMMAND, check=True)
+    assert int((tmp_path / "total.txt").read_text()) == sum(range(16)) + 16 * 100
+
+
+def test_failed_job_names_its_task(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(SNAKEFILE)
+    workflow = subprocess.run([*COMMAND, "never.txt"], capture_output=True, text=True)
+    assert workflow.returncode == 1
+    assert "nodelease task logs 1 --pilot peers" in workflow.stderr + workflow.stdout
