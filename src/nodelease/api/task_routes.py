@@ -11,7 +11,7 @@ from nodelease.api.server import create_response, get_principal, get_query, read
 from nodelease.pilot import views
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.tasks import Submission, TaskSelection, TaskState
+from nodelease.protocol.tasks import Resubmission, Submission, TaskSelection, TaskState
 
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
@@ -28,6 +28,7 @@ class TaskRoutes:
             self._create_route("GET", "", self._list_tasks),
             self._create_route("GET", "/summary", self._summarize_tasks),
             self._create_route("GET", "/results", self._list_results),
+            self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
             self._create_route("GET", "/{id:[0-9]{1,18}}", self._explain_task),
             self._create_route("GET", "/{id:[0-9]{1,18}}/logs", self._read_logs),
@@ -66,6 +67,9 @@ class TaskRoutes:
         cursor: int | None = get_query(request, "cursor", Annotated[int, Meta(ge=0)], None)
         wait_s = min(get_query(request, "wait", float, 0.0), MAX_WAIT_S)
         return await self._service.wait_for_results(cursor, wait_s)
+
+    async def _resubmit_tasks(self, request: web.Request) -> object:
+        return await self._service.resubmit_tasks(await read_body(request, Resubmission))
 
     async def _cancel_tasks(self, request: web.Request) -> object:
         return await self._service.cancel_tasks(await read_body(request, TaskSelection))

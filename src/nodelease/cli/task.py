@@ -1,12 +1,15 @@
 """`nodelease task`."""
 
+import csv
 import itertools
 import re
 import shlex
+import sys
 import time
 from collections.abc import Iterator
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
+import msgspec
 import typer
 
 from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, print_result, print_table
@@ -32,9 +35,10 @@ from nodelease.cli.display import (
 from nodelease.client.client import Client
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import read_task_lines
+from nodelease.client.task_template import expand_lines, expand_rows
 from nodelease.client.tasks import PAGE_SIZE, OutputStream, count_unfinished_tasks
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSpec, TaskState, TaskSummary
+from nodelease.protocol.tasks import Receipt, Task, TaskDetail, TaskSpec, TaskState, TaskSummary
 
 app = typer.Typer()
 
@@ -48,6 +52,12 @@ def submit_tasks(
     command: Annotated[list[str] | None, create_command_argument("A program and its arguments.")] = None,
     file: Annotated[
         str | None, typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin.")
+    ] = None,
+    each_line: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each line, which replaces {}.")
+    ] = None,
+    each_row: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each CSV row, which replaces {COLUMN}.")
     ] = None,
     array: Annotated[
         str | None, typer.Option(metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9.")
@@ -73,6 +83,10 @@ def submit_tasks(
         raise InvalidInputError(
             f"expected either --file or a command after --; got --file={file!r}, COMMAND={command or None}"
         )
+    if sum(path is not None for path in (file, each_line, each_row)) > 1:
+        raise InvalidInputError(
+            f"expected one task file; got --file={file!r}, --each-line={each_line!r}, --each-row={each_row!r}"
+        )
     dependencies = [item.strip() for text in after or () for item in text.split(",")]
     fields: dict[str, Any] = {
         "array": None if array is None else parse_ranges("--array", array),
@@ -89,10 +103,17 @@ def submit_tasks(
     with open_client(config) as client:
         if command:
             validate_command(command)
+            template = create_spec(TaskSpec, command=command, **fields)
+            if each_line is not None:
+                file, lines = each_line, expand_lines(each_line, template)
+            elif each_row is not None:
+                file, lines = each_row, expand_rows(each_row, template)
+            else:
+                lines = {1: template}
         try:
             receipt = client.submit_tasks(
                 pilot,
-                lines.values() or [create_spec(TaskSpec, command=command, **fields)],
+                lines.values(),
                 key=key,
                 working_directory=working_directory,
                 environment=parse_assignments("--env", environment),
@@ -153,6 +174,41 @@ def show_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = No
     with open_client(config) as client:
         task = client.get_task(pilot, task_id)
     print_result(task, lambda: _print_details(task))
+
+
+@app.command("explain")
+def explain_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
+    """Say why a task is waiting, or how it ended."""
+    with open_client(config) as client:
+        task = client.get_task(pilot, task_id)
+    print_result(task, f"task {task.id} ({task.state}): {task.explanation}")
+
+
+@app.command("export")
+def export_tasks(
+    pilot: PilotOption,
+    output_format: Annotated[
+        Literal["jsonl", "csv"], typer.Option("--format", case_sensitive=False, help="JSON Lines or CSV.")
+    ] = "jsonl",
+    config: ConfigOption = None,
+) -> None:
+    """Write the state and result of every task to standard output."""
+    with open_client(config) as client:
+        tasks = client.iterate_tasks(pilot)
+        if output_format == "csv":
+            writer = csv.writer(sys.stdout, lineterminator="\n")
+            writer.writerow(Task.__struct_fields__)
+            writer.writerows(map(msgspec.structs.astuple, tasks))
+        else:
+            sys.stdout.writelines(f"{msgspec.json.encode(task).decode()}\n" for task in tasks)
+
+
+@app.command("resubmit")
+def resubmit_tasks(pilot: PilotOption, config: ConfigOption = None) -> None:
+    """Submit a copy of each failed task that has no copy yet."""
+    with open_client(config) as client:
+        receipt = client.resubmit_failed_tasks(pilot)
+    print_result(receipt, _describe_receipt(receipt) if receipt.task_count else "no task to resubmit")
 
 
 @app.command("logs")

@@ -19,6 +19,7 @@ from nodelease.client.waiting import wait_until
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import (
     Receipt,
+    Resubmission,
     ResultPage,
     Submission,
     Task,
@@ -62,6 +63,15 @@ class TaskMethods(PilotMethods):
             environment=create_environment(environment),
         )
         return self._session.request("POST", "", Receipt, submission, pilot=pilot)
+
+    def resubmit_failed_tasks(self, pilot: str) -> Receipt:
+        """Add a copy, with a new id, of each failed task that has no copy yet."""
+        task_ids = [task.id for task in self.iterate_tasks(pilot, state="failed")]
+        id_ranges = []
+        for start in range(0, len(task_ids), PAGE_SIZE):
+            body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
+            id_ranges += self._session.request("POST", "/resubmit", Receipt, body, pilot=pilot).id_ranges
+        return Receipt(len(id_ranges), id_ranges, is_duplicate=False)
 
     def iterate_tasks(
         self,

@@ -20,7 +20,7 @@ from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPil
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError, UnavailableError
-from nodelease.protocol.tasks import Receipt, ResultPage, Submission, TaskSelection, TaskSummary
+from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
 from nodelease.transport.leader_link import LeaderLink
@@ -116,6 +116,13 @@ class PilotService:
             return await self.run_query(
                 lambda dispatcher: submissions.submit_tasks(dispatcher.queue, validated, usage_fraction)
             )
+
+    async def resubmit_tasks(self, request: Resubmission) -> Receipt:
+        return await self.run_query(
+            lambda dispatcher: submissions.resubmit_tasks(
+                dispatcher.queue, request, self._store_usage_fraction
+            )
+        )
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
         dispatcher = self._get_dispatcher()

@@ -8,11 +8,18 @@ from typing import NamedTuple
 
 import msgspec
 
-from nodelease.pilot.entries import Shape, compute_shape, count_tasks, create_command, list_index_ranges
+from nodelease.pilot.entries import (
+    Entry,
+    Shape,
+    compute_shape,
+    count_tasks,
+    create_command,
+    list_index_ranges,
+)
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Cancelled, Submitted
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
-from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
+from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSelection, TaskSpec
 
 MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SUBMISSION_ENTRIES = 1_000_000  # Applying them must take well below `pilot_lease_s`.
@@ -71,11 +78,39 @@ def submit_tasks(
     stored_digest, entries = queue.submissions[submission.key]
     if stored_digest != digest:
         raise ConflictError(f"key={submission.key!r} was already submitted with other content")
-    return Receipt(
-        task_count=sum(len(entry.ids) for entry in entries),
-        id_ranges=[(entry.ids[0], entry.ids[-1]) for entry in entries],
-        is_duplicate=queue.next_id == first_new_id,
+    return _create_receipt(entries, is_duplicate=queue.next_id == first_new_id)
+
+
+def resubmit_tasks(queue: TaskQueue, request: Resubmission, store_usage_fraction: float) -> Receipt:
+    if request.key in queue.submissions:
+        return _create_receipt(queue.submissions[request.key][1], is_duplicate=True)
+    specs = []
+    for task_id in dict.fromkeys(request.task_ids):
+        if not 1 <= task_id < queue.next_id or queue.get_state(task_id) != "failed":
+            raise InvalidInputError(f"task_ids contains {task_id}, which is not the id of a failed task")
+        if (key := f"resubmission-of-{task_id}") in queue.entries_by_key:
+            continue
+        entry = queue.get_entry(task_id)
+        command, index = create_command(entry.spec, entry.submission), entry.get_array_index(task_id)
+        spec = msgspec.structs.replace(
+            entry.spec,
+            key=key,
+            array=() if index is None else ((index, index, 1),),
+            after=(),
+            working_directory=command.working_directory,
+            environment=command.environment,
+        )
+        specs.append(spec)
+    if not specs:
+        return _create_receipt([], is_duplicate=False)
+    return submit_tasks(
+        queue, validate_submission(Submission(key=request.key, tasks=specs)), store_usage_fraction
     )
+
+
+def _create_receipt(entries: list[Entry], *, is_duplicate: bool) -> Receipt:
+    id_ranges = [(entry.ids[0], entry.ids[-1]) for entry in entries]
+    return Receipt(sum(len(entry.ids) for entry in entries), id_ranges, is_duplicate)
 
 
 def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:

@@ -49,6 +49,13 @@ class TaskSelection(Spec, frozen=True, kw_only=True):
     id_ranges: list[tuple[int, int]] | None = None  # None selects every task.
 
 
+class Resubmission(Spec, frozen=True, kw_only=True):
+    """Adds a copy of each of these failed tasks that has none yet. A retry with the same `key` adds none."""
+
+    key: str
+    task_ids: Annotated[list[int], Meta(max_length=10_000)]
+
+
 class Task(Struct):
     id: int
     state: TaskState

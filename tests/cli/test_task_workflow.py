@@ -1,0 +1,33 @@
+import csv
+import json
+import subprocess
+import sys
+
+
+def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
+    def run_command(*arguments, exit_code=0):
+        command = [sys.executable, "-m", "nodelease", *arguments]
+        process = subprocess.run(command, capture_output=True, text=True)
+        assert process.returncode == exit_code, process.stderr
+        return process.stdout
+
+    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(1, 2).client_config_path))
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "scans.csv").write_text("scan\na\nb c\n")
+    (tmp_path / "a.h5").touch()
+    run_command("pilot", "start", "p", "--nodes", "1")
+    submit = ("task", "submit", "--pilot", "p", "--env", "SUFFIX=h5")
+    run_command(*submit, "--each-row", "scans.csv", "--", "sh", "-c", 'test -e "$1.$SUFFIX"', "sh", "{scan}")
+    run_command(*submit, "--array", "7-9", "--", "sh", "-c", "test $NODELEASE_ARRAY_INDEX != 8")
+    run_command("task", "wait", "--pilot", "p", exit_code=1)
+    assert "exited with exit code 1" in run_command("task", "explain", "2", "--pilot", "p")
+
+    (tmp_path / "b c.h5").touch()
+    assert run_command("task", "resubmit", "--pilot", "p") == "accepted 2 tasks: 6-7\n"
+    run_command("task", "wait", "--pilot", "p", exit_code=1)
+    rows = list(csv.DictReader(run_command("task", "export", "--pilot", "p", "--format", "csv").splitlines()))
+    assert [(row["state"], row["array_index"]) for row in rows[5:]] == [("succeeded", ""), ("failed", "8")]
+
+    assert run_command("task", "resubmit", "--pilot", "p") == "accepted task 8\n"  # Of task 7 alone.
+    tasks = [json.loads(line) for line in run_command("task", "export", "--pilot", "p").splitlines()]
+    assert [task["id"] for task in tasks] == list(range(1, 9))
