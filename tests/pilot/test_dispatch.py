@@ -223,3 +223,26 @@ def test_stopping_pilot_settles_and_keeps_its_tasks_queued():
     queue = world.replay_log()
     assert (queue.counts["queued"], queue.sessions) == (10, {})
     assert {task.phase for task in queue.unfinished_tasks.values()} == {"queued"}
+
+
+def test_node_lease_is_renewed_before_the_first_confirmed_pilot_renewal():
+    world = World(node_count=1)
+    world.is_scheduler_available = False
+    world.submit(create_task(2 * TIMEOUTS.node_lease_s))
+    world.step()
+    world.grant()
+    world.run_for(2 * TIMEOUTS.node_lease_s + 2)
+    assert list_outcomes(world, 1) == ["exited"]
+
+
+def test_node_lease_is_renewed_before_the_first_launch():
+    world = World(node_count=1)
+    world.submit(create_task(3))
+    world.run_for(1)
+    world.is_scheduler_available = False
+    world.nodes["n0"].is_cut_off = True
+    world.grant()
+    world.run_for(TIMEOUTS.node_lease_s - 0.7)
+    world.nodes["n0"].is_cut_off = False
+    world.run_for(5)
+    assert list_outcomes(world, 1) == ["exited"]

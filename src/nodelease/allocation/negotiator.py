@@ -55,6 +55,7 @@ class Negotiator:
         self._releases: dict[str, tuple[int, ReleaseReason]] = {}
         self._pending_accepts: dict[str, Accept] = {}
         self._answered_offer_ids: set[str] = set()
+        self._first_tick_s: float | None = None
         self._next_renewal_s = -math.inf
         self._reported_demand = (0, False)  # (desired_node_count, is_settled)
         self._needs_all_costs = True
@@ -73,6 +74,9 @@ class Negotiator:
                 if self.allocation is None or message.version >= self.allocation.version:
                     self._record_cluster_time(message.cluster_time_s, now_s)
                     self._apply_allocation(message)
+                    # It answers the hello, so node leases can be renewed even if no `LeaseRenewed` follows.
+                    if self._first_tick_s is not None:
+                        self.lease_renewed_at_s = max(self.lease_renewed_at_s, self._first_tick_s)
             case OfferOutcome():
                 self._pending_accepts.pop(message.offer_id, None)
             case LeaseRenewed():
@@ -100,6 +104,9 @@ class Negotiator:
                 self._messages.append(accept)
 
     def handle_tick(self, now_s: float) -> None:
+        """The first call must precede the pilot's hello."""
+        if self._first_tick_s is None:
+            self._first_tick_s = now_s
         if now_s >= self._next_renewal_s:
             self._restate(now_s)
             self._release_unused_nodes()

@@ -288,6 +288,8 @@ class Dispatcher:
             return
         session.agent_clock.record_reading(message.clock_s, now_s)
         session.is_accepting = message.state == "active"
+        if session.is_accepting and session.grant is not None:
+            self._probe_agent(session, now_s)  # The node lease may be about to expire, so renew it first.
         missing_ids = set(session.attempts)
         for attempt_id, started_at_s in message.running:
             task = self._locate_attempt(session, attempt_id, now_s)
