@@ -1,5 +1,6 @@
 """The scheduler daemon."""
 
+import asyncio
 import contextlib
 
 from nodelease.api.authentication import Authenticator
@@ -11,7 +12,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.replica import Replica
 from nodelease.store.client import StoreClient
-from nodelease.transport.endpoints import start_listener
+from nodelease.transport.paced_listener import accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
 
 
@@ -29,12 +30,13 @@ async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
         stack.push_async_callback(client.close)
         replica = Replica(config, settings.name, client)
         context = create_context(config.tls_directory, identity, is_server=True)
-        listener = await start_listener(settings.address, context, replica.peers.select_handler)
-        stack.callback(listener.close)
+        listening_socket = stack.enter_context(create_listening_socket(settings.address))
         dashboard = DashboardRoutes(replica, client)
         stack.push_async_callback(dashboard.close)
         routes = SchedulerRoutes(replica).list_routes() + dashboard.list_routes()
         authenticator = Authenticator(config, client)
         runner = await start_api(routes, settings.http_address, config.tls_directory, identity, authenticator)
         stack.push_async_callback(runner.cleanup)
-        await replica.run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(accept_connections(listening_socket, context, replica.peers.select_handler))
+            await replica.run()

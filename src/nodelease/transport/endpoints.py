@@ -14,6 +14,7 @@ from nodelease.transport.tls import Identity
 
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 120.0  # Long, so that a busy listener never repeats the work of a handshake.
+LISTEN_BACKLOG = 65535
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 2.0
 
@@ -31,7 +32,7 @@ async def start_listener(
             port,
             ssl=context,
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-            backlog=65535,
+            backlog=LISTEN_BACKLOG,
         )
     except OSError as error:
         raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
