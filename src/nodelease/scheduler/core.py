@@ -24,7 +24,11 @@ from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
 from nodelease.scheduler.ledger import Ledger, PeerRole
 from nodelease.scheduler.records import Record
 
-PLAN_INTERVAL_S = 0.02  # Changes within this time share one plan of the queue and the offers.
+# Changes within one interval share one plan of the queue and the offers. A plan costs up to 5 microseconds
+# a node, so the interval grows with the cluster. Its maximum stays well below `start_margin_s`.
+PLAN_INTERVAL_PER_NODE_S = 20e-6
+MIN_PLAN_INTERVAL_S = 0.02
+MAX_PLAN_INTERVAL_S = 0.5
 
 
 @dataclass(slots=True)
@@ -90,7 +94,11 @@ class Scheduler:
         backfill.plan_queue(ledger)
         if not (ledger.waiting and ledger.count_unreported_nodes()):
             offers.offer_idle_nodes(ledger)
-        ledger.set_timer("plan", ledger.now_s + PLAN_INTERVAL_S, lambda: None)
+        ledger.set_timer("plan", self._compute_next_plan_time(), lambda: None)
+
+    def _compute_next_plan_time(self) -> float:
+        interval_s = PLAN_INTERVAL_PER_NODE_S * len(self.ledger.nodes)
+        return self.ledger.now_s + min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
 
     def _set_time(self, now_s: float) -> Ledger:
         self.ledger.now_s = max(self.ledger.now_s, now_s)
