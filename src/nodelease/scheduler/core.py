@@ -150,9 +150,24 @@ class Scheduler:
                 handoff.apply_proposal(ledger, pilot, message)
             case Accept():
                 offer = pilot.offers.get(message.offer_id)
-                if offer is not None and offer.return_time_s is not None and ledger.needs_plan:
-                    self._run_plan()  # A firm loan is checked against the present plan.
-                offers.apply_acceptance(ledger, pilot, message)
+                if offer is not None and offer.return_time_s is not None:
+                    self._accept_loan(pilot, message)
+                else:
+                    offers.apply_acceptance(ledger, pilot, message)
+
+    def _accept_loan(self, pilot: Pilot, accept: Accept) -> None:
+        """Check a firm loan against the present plan.
+
+        A loan returns by the plan's due time, so it leaves that plan valid for other pilots' acceptances.
+        """
+        ledger = self.ledger
+        if ledger.needs_plan:
+            self._run_plan()
+        is_plan_outdated = ledger.needs_plan
+        offers.apply_acceptance(ledger, pilot, accept)
+        ledger.needs_plan = is_plan_outdated
+        if not ledger.has_timer("plan_after_loan"):
+            ledger.set_timer("plan_after_loan", self._compute_next_plan_time(), ledger.request_plan)
 
     def handle_pilot_disconnect(self, process: PilotProcess, now_s: float) -> None:
         self._set_time(now_s)
