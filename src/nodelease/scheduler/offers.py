@@ -113,6 +113,7 @@ def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) ->
         count = max(0, count_nodes_above_headroom(ledger) - offered_count)
         nodes = [node for node in nodes if node.record.description.has_kernel_timer]
         _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, reservation.return_time_s)
+    extensions: list[tuple[Pilot, list[Node], float]] = []
     for pilot in ledger.running_pilots.values():
         return_time_s = min(reservation.return_time_s, pilot.record.end_time_s or 0.0)
         loaned_nodes = [
@@ -123,7 +124,10 @@ def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) ->
             and node.name in reservation.nodes
             and node.record.end_time_s + ledger.policy.min_loan_s <= return_time_s
         ]
-        if loaned_nodes and _can_offer(ledger, pilot, "extension") and _has_headroom(ledger):
+        if loaned_nodes and _can_offer(ledger, pilot, "extension"):
+            extensions.append((pilot, loaned_nodes, return_time_s))
+    if extensions and _has_headroom(ledger):
+        for pilot, loaned_nodes, return_time_s in extensions:
             _open_offer(ledger, pilot, "extension", loaned_nodes, return_time_s)
 
 
