@@ -51,7 +51,9 @@ def _create_config(loop: EventLoop, profile: Profile) -> SiteConfig:
     )
     return SiteConfig(
         store=[],
-        scheduler=[SchedulerReplica(f"scheduler{number}", "", "") for number in (1, 2, 3)],
+        scheduler=[
+            SchedulerReplica(f"scheduler{n}", f"scheduler{n}:1", f"scheduler{n}:2") for n in (1, 2, 3)
+        ],
         tls_directory="tls",
         output_directory="output",
         timeouts=timeouts,
