@@ -193,3 +193,22 @@ def test_missing_etcd_names_the_variable(monkeypatch, tmp_path):
     monkeypatch.setenv("NODELEASE_ETCD", str(tmp_path / "absent"))
     with pytest.raises(InvalidInputError, match=r"NODELEASE_ETCD=.*absent"):
         find_etcd()
+
+
+async def test_reads_complete_while_every_read_index_request_is_blocked(single_store):
+    expected = {f"key/{index:03}": b"value" for index in range(100)}
+    blocked_requests = []
+
+    async def block_range(request, **_):
+        blocked_requests.append(request)
+        await asyncio.Event().wait()
+
+    async with single_store.create_client() as client:
+        await (await acquire_writer(client, "guard", 1)).commit(expected)
+        await client.put("token", b"valid")
+        revision, guard = client.revision, await client.get("store/write-guard")
+        client.channels[0].kv.Range = block_range
+        assert await client.get_prefix("key/") == expected
+        assert await client.get("store/write-guard") == guard
+        assert blocked_requests
+        assert client.revision == revision

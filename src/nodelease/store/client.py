@@ -1,6 +1,7 @@
 """The etcd client: mutual TLS, hedged calls that rotate through the members, and the revision check."""
 
 import asyncio
+import functools
 import logging
 import math
 import os
@@ -19,6 +20,9 @@ CALL_TIMEOUT_S = 10.0
 HEDGE_DELAY_S = 0.2  # A call without a response after this long is also sent to the next member.
 ATTEMPT_TIMEOUT_FACTOR = 15  # An attempt is abandoned after this many hedge delays.
 RETRY_DELAY_S = 0.03
+# A new etcd leader can drop a member's ReadIndex request, which blocks all its reads until etcd's request
+# timeout of 6 s. So a hedged read goes through the Raft log, as do all reads for this long after one has won.
+LOG_READ_PERIOD_S = 6.0
 PAGE_BYTES = 2 << 20
 MAX_PAGE_KEY_COUNT = 10_000
 HALT_EXIT_CODE = 70
@@ -74,6 +78,7 @@ class StoreClient:
         self.revision = 0  # The highest revision in a linearizable response.
         self._quota_bytes = config.store_quota_mb << 20
         self._preferred_index = 0
+        self._log_reads_until_s = -math.inf
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
             member_channel.channel.get_state(try_to_connect=True)
 
@@ -170,6 +175,8 @@ class StoreClient:
             while (now_s := loop.time()) < deadline_s:
                 if now_s >= next_attempt_at_s:
                     stub_method = getattr(getattr(self.channels[index], service), method)
+                    if method == "Range" and (attempts or now_s < self._log_reads_until_s):
+                        stub_method = functools.partial(self._read_through_log, index, bool(attempts))
                     attempt = _send_request(stub_method, request, ATTEMPT_TIMEOUT_FACTOR * hedge_delay_s)
                     attempts[asyncio.create_task(attempt)] = index
                     index = (index + 1) % len(self.channels)
@@ -194,6 +201,18 @@ class StoreClient:
             for task in attempts:
                 task.cancel()
         raise UnavailableError(f"the store did not complete {method} within {timeout_s=} ({last_error})")
+
+    async def _read_through_log(self, index: int, is_hedge: bool, request: Any, **options: Any) -> Any:
+        """Run a Range as a Raft proposal. Its delete never runs, but makes etcd treat it as a write."""
+        transaction = rpc.TxnRequest(
+            success=[rpc.RequestOp(request_range=request)], failure=[create_delete(_WRITE_GUARD_KEY)]
+        )
+        response = await self.channels[index].kv.Txn(transaction, **options)
+        if is_hedge:
+            self._log_reads_until_s = asyncio.get_running_loop().time() + LOG_READ_PERIOD_S
+        range_response = response.responses[0].response_range
+        range_response.header.CopyFrom(response.header)
+        return range_response
 
     def _check_revision(self, revision: int, minimum_revision: int) -> None:
         if revision < minimum_revision:
