@@ -63,6 +63,7 @@ class Ledger:
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
         self.heard_nodes: OrderedDict[str, Node] = OrderedDict()  # Least recently heard first.
+        self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
         self.needs_plan = True
         self._timer_heap: list[tuple[float, int, str]] = []
         self._timers: dict[str, tuple[float, int, Callable[[], None]]] = {}
@@ -102,6 +103,7 @@ class Ledger:
                     node = self.nodes[record.name] = Node(record.name, record)
                     holder = self.owners[record.owner].nodes if record.owner else self.unowned_nodes
                     holder[node.name] = node
+                    self.unreported_names.add(node.name)
                     if record.home:
                         self.pilots[record.home].home_nodes[node.name] = node
         self.counters.epoch = max(self.counters.epoch, self.generation_base)
@@ -173,7 +175,7 @@ class Ledger:
         """Return how many nodes a new leader still expects to hear from. It decides nothing by their lack."""
         if self.now_s >= self.elected_time_s + self.timeouts.node_timeout_s:
             return 0
-        return sum(node.heard_time_s == -math.inf for node in self.nodes.values())
+        return len(self.unreported_names)
 
     def get_pilot_of(self, node: Node) -> Pilot | None:
         holder = self.owners[node.record.owner] if node.record.owner else None

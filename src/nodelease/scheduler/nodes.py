@@ -22,6 +22,7 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
     node = ledger.nodes.get(name)
     if node is None:
         node = ledger.nodes[name] = Node(name, NodeRecord(name, hello.description))
+        ledger.unreported_names.add(name)
         ledger.fence_node(node, ledger.now_s)
     elif node.boot_id is not None:
         disconnect_agent(ledger, node)
@@ -72,6 +73,7 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     record, was_available = node.record, node.problem is None and node.is_clean
     node.report, node.heard_time_s = report, ledger.now_s
+    ledger.unreported_names.discard(node.name)
     node.clock.record_reading(report.clock_s, ledger.now_s)
     ledger.heard_nodes[node.name] = node
     ledger.heard_nodes.move_to_end(node.name)
