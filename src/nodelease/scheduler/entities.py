@@ -29,6 +29,8 @@ class Node:
     offer: "OpenOffer | None" = None
     cost: NodeCost | None = None
     notice_s: float = 0.0  # Of the pilot that reported `cost`.
+    credential: bytes = b""  # A cache, which is valid at `credential_epoch`.
+    credential_epoch: int | None = None
 
     @property
     def is_clean(self) -> bool:

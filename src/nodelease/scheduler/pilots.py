@@ -221,8 +221,12 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> None:
 
 
 def derive_credential(pilot: Pilot, node: Node) -> bytes:
-    text = f"{node.name}/{node.record.epoch}"
-    return hashlib.blake2b(text.encode(), key=pilot.record.secret, digest_size=16).digest()
+    """`pilot` owns `node`. The result is cached, because each `Allocation` repeats every credential."""
+    if node.credential_epoch != node.record.epoch:
+        text = f"{node.name}/{node.record.epoch}"
+        node.credential = hashlib.blake2b(text.encode(), key=pilot.record.secret, digest_size=16).digest()
+        node.credential_epoch = node.record.epoch
+    return node.credential
 
 
 def build_allocation(ledger: Ledger, pilot: Pilot) -> Allocation:
