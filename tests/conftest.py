@@ -15,6 +15,8 @@ from nodelease.client.config import CONFIG_VARIABLE
 LARGE_CLUSTER_NODE_COUNT = 200
 LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
 
+collect_ignore = ["fault_harness"]  # `make test-faults` names it.
+
 
 def pytest_collection_modifyitems(items):
     for item in items:

@@ -11,10 +11,12 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
+from nodelease.api.admission import AdmissionQueue
 from nodelease.api.authentication import require_role, require_user
 from nodelease.api.server import create_response, get_principal, get_query, read_body
-from nodelease.protocol.errors import NotFoundError, UnavailableError
-from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from nodelease.protocol.identifiers import OwnerKind, format_owner
+from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
 from nodelease.protocol.resources import (
     ClockReading,
     Extension,
@@ -38,6 +40,7 @@ MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or af
 OPEN_WAIT_S = 1.0
 DEFAULT_EVENT_COUNT = 100
 MAX_LOG_CHUNK_BYTES = 2**20
+MAX_WAITING_COUNT = 20_000  # Every plan sorts the queue, and a new leader reads it.
 
 
 @dataclass(slots=True)
@@ -46,6 +49,7 @@ class Call:
 
     request: web.Request
     leader: Leader
+    store_usage_fraction: float = 0.0  # Read only for submissions.
 
     @property
     def scheduler(self) -> Scheduler:
@@ -93,6 +97,7 @@ Operation = Callable[[Call], Awaitable[object]]
 class SchedulerRoutes:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
+        self._admission = AdmissionQueue()
 
     def list_routes(self) -> list[web.RouteDef]:
         table: list[tuple[str, str, Role, Operation]] = [
@@ -133,15 +138,26 @@ class SchedulerRoutes:
         raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
 
     def _wrap(self, role: Role, operation: Operation) -> Callable[[web.Request], Awaitable[web.Response]]:
+        async def run_operation(call: Call) -> web.Response:
+            return create_response(await operation(call))
+
         async def handle_request(request: web.Request) -> web.Response:
             require_role(get_principal(request), role)
-            leader = self._get_leader(request)
+            call = Call(request, self._get_leader(request))
+            if operation in (_submit_job, _submit_pilot):
+                store_client = self._replica.store_client
+                call.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
             try:
-                response = create_response(await operation(Call(request, leader)))
+                if operation is _request_urgent:
+                    response = await run_operation(call)
+                else:
+                    response = await self._admission.run_call(
+                        lambda: run_operation(call), is_abandoned=lambda: request.transport is None
+                    )
             except NotFoundError:
-                await leader.wait_for_commit()  # A deposed leader does not know what is missing.
+                await call.leader.wait_for_commit()  # A deposed leader does not know what is missing.
                 raise
-            await leader.wait_for_commit()
+            await call.leader.wait_for_commit()
             return response
 
         return handle_request
@@ -186,8 +202,16 @@ async def _list_pilots(call: Call) -> object:
     return [view.build_pilot(pilot) for _, pilot in pilots if call.is_visible(pilot.record.user)]
 
 
+def _require_queue_space(call: Call) -> None:
+    require_store_space(call.store_usage_fraction)
+    if len(call.scheduler.ledger.waiting) >= MAX_WAITING_COUNT:
+        raise RefusedError(f"the queue of jobs and pilots is full ({MAX_WAITING_COUNT=}); submit again later")
+
+
 async def _submit_pilot(call: Call) -> object:
     spec = await read_body(call.request, PilotSpec)
+    if spec.name not in call.scheduler.ledger.pilots:
+        _require_queue_space(call)
     pilot = call.scheduler.submit_pilot(spec, call.principal.user, secrets.token_bytes(32), call.now_s)
     return call.view.build_pilot(pilot)
 
@@ -255,6 +279,8 @@ async def _estimate_urgent(call: Call) -> object:
 
 async def _submit_job(call: Call) -> object:
     spec = await read_body(call.request, JobSpec)
+    if format_owner("job", spec.id) not in call.scheduler.ledger.runs:
+        _require_queue_space(call)
     run = call.scheduler.submit_job(spec, call.principal.user, call.now_s)
     return call.view.build_run(run)
 

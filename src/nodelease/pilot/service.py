@@ -20,6 +20,7 @@ from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPil
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
@@ -29,7 +30,6 @@ from nodelease.transport.tls import Identity, create_context
 RESPONSE_TIMEOUT_S = 10.0  # For the commit or the agent that a client's call waits for.
 RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
 CLIENT_IDLE_S = 60.0
-STORE_USAGE_INTERVAL_S = 5.0
 MAX_INLINE_ENTRIES = 1_000
 
 ValueT = TypeVar("ValueT")
@@ -53,7 +53,6 @@ class PilotService:
         self._leader: LeaderLink | None = None
         self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
         self._is_advance_scheduled = False
-        self._store_usage_fraction = 0.0
         self._large_submission_lock = asyncio.Lock()
         self._call_count = 0
         self._called_at_s = read_clock_s()
@@ -68,7 +67,6 @@ class PilotService:
             async with self._task_group as group:
                 group.create_task(self._leader.run(self._config.scheduler, self._context))
                 group.create_task(self._write_log())
-                group.create_task(self._track_store_usage())
                 while not self._core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self._core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
@@ -112,7 +110,7 @@ class PilotService:
                 validated = await asyncio.to_thread(submissions.validate_submission, submission)
             else:
                 validated = submissions.validate_submission(submission)
-            usage_fraction = self._store_usage_fraction
+            usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
             return await self.run_query(
                 lambda dispatcher: submissions.submit_tasks(dispatcher.queue, validated, usage_fraction)
             )
@@ -277,11 +275,3 @@ class PilotService:
             gc.freeze()
             gc.enable()
         return log, queue
-
-    async def _track_store_usage(self) -> None:
-        while True:
-            try:
-                self._store_usage_fraction = await self._store_client.get_usage_fraction()
-            except UnavailableError as error:
-                _logger.warning("cannot read the store's usage: %s", error)
-            await asyncio.sleep(STORE_USAGE_INTERVAL_S)

@@ -19,6 +19,7 @@ from nodelease.pilot.entries import (
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Cancelled, Submitted
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
+from nodelease.protocol.quota import require_store_space
 from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSelection, TaskSpec
 
 MAX_SUBMISSION_TASKS = 100_000_000
@@ -29,8 +30,6 @@ MAX_ARRAY_RANGES = 10_000
 MAX_KEY_LENGTH = 1024
 MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
-# The rest of the store's quota is left to results and to the scheduler's ledger.
-MAX_STORE_USAGE_FRACTION = 0.6
 
 
 class ValidatedSubmission(NamedTuple):
@@ -69,11 +68,7 @@ def submit_tasks(
                 f"unfinished tasks would have {shape_count} combinations of slots, memory_mb, gpus and "
                 f"estimate_s, above {MAX_SHAPE_COUNT=}; round memory_mb to fewer distinct values"
             )
-        if store_usage_fraction > MAX_STORE_USAGE_FRACTION:
-            raise RefusedError(
-                f"the store is at {store_usage_fraction:.0%} of store_quota_mb, and submissions are refused "
-                f"above {MAX_STORE_USAGE_FRACTION:.0%}; ask an administrator to raise the quota"
-            )
+        require_store_space(store_usage_fraction)
         queue.append(validated.record)
     stored_digest, entries = queue.submissions[submission.key]
     if stored_digest != digest:

@@ -9,6 +9,10 @@ from nodelease.scheduler.leader import Leader
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 
+# Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
+AGENT_READ_BUDGET = 30
+SERVICE_READ_BUDGET = 500
+
 Hello = AgentHello | ServiceHello | PilotHello
 PeerKey = tuple[str, str]  # (role, name)
 
@@ -19,10 +23,10 @@ class Peers:
         self._hellos: dict[Connection, Hello] = {}
         self._connections: dict[PeerKey | PilotProcess, Connection] = {}
         self._handlers = {
-            role: Handler(message_type, lambda _: None, self._handle_message, self._handle_close)
-            for role, message_type in (
-                ("agent", AgentToScheduler),
-                ("service", ServiceToScheduler | PilotToScheduler),
+            role: Handler(message_type, lambda _: None, self._handle_message, self._handle_close, read_budget)
+            for role, message_type, read_budget in (
+                ("agent", AgentToScheduler, AGENT_READ_BUDGET),
+                ("service", ServiceToScheduler | PilotToScheduler, SERVICE_READ_BUDGET),
             )
         }
 

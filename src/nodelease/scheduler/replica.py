@@ -21,13 +21,13 @@ class Replica:
         self.peers = Peers()
         self.election = Election(client, name, config.timeouts.leader_timeout_s)
         self.leader: Leader | None = None  # Set while this replica leads.
-        self._client = client
+        self.store_client = client
         self._clock = ClusterClock()
 
     async def run(self) -> None:
         while True:
             async with asyncio.TaskGroup() as group:
-                tracking = group.create_task(self._clock.track_leader(self._client))
+                tracking = group.create_task(self._clock.track_leader(self.store_client))
                 leadership = await self.election.campaign()
                 tracking.cancel()
             try:
@@ -41,10 +41,10 @@ class Replica:
     async def _lead(self, leadership: Leadership) -> None:
         self._clock.start_term(leadership)
         leader = Leader(self.config, leadership.writer, self._clock)
-        await leader.recover(self._client)
+        await leader.recover(self.store_client)
         _logger.info("term %d started", leadership.writer.term)
         self.leader = leader
         self.peers.set_leader(leader)
         async with asyncio.TaskGroup() as group:
-            group.create_task(run_maintenance(self._client, self.config))
+            group.create_task(run_maintenance(self.store_client, self.config))
             await leader.run(self.peers.deliver)

@@ -13,6 +13,7 @@ import grpc
 from aetcd import rpc
 
 from nodelease.config import SiteConfig, StoreMember
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.store.credentials import Credentials, find_credentials
 
@@ -77,6 +78,8 @@ class StoreClient:
         self.channels = [MemberChannel(member, credentials) for member in members or config.store]
         self.revision = 0  # The highest revision in a linearizable response.
         self._quota_bytes = config.store_quota_mb << 20
+        self._usage_lock = asyncio.Lock()
+        self._usage_fraction, self._usage_read_at_s = 0.0, float("-inf")
         self._preferred_index = 0
         self._log_reads_until_s = -math.inf
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
@@ -131,10 +134,15 @@ class StoreClient:
     async def delete(self, key: str) -> None:
         await self._write(create_delete(key.encode()))
 
-    async def get_usage_fraction(self) -> float:
+    async def get_usage_fraction(self, max_age_s: float = 0.0) -> float:
         """Return the size of the data and its uncompacted history, divided by `store_quota_mb`."""
-        status = await self.call("maintenance", "Status", rpc.StatusRequest())
-        return float(status.dbSizeInUse / self._quota_bytes)
+        oldest_s = read_clock_s() - max_age_s
+        async with self._usage_lock:  # Concurrent callers share one reading.
+            if self._usage_read_at_s < oldest_s:
+                status = await self.call("maintenance", "Status", rpc.StatusRequest())
+                self._usage_fraction = status.dbSizeInUse / self._quota_bytes
+                self._usage_read_at_s = read_clock_s()
+        return self._usage_fraction
 
     async def _write(self, operation: Any) -> None:
         """Apply `operation` under a shared guard, so that a delayed copy cannot undo a later write."""

@@ -1,4 +1,4 @@
-"""One framed connection with a bounded send queue.
+"""One framed connection with a bounded send queue and a read budget.
 
 Each side first sends a preamble with its protocol version. A frame is a 4-byte length and a MessagePack
 array of messages. Messages that are sent in one iteration of the event loop share a frame.
@@ -6,8 +6,10 @@ array of messages. Messages that are sent in one iteration of the event loop sha
 
 import asyncio
 import logging
+import math
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import cache
@@ -20,6 +22,7 @@ from nodelease.transport.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 256 * 2**20
 MAX_QUEUED_MESSAGES = 100_000
+READ_BUDGET_INTERVAL_S = 0.1
 UNACKNOWLEDGED_TIMEOUT_S = 15  # The kernel closes a connection whose peer's machine is silent this long.
 
 _PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
@@ -41,6 +44,8 @@ class Handler:
     on_open: Callable[["Connection"], None]
     on_message: Callable[["Connection", Any], None]
     on_close: Callable[["Connection"], None]
+    # Messages in each `READ_BUDGET_INTERVAL_S`. Above it reading pauses, so TCP slows the sender.
+    read_budget: float = math.inf
 
 
 class Connection(asyncio.Protocol):
@@ -59,6 +64,10 @@ class Connection(asyncio.Protocol):
         self._queue: dict[Hashable, Message] = {}
         self._message_count = 0
         self._is_writing_paused = False
+        self._received: deque[Any] = deque()  # Decoded, but not yet delivered.
+        self._remaining_budget = 0.0
+        self._budget_end_s = -math.inf
+        self._is_reading_paused = False
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Queue `message` without blocking. It replaces a queued message with the same `collapse_key`."""
@@ -113,6 +122,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
         self._queue.clear()
+        self._received.clear()
         self.closed.set()
         if self._handler is not None:
             self._handler.on_close(self)
@@ -125,31 +135,60 @@ class Connection(asyncio.Protocol):
         self.flush()
 
     def data_received(self, data: bytes) -> None:
-        handler, buffer = self._handler, self._buffer
-        buffer += data
-        while handler is not None and self._transport is not None and len(buffer) >= _LENGTH.size:
-            if not self._has_preamble:
-                if buffer[: len(_PREAMBLE)] != _PREAMBLE:
-                    self._fail(f"preamble {bytes(buffer[:4])!r} is not that of {PROTOCOL_VERSION=}")
-                    return
-                self._has_preamble = True
-                del buffer[: len(_PREAMBLE)]
-                continue
-            frame_end = _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
-            if frame_end > MAX_FRAME_BYTES:
-                self._fail(f"a frame of {frame_end} bytes exceeds {MAX_FRAME_BYTES=}")
+        self._buffer += data
+        if not self._is_reading_paused:
+            self._deliver_messages()
+
+    def _deliver_messages(self) -> None:
+        handler, now_s = self._handler, self._loop.time()
+        if handler is None:
+            return
+        if now_s >= self._budget_end_s:
+            self._remaining_budget, self._budget_end_s = handler.read_budget, now_s + READ_BUDGET_INTERVAL_S
+        while self._transport is not None and (self._received or self._decode_frame(handler)):
+            if self._remaining_budget < 1:
+                self._is_reading_paused = True
+                self._transport.pause_reading()
+                self._loop.call_later(self._budget_end_s - now_s, self._resume_reading)
                 return
-            if len(buffer) < frame_end:
-                return
-            try:
-                messages = _get_decoder(handler.message_type).decode(buffer[_LENGTH.size : frame_end])
-            except (msgspec.DecodeError, ValueError, RecursionError) as error:
-                self._fail(f"invalid frame: {error}")
-                return
-            del buffer[:frame_end]
-            for message in messages:
-                if self._transport is not None:
-                    handler.on_message(self, message)
+            self._remaining_budget -= 1
+            if self._received:
+                handler.on_message(self, self._received.popleft())
+
+    def _resume_reading(self) -> None:
+        self._is_reading_paused, self._budget_end_s = False, -math.inf
+        try:
+            self._deliver_messages()
+        except Exception:
+            self.close()  # As the event loop does when `data_received` raises.
+            raise
+        if self._transport is not None and not self._is_reading_paused:
+            self._transport.resume_reading()
+
+    def _decode_frame(self, handler: Handler) -> bool:
+        """Move the messages of one frame from the buffer to `_received`. Return whether there was a frame."""
+        buffer = self._buffer
+        if not self._has_preamble and len(buffer) >= len(_PREAMBLE):
+            if buffer[: len(_PREAMBLE)] != _PREAMBLE:
+                self._fail(f"preamble {bytes(buffer[:4])!r} is not that of {PROTOCOL_VERSION=}")
+                return False
+            self._has_preamble = True
+            del buffer[: len(_PREAMBLE)]
+        if len(buffer) < _LENGTH.size:
+            return False
+        frame_end = _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
+        if frame_end > MAX_FRAME_BYTES:
+            self._fail(f"a frame of {frame_end} bytes exceeds {MAX_FRAME_BYTES=}")
+            return False
+        if len(buffer) < frame_end:
+            return False
+        try:
+            self._received.extend(_get_decoder(handler.message_type).decode(buffer[_LENGTH.size : frame_end]))
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            self._fail(f"invalid frame: {error}")
+            return False
+        del buffer[:frame_end]
+        return True
 
     def _fail(self, cause: str) -> None:
         _logger.warning("closing the connection to %s %s: %s", *self.peer, cause)

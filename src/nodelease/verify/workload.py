@@ -2,6 +2,7 @@
 
 import contextlib
 import heapq
+import itertools
 import math
 import random
 import threading
@@ -73,6 +74,7 @@ class Workload:
         self._estimate_s = estimate_s
         self._variant_weights = variant_weights
         self._is_feeding_stopped = threading.Event()
+        self._request_numbers = itertools.count(1)
         self._is_closed = threading.Event()
         self._feeders: list[Future[None]] = []
         self._loan_observer: Future[None] | None = None
@@ -118,8 +120,8 @@ class Workload:
     def request_urgent(
         self, node_count: int, *, deadline_s: float = 30.0, grace_s: float = 0.0, duration_s: float = 0.5
     ) -> UrgentCall:
-        """Send one request whose command is a probe. Only one thread may use `client` at a time."""
-        call = UrgentCall(f"scan{len(self.history.urgent_calls) + 1}", node_count, deadline_s, read_clock_s())
+        """Send one request whose command is a probe. Threads may call it concurrently."""
+        call = UrgentCall(f"scan{next(self._request_numbers)}", node_count, deadline_s, read_clock_s())
         self.history.urgent_calls.append(call)
         answer = self.client.request_urgent(
             list(self.evidence.create_command(call.owner, duration_s)),

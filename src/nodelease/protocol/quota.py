@@ -1,0 +1,15 @@
+"""The limit on submissions when the store fills."""
+
+from nodelease.protocol.errors import RefusedError
+
+# The rest of the store's quota is left to results and to handoffs.
+MAX_STORE_USAGE_FRACTION = 0.6
+MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest between two readings.
+
+
+def require_store_space(store_usage_fraction: float) -> None:
+    if store_usage_fraction > MAX_STORE_USAGE_FRACTION:
+        raise RefusedError(
+            f"the store is at {store_usage_fraction:.0%} of store_quota_mb, and submissions are refused "
+            f"above {MAX_STORE_USAGE_FRACTION:.0%}; ask an administrator to raise the quota"
+        )

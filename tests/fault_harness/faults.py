@@ -1,0 +1,96 @@
+"""Faults of one control machine or of a few nodes. Each is a context manager that repairs it on exit."""
+
+import contextlib
+import os
+import select
+import shutil
+import signal
+from pathlib import Path
+
+from nodelease.verify.waiting import wait_until
+from tests.cluster.support import inject_fault
+
+RECOVERY_TIMEOUT_S = 90.0
+FAULTY_NODE_COUNT = 3
+
+_SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
+_PARTITIONS = ["isolate", "drop_inbound", "drop_outbound"]
+FAULTS = [
+    (target, kind)
+    for target, kinds in {
+        "scheduler_leader": [*_SIGNALS, *_PARTITIONS, "cut_from_store", "cut_from_nodes"],
+        "store_leader": [*_SIGNALS, *_PARTITIONS, "empty_disk", "old_disk"],
+        "store_follower": [*_SIGNALS, "isolate", "empty_disk", "old_disk"],
+        "pilots": [*_SIGNALS],
+        "service_host": [*_SIGNALS, *_PARTITIONS, "empty_disk", "cut_from_nodes"],
+        "nodes": [*_SIGNALS, *_PARTITIONS, "empty_disk", "swap_disks"],
+    }.items()
+    for kind in kinds
+]
+
+
+def select_processes(cluster, target, generator):
+    def find_processes():
+        processes = cluster.list_processes()
+
+        def select(prefix, is_leader=False):
+            return [p for p in processes if p.name.startswith(prefix) and p.is_leader == is_leader]
+
+        pilot_directories = [pilot.data_directory for pilot in select("pilot")]
+        return {
+            "scheduler_leader": select("scheduler", is_leader=True),
+            "store_leader": select("store", is_leader=True),
+            "store_follower": generator.sample(select("store"), 1),
+            "pilots": select("pilot"),
+            "service_host": [p for p in select("service") if p.data_directory in pilot_directories][:1],
+            "nodes": generator.sample(select("node"), FAULTY_NODE_COUNT),
+        }[target]
+
+    return wait_until(find_processes, RECOVERY_TIMEOUT_S, target)
+
+
+def save_old_disks(cluster):
+    """Copy each store member's data directory while the member is stopped, for the fault `old_disk`."""
+    for process in cluster.list_processes():
+        if process.role == "store":
+            with inject_fault(cluster, [process], signal.SIGSTOP):
+                shutil.copytree(process.data_directory, f"{process.data_directory}.old")
+
+
+def create_fault(cluster, processes, kind):
+    if kind in _SIGNALS:
+        return inject_fault(cluster, processes, _SIGNALS[kind])
+    if kind in ("empty_disk", "old_disk", "swap_disks"):
+        return _replace_disks(cluster, processes, kind)
+    return _partition_network(cluster, processes, kind)
+
+
+@contextlib.contextmanager
+def _replace_disks(cluster, processes, kind):
+    pidfds = [os.pidfd_open(process.pid) for process in processes]
+    with inject_fault(cluster, processes, signal.SIGKILL):
+        for pidfd in pidfds:
+            select.select([pidfd], [], [], RECOVERY_TIMEOUT_S)
+            os.close(pidfd)
+        yield
+        directories = [Path(process.data_directory) for process in processes]
+        removed_directories = [directory.rename(f"{directory}.removed") for directory in directories]
+        for index, directory in enumerate(directories):
+            if kind == "old_disk":
+                shutil.copytree(f"{directory}.old", directory)
+            elif kind == "swap_disks":
+                removed_directories[index - 1].rename(directory)
+        for directory in removed_directories:
+            shutil.rmtree(directory, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def _partition_network(cluster, processes, kind):
+    hosts = [cluster.list_hosts()[process.name] for process in processes]
+    peer_kinds = {"cut_from_store": ["store"], "cut_from_nodes": ["node"]}.get(kind, [])
+    peer_hosts = [host for host in cluster.list_hosts(*peer_kinds).values() if host not in hosts]
+    with (
+        cluster.drop_packets(hosts if kind != "drop_inbound" else [], peer_hosts),
+        cluster.drop_packets(peer_hosts, hosts if kind != "drop_outbound" else []),
+    ):
+        yield
