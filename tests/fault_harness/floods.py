@@ -70,7 +70,9 @@ async def send_requests(session, requests):
 async def send_without_reading(address, context, token):
     _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
     writer.transport.pause_reading()
-    writer.write(f"GET /v1/nodes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n".encode() * 1000)
+    writer.write(
+        f"GET /v1/nodes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n".encode() * 1000
+    )
     await asyncio.Event().wait()
 
 
@@ -82,7 +84,9 @@ async def run_flood(kind, state_directory, *nodes):
         status = client.get_status()
     [address] = [replica.http_address for replica in config.scheduler if replica.name == status.leader]
     context = ssl.create_default_context(cafile=settings["ca_file"])
-    queries = itertools.cycle([("GET", f"/v1/{path}", None) for path in ("nodes", "status", "pilots", "events")])
+    queries = itertools.cycle(
+        [("GET", f"/v1/{path}", None) for path in ("nodes", "status", "pilots", "events")]
+    )
     # Each job needs every node, so none starts.
     job = {"nodes": status.node_count, "walltime_s": 60, "priority": -1, "command": {"argv": ["true"]}}
     submissions = map(lambda index: ("POST", "/v1/jobs", {**job, "id": f"flood{index}"}), itertools.count())

@@ -69,7 +69,7 @@ def test_full_store_quota_refuses_submissions_only(start_cluster, start_workload
         else:
             client.submit_job(["true"], id=f"job{index}", nodes=4, walltime_s=60, environment=environment)
 
-    with pytest.raises(RefusedError, match="store_quota_mb"):  # noqa: PT012
+    with pytest.raises(RefusedError, match="store_quota_mb"):
         for accepted_count in range(1000):
             submit(accepted_count)
     run_requests(workload, 2, 3)
@@ -87,14 +87,16 @@ def test_full_store_quota_refuses_submissions_only(start_cluster, start_workload
 @contextlib.contextmanager
 def fill_disk(directory):
     path = Path(directory, "filler")
-    with path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):  # noqa: PT012
+    with path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
         for _ in itertools.count():
             file.write(bytes(2**20))
     yield
     path.unlink()
 
 
-@pytest.mark.parametrize("directory_name", ["data/node0001", "data/service1", "data/store1", "output", "logs"])
+@pytest.mark.parametrize(
+    "directory_name", ["data/node0001", "data/service1", "data/store1", "output", "logs"]
+)
 def test_full_disk_loses_nothing_and_stops_no_handoff(
     mount_tmpfs, start_cluster, start_workload, directory_name
 ):

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.metrics import compute_percentile
 from nodelease.verify.waiting import start_thread, wait_until
@@ -65,7 +66,9 @@ def submit_jobs(workload, is_finished):
             command = list(workload.evidence.create_command(f"job:{job_id}", duration_s))
             workload.client.submit_job(command, id=job_id, nodes=node_count, walltime_s=12)
         for job_id, _, _ in jobs:
-            workload.client.wait_for_job(job_id, timeout_s=2 * RECOVERY_TIMEOUT_S)
+            # Urgent requests go first, so their stream can delay a job without limit.
+            while workload.client.get_job(job_id).state not in ENDED_STATES and not is_finished.wait(0.5):
+                pass
 
 
 @pytest.mark.timeout(3600)

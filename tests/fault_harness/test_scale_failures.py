@@ -63,7 +63,9 @@ class Scenario:
         return inject_fault(self.cluster, pilots, signal.SIGSTOP)
 
     def request_nodes(self, node_count):
-        call = self.workload.request_urgent(node_count, deadline_s=DEADLINE_S, duration_s=LONG_TASK_DURATION_S)
+        call = self.workload.request_urgent(
+            node_count, deadline_s=DEADLINE_S, duration_s=LONG_TASK_DURATION_S
+        )
         assert_granted(call)
         return call
 

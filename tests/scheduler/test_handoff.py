@@ -166,3 +166,16 @@ def test_drained_node_goes_to_nobody_until_it_is_resumed(cluster):
     cluster.scheduler.resume_nodes(selection, cluster.now_s)
     cluster.advance_time(1)
     assert cluster.list_nodes_of("pilot:b") == ["n04", "n05"]
+
+
+@pytest.mark.parametrize(("silence_s", "expected_status"), [(13, "granted"), (61, "refused")])
+def test_refusal_waits_only_for_recently_lost_nodes(cluster, silence_s, expected_status):
+    for name in cluster.agents:
+        cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
+    cluster.advance_time(silence_s)
+    request_id = cluster.request_urgent(2, deadline_s=30)
+    cluster.advance_time(5)
+    for name in cluster.agents:
+        cluster.connect_agent(name)
+    cluster.advance_time(1)
+    assert cluster.get_run(request_id).status == expected_status

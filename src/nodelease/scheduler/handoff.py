@@ -5,7 +5,7 @@ import math
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.node import Probe
 from nodelease.protocol.resources import UrgentEstimate
-from nodelease.scheduler.entities import NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
+from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import enforce_node_limit, reclaim_nodes, start_pilot
 from nodelease.scheduler.runs import end_run, note_step, start_run
@@ -15,6 +15,7 @@ MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the dea
 MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
 SELECTION_INTERVAL_S = 0.25  # Between searches for nodes while a request is short of them.
 MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
+REJOIN_WAIT_S = 60.0  # After its last report, an unreachable node can defer a refusal for this long.
 QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
 
 
@@ -246,16 +247,30 @@ def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
     claim.next_selection_time_s = ledger.now_s + SELECTION_INTERVAL_S
     selection = select_nodes(ledger, claim, shortage)
     secured_count = claim.node_count - shortage + len(selection.nodes)
-    if secured_count < claim.node_count and ledger.count_unreported_nodes() > 0:
-        is_time_left = ledger.now_s + 2 * SELECTION_INTERVAL_S < claim.cutoff_time_s - claim.stall_timeout_s
-        if is_time_left and secured_count + ledger.count_unreported_nodes() >= claim.min_node_count:
+    is_time_left = ledger.now_s + 2 * SELECTION_INTERVAL_S < claim.cutoff_time_s - claim.stall_timeout_s
+    if secured_count < claim.node_count and is_time_left:
+        unreported_count = ledger.count_unreported_nodes()
+        if unreported_count > 0 and secured_count + unreported_count >= claim.min_node_count:
             return True
     if secured_count >= claim.min_node_count:
         take_nodes(ledger, claim, selection)
-    elif not claim.nodes:
+    elif not claim.nodes and not (
+        is_time_left and secured_count + _count_recently_lost_nodes(ledger, claim) >= claim.min_node_count
+    ):
         _abandon_claim(ledger, claim, secured_count)
         return False
     return True
+
+
+def _count_recently_lost_nodes(ledger: Ledger, claim: Claim) -> int:
+    """Count the unreachable nodes that a brief partition or a restart would explain. A refusal is final."""
+    return sum(
+        node.problem in (SILENT, DISCONNECTED)
+        and max(node.heard_time_s, ledger.elected_time_s) > ledger.now_s - REJOIN_WAIT_S
+        and node.record.drain_reason is None
+        and node.has_labels(claim.labels)
+        for node in ledger.nodes.values()
+    )
 
 
 def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
