@@ -11,6 +11,7 @@ import ssl
 import subprocess
 import sys
 import tomllib
+import uuid
 
 import aiohttp
 
@@ -89,7 +90,6 @@ async def run_flood(kind, state_directory, *nodes):
     )
     # Each job needs every node, so none starts.
     job = {"nodes": status.node_count, "walltime_s": 60, "priority": -1, "command": {"argv": ["true"]}}
-    submissions = map(lambda index: ("POST", "/v1/jobs", {**job, "id": f"flood{index}"}), itertools.count())
     async with (
         aiohttp.ClientSession(
             f"https://{address}",
@@ -101,6 +101,7 @@ async def run_flood(kind, state_directory, *nodes):
         for node in nodes if kind == "heartbeats" else ():
             group.create_task(send_reports(config, node))
         for _ in range(CONNECTION_COUNT if kind in ("queries", "submissions") else 0):
+            submissions = (("POST", "/v1/jobs", {**job, "id": uuid.uuid4().hex}) for _ in itertools.count())
             group.create_task(send_requests(session, queries if kind == "queries" else submissions))
         for _ in range(CONNECTION_COUNT // 10 if kind == "unread_responses" else 0):
             group.create_task(send_without_reading(address, context, settings["token"]))

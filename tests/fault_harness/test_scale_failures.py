@@ -29,7 +29,7 @@ DEADLINE_S = 120.0
 
 
 class Scenario:
-    """25 busy pilots, a borrower with a backlog, and drained nodes that a queued job waits for once resumed."""
+    """25 busy pilots, a borrower with a backlog, and drained nodes that a job waits for once resumed."""
 
     def __init__(self, cluster, workload):
         self.cluster, self.workload, self.client = cluster, workload, workload.client

@@ -1,9 +1,10 @@
 import pytest
+from msgspec.structs import replace
 
 from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.errors import ConflictError, InvalidInputError
-from nodelease.protocol.resources import NodeSelection, PilotResize
-from tests.scheduler.harness import Cluster, ModelAgent
+from nodelease.protocol.resources import JobSpec, NodeSelection, PilotResize
+from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
 
 
 @pytest.fixture
@@ -179,3 +180,9 @@ def test_refusal_waits_only_for_recently_lost_nodes(cluster, silence_s, expected
         cluster.connect_agent(name)
     cluster.advance_time(1)
     assert cluster.get_run(request_id).status == expected_status
+
+
+def test_command_that_exceeds_a_commit_is_rejected(cluster):
+    spec = JobSpec(id="large", nodes=1, walltime_s=1, command=replace(COMMAND, argv=("x" * 2**20,)))
+    with pytest.raises(InvalidInputError, match="MAX_COMMAND_BYTES"):
+        cluster.scheduler.submit_job(spec, "user", cluster.now_s)

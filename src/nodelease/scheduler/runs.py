@@ -13,12 +13,15 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import RunRecord, UrgentRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
+MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 OPEN_RANK_STATES = ("starting", "running")
 
 
 def validate_command(command: Command) -> None:
     if not command.argv or not command.argv[0]:
         raise InvalidInputError(f"command={list(command.argv)} is empty; name the program to run")
+    if (byte_count := len(msgspec.msgpack.encode(command))) > MAX_COMMAND_BYTES:
+        raise InvalidInputError(f"command and environment have {byte_count=}, above {MAX_COMMAND_BYTES=}")
     for text in (*command.argv, command.working_directory, *command.environment.values()):
         if "\0" in text:
             raise InvalidInputError(f"command contains a NUL character in {text[:100]!r}")
