@@ -64,6 +64,7 @@ class RoutedCluster(LocalCluster):
     def __init__(self, state_directory):
         super().__init__(state_directory)
         self._namespaces = {}
+        self._rule_priorities = itertools.count(1)
 
     def __exit__(self, *exception):
         super().__exit__(*exception)
@@ -77,12 +78,15 @@ class RoutedCluster(LocalCluster):
     def drop_packets(self, source_hosts, destination_hosts):
         """Drop packets in one direction, with no error at the sender. Clients still reach every daemon."""
         pairs = itertools.product(source_hosts, destination_hosts)
-        rules = [f"from {source} to {destination} blackhole" for source, destination in pairs]
-        run_ip_commands(f"rule add priority 10 {rule}" for rule in rules)
+        priority = next(self._rule_priorities)  # Distinct, so that partitions can overlap.
+        rules = [
+            f"priority {priority} from {source} to {destination} blackhole" for source, destination in pairs
+        ]
+        run_ip_commands(f"rule add {rule}" for rule in rules)
         try:
             yield
         finally:
-            run_ip_commands(f"rule delete priority 10 {rule}" for rule in rules)
+            run_ip_commands(f"rule delete {rule}" for rule in rules)
 
     def _launch_daemons(self, daemons):
         for daemon in daemons:

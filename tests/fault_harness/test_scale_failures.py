@@ -46,7 +46,10 @@ class Scenario:
         workload.wait_until_busy(300, sum(sizes))
         workload.start_pilot("borrower", 1, min_nodes=1, max_nodes=1 + len(self._drained_nodes))
         self.wait_until_busy()
-        self.client.submit_job(["true"], id="big", nodes=NODE_COUNT // 2, walltime_s=60)
+        # After each resume, the first job that fits needs every node, so the offer is a loan.
+        for index in range(OFFER_COUNT):
+            node_count = NODE_COUNT - FLOODING_NODE_COUNT - index * OFFER_NODE_COUNT
+            self.client.submit_job(["true"], nodes=node_count, walltime_s=60)
 
     def wait_until_busy(self):
         self.workload.wait_until_busy(300, NODE_COUNT - FLOODING_NODE_COUNT - len(self._drained_nodes))
