@@ -63,9 +63,10 @@ async def send_reports(config, node):
 async def send_requests(session, requests):
     for method, path, body in requests:
         with contextlib.suppress(aiohttp.ClientError):
-            async with session.request(method, path, json=body) as response:
+            async with session.request(method, path, json=body, allow_redirects=False) as response:
                 await response.read()
-                assert response.status in (200, 503) or "refused" in await response.text(), response
+                assert response.status != 307, "the leader was deposed during the flood"
+                assert response.status in (200, 429, 503), response
 
 
 async def send_without_reading(address, context, token):

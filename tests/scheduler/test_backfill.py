@@ -1,7 +1,11 @@
+from unittest.mock import Mock
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from nodelease.protocol.resources import NodeSelection
+from nodelease.scheduler import backfill
 from tests.scheduler.harness import Cluster
 
 NODE_COUNT = 10
@@ -126,3 +130,17 @@ def test_new_leader_backfills_nothing_before_the_nodes_have_reported():
     cluster.advance_time(1)
     assert cluster.get_run(long_job).state == "queued"
     assert cluster.get_run(big_job).planned_start_time == planned_start_time
+
+
+def test_jobs_that_exceed_the_usable_nodes_cost_one_search(monkeypatch):
+    cluster = Cluster(4)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    for _ in range(20):
+        cluster.submit_job(4, 100)
+    cluster.submit_job(3, 100)
+    waiting_id = cluster.submit_job(3, 100)
+    reserve_nodes = Mock(wraps=backfill._reserve_nodes)
+    monkeypatch.setattr(backfill, "_reserve_nodes", reserve_nodes)
+    backfill.plan_queue(cluster.scheduler.ledger)
+    assert reserve_nodes.call_count == 2
+    assert cluster.scheduler.ledger.reservation.owner == f"job:{waiting_id}"

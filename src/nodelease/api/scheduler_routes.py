@@ -40,7 +40,7 @@ MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or af
 OPEN_WAIT_S = 1.0
 DEFAULT_EVENT_COUNT = 100
 MAX_LOG_CHUNK_BYTES = 2**20
-MAX_WAITING_COUNT = 20_000  # Every plan sorts the queue, and a new leader reads it.
+MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 
 
 @dataclass(slots=True)

@@ -24,14 +24,19 @@ def plan_queue(ledger: Ledger) -> None:
         return
     entries = sorted(ledger.waiting.values(), key=lambda e: (-e.record.spec.priority, e.record.sequence))
     supply = _count_supply(ledger)
+    # By labels: the smallest size for which too few nodes are usable. A search reads every node.
+    unplannable_sizes: dict[frozenset[tuple[str, str]], int] = {}
     for entry in entries[:MAX_BACKFILL_DEPTH]:
         if _start_entry(ledger, entry, previous, supply):
             supply = _count_supply(ledger)
         elif ledger.reservation is None and ledger.count_unreported_nodes():
             return
         elif ledger.reservation is None:
-            ledger.reservation = _reserve_nodes(ledger, entry)
-            supply = _count_supply(ledger)
+            spec, labels = entry.record.spec, frozenset(entry.record.spec.labels.items())
+            if spec.nodes < unplannable_sizes.get(labels, math.inf):
+                ledger.reservation = _reserve_nodes(ledger, entry)
+                unplannable_sizes[labels] = spec.nodes
+                supply = _count_supply(ledger)
     if (reservation := ledger.reservation) and reservation.surplus_nodes:
         # The pilots get their whole grace before the planned start, not after it.
         reclaim_time_s = reservation.due_time_s - ledger.policy.reclaim_grace_s
