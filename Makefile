@@ -3,11 +3,7 @@ BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 2 ? 2 : n < 6 ? n + 1 : n < 24 ? n / 2 + 3 : 16)))
 
-<<<<<<< HEAD
-.PHONY: install demo test test-peers lint benchmark check-install
-=======
-.PHONY: install demo test test-faults lint benchmark check-install
->>>>>>> 8b6a5e9 (Add the fault harness: signals, replaced disks and partitions under random urgent requests)
+.PHONY: install demo test test-faults test-peers lint benchmark check-install
 
 install: .venv/installed
 	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
@@ -24,7 +20,6 @@ demo: install
 test: install
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
 
-<<<<<<< HEAD
 # The peers have their own environment, because they need an older pytest.
 .venv/peers/installed: pyproject.toml | install
 	$(PYTHON) -m venv .venv/peers
@@ -33,11 +28,10 @@ test: install
 
 test-peers: .venv/peers/installed
 	.venv/peers/bin/pytest --numprocesses 2 tests/peers/test_*.py $(ARGS)
-=======
+
 # Needs root, iproute2 and, for the tests with 1,000 nodes, about 32 cores.
 test-faults: install
 	$(BIN)/pytest tests/fault_harness --capture=no $(ARGS)
->>>>>>> 8b6a5e9 (Add the fault harness: signals, replaced disks and partitions under random urgent requests)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -116,10 +116,9 @@ class PilotService:
             )
 
     async def resubmit_tasks(self, request: Resubmission) -> Receipt:
+        usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         return await self.run_query(
-            lambda dispatcher: submissions.resubmit_tasks(
-                dispatcher.queue, request, self._store_usage_fraction
-            )
+            lambda dispatcher: submissions.resubmit_tasks(dispatcher.queue, request, usage_fraction)
         )
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
