@@ -122,7 +122,9 @@ class Scenario:
 @pytest.mark.large_cluster
 def test_three_failures_alone_and_together(start_cluster, start_workload):
     # The offer stays open until the test has seen it, even when queries wait behind a flood.
-    cluster = start_cluster(NODE_COUNT, SLOTS, timeouts={"offer_timeout_s": 9.0})
+    cluster = start_cluster(
+        NODE_COUNT, SLOTS, timeouts={"offer_timeout_s": 9.0}, policy={"urgent_headroom_nodes": 0}
+    )
     workload = start_workload(cluster, task_duration_s=120.0)
     scenario = Scenario(cluster, workload)
 

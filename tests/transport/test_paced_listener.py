@@ -38,7 +38,9 @@ async def connect_agents(directory: Path, agent_count: int, silent_count: int, t
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s) as timeout, asyncio.TaskGroup() as group:
                 group.create_task(
-                    accept_connections(listening_socket, server_context, lambda _: server_handler)
+                    accept_connections(
+                        listening_socket, server_context, lambda: Connection(lambda _: server_handler)
+                    )
                 )
                 for _ in range(agent_count):
                     group.create_task(

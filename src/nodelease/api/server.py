@@ -47,8 +47,27 @@ async def start_api(
 
     A handler runs to its end even if the client disconnects.
     """
+    host, port = split_address(address)
+    context = create_api_context(tls_directory, identity)
+    runner = await create_runner(routes, authenticator)
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=context, backlog=4096).start()
+    except OSError as error:
+        await runner.cleanup()
+        raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
+    return runner
+
+
+def create_api_context(tls_directory: str, identity: Identity) -> ssl.SSLContext:
     context = create_context(tls_directory, identity, is_server=True)
     context.verify_mode = ssl.CERT_NONE  # Clients present a token instead of a certificate.
+    return context
+
+
+async def create_runner(
+    routes: Iterable[web.AbstractRouteDef], authenticator: Authenticator
+) -> web.AppRunner:
+    """Return a runner without a listener. `runner.server` creates the protocol of a connection."""
     application = web.Application(middlewares=[_report_errors, _authenticate], client_max_size=MAX_BODY_BYTES)
     application[_AUTHENTICATOR] = authenticator
     application.add_routes(routes)
@@ -59,14 +78,8 @@ async def start_api(
             web.post("/v1/tokens/{id}/revoke", _revoke_token),
         ]
     )
-    host, port = split_address(address)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
     await runner.setup()
-    try:
-        await web.TCPSite(runner, host, port, ssl_context=context, backlog=4096).start()
-    except OSError as error:
-        await runner.cleanup()
-        raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
     return runner
 
 

@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+from typing import cast
+
+from aiohttp import web
 
 from nodelease.api.authentication import Authenticator
 from nodelease.api.dashboard_routes import DashboardRoutes
 from nodelease.api.scheduler_routes import SchedulerRoutes
-from nodelease.api.server import start_api
+from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.replica import Replica
 from nodelease.store.client import StoreClient
+from nodelease.transport.connection import Connection
 from nodelease.transport.paced_listener import accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
 
@@ -35,8 +39,15 @@ async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
         stack.push_async_callback(dashboard.close)
         routes = SchedulerRoutes(replica).list_routes() + dashboard.list_routes()
         authenticator = Authenticator(config, client)
-        runner = await start_api(routes, settings.http_address, config.tls_directory, identity, authenticator)
+        http_socket = stack.enter_context(create_listening_socket(settings.http_address))
+        http_context = create_api_context(config.tls_directory, identity)
+        runner = await create_runner(routes, authenticator)
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
-            group.create_task(accept_connections(listening_socket, context, replica.peers.select_handler))
+            group.create_task(
+                accept_connections(
+                    listening_socket, context, lambda: Connection(replica.peers.select_handler)
+                )
+            )
+            group.create_task(accept_connections(http_socket, http_context, cast(web.Server, runner.server)))
             await replica.run()

@@ -12,9 +12,7 @@ from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
-from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, MIN_BACKOFF_S
-from nodelease.transport.tls import Identity
 
 MAX_CONCURRENT_HANDSHAKES = 16
 SLOW_HANDSHAKE_S = 0.25  # A handshake that takes longer continues, but no longer counts against the limit.
@@ -36,7 +34,7 @@ def create_listening_socket(address: str) -> socket.socket:
 async def accept_connections(
     listening_socket: socket.socket,
     context: ssl.SSLContext,
-    select_handler: Callable[[Identity], Handler | None],
+    create_protocol: Callable[[], asyncio.BaseProtocol],
 ) -> None:
     """Accept until cancelled. Peers beyond `MAX_CONCURRENT_HANDSHAKES` wait in the kernel's backlog."""
     loop = asyncio.get_running_loop()
@@ -46,7 +44,7 @@ async def accept_connections(
         try:
             tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
             await loop.connect_accepted_socket(
-                lambda: Connection(select_handler),
+                create_protocol,
                 tcp_socket,
                 ssl=context,
                 ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
