@@ -12,6 +12,7 @@ from nodelease.store.binary import find_etcd
 from nodelease.store.client import HALT_EXIT_CODE, MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
+from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.writer import FencedError, acquire_writer
 from nodelease.transport.tls import Identity
 from tests.store.harness import wait_until
@@ -181,6 +182,11 @@ async def test_maintenance_frees_the_history(single_store, monkeypatch):
 
 async def test_election_recovers_a_store_that_is_full_of_history(single_store):
     async with single_store.create_client() as client:
+        with pytest.raises(grpc.RpcError, match="database space exceeded"):
+            for _ in range(1000):
+                await client.channels[0].kv.Put(rpc.PutRequest(key=b"key", value=bytes(1 << 20)))
+        await clear_space_alarms(client)
+        assert await client.get_usage_fraction() < 0.5, "the history was not compacted"
         with pytest.raises(grpc.RpcError, match="database space exceeded"):
             for _ in range(1000):
                 await client.channels[0].kv.Put(rpc.PutRequest(key=b"key", value=bytes(1 << 20)))

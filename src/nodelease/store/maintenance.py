@@ -58,7 +58,8 @@ async def clear_space_alarms(client: StoreClient) -> None:
     if not alarms:
         return
     _logger.error("the store is full; compacting and defragmenting it")
-    await compact_history(client, response.header.revision, is_physical=True)
+    status = await client.call("maintenance", "Status", rpc.StatusRequest())  # An alarm has no revision.
+    await compact_history(client, status.header.revision, is_physical=True)
     for channel in client.channels:  # One at a time, because a member serves nothing meanwhile.
         if await channel.get_status() is None:
             continue
