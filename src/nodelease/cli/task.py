@@ -75,6 +75,9 @@ def submit_tasks(
     ] = None,
     environment: EnvironmentOption = None,
     working_directory: DirectoryOption = None,
+    result_directory: Annotated[
+        str | None, typer.Option(metavar="DIR", help="Give each attempt a directory; see `task publish`.")
+    ] = None,
     wait: Annotated[bool, typer.Option("--wait", help="Then wait like `task wait`.")] = False,
     config: ConfigOption = None,
 ) -> None:
@@ -117,11 +120,12 @@ def submit_tasks(
                 key=key,
                 working_directory=working_directory,
                 environment=parse_assignments("--env", environment),
+                result_directory=result_directory,
             )
         except InvalidInputError as error:
             raise type(error)(_locate_entry(str(error), file, list(lines))) from None
         if wait:
-            _wait_and_report(client, pilot, None)
+            _wait_and_report(client, pilot, None, result_directory)
         else:
             print_result(receipt, _describe_receipt(receipt))
 
@@ -201,6 +205,18 @@ def export_tasks(
             writer.writerows(map(msgspec.structs.astuple, tasks))
         else:
             sys.stdout.writelines(f"{msgspec.json.encode(task).decode()}\n" for task in tasks)
+
+
+@app.command("publish")
+def publish_results(
+    result_directory: Annotated[str, typer.Argument(metavar="DIR", help="As given to `task submit`.")],
+    pilot: PilotOption,
+    config: ConfigOption = None,
+) -> None:
+    """Move the result directory of each succeeded task to DIR/ID."""
+    with open_client(config) as client:
+        task_ids = client.publish_results(pilot, result_directory)
+    print_result(task_ids, f"published {len(task_ids)} results in {result_directory}")
 
 
 @app.command("resubmit")
@@ -285,7 +301,9 @@ def _describe_summary(pilot: str, summary: TaskSummary) -> str:
     return text
 
 
-def _wait_and_report(client: Client, pilot: str, timeout_s: float | None) -> None:
+def _wait_and_report(
+    client: Client, pilot: str, timeout_s: float | None, result_directory: str | None = None
+) -> None:
     with show_progress() as update:
 
         def report_progress(summary: TaskSummary) -> None:
@@ -293,6 +311,8 @@ def _wait_and_report(client: Client, pilot: str, timeout_s: float | None) -> Non
             update(format_counts(summary.counts), total - count_unfinished_tasks(summary), total)
 
         summary = client.wait_for_tasks(pilot, timeout_s=timeout_s, on_progress=report_progress)
+    if result_directory is not None:
+        client.publish_results(pilot, result_directory)
     print_result(summary, _describe_summary(pilot, summary))
     if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
         raise typer.Exit(1)

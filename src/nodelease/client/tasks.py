@@ -2,10 +2,12 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Literal
 
 import msgspec
 
+from nodelease.client import result_directories
 from nodelease.client.pilots import PilotMethods
 from nodelease.client.specs import (
     DurationLike,
@@ -49,20 +51,29 @@ class TaskMethods(PilotMethods):
         key: str | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        result_directory: PathLike | None = None,
     ) -> Receipt:
         """Accept all of `tasks` durably, or none. Each is a `TaskSpec` or a list of arguments.
 
-        The same `key` and content again is the same submission, also from another process.
+        The same `key` and content again is the same submission, also from another process. With
+        `result_directory`, each attempt gets a `NODELEASE_RESULT_DIRECTORY`; see `publish_results`.
         """
         base_directory = resolve_directory(working_directory)
+        specs = [_resolve_task(task, base_directory) for task in tasks]
+        if result_directory is not None:
+            specs = [result_directories.add_result_directory(spec, pilot, result_directory) for spec in specs]
         submission = create_spec(
             Submission,
             key=os.urandom(16).hex() if key is None else key,
-            tasks=[_resolve_task(task, base_directory) for task in tasks],
+            tasks=specs,
             working_directory=base_directory,
             environment=create_environment(environment),
         )
         return self._session.request("POST", "", Receipt, submission, pilot=pilot)
+
+    def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
+        """Move each recorded success to `result_directory/ID`, and return the ids that are new there."""
+        return result_directories.publish_results(pilot, result_directory, partial(self.get_task, pilot))
 
     def resubmit_failed_tasks(self, pilot: str) -> Receipt:
         """Add a copy, with a new id, of each failed task that has no copy yet."""
