@@ -44,7 +44,7 @@ def read_lines(path: PathLike) -> list[str]:
     for line_number, line in enumerate(lines, start=1):
         if _UNDECODABLE_PATTERN.search(line):
             raise InvalidInputError(
-                f"{path}, line {line_number}: the line is not valid UTF-8 or has a NUL; save the file as UTF-8"
+                f"{path}, line {line_number}: the line is not valid UTF-8 text; save the file as UTF-8"
             )
     if not any(map(str.strip, lines)):
         raise InvalidInputError(f"the task file {path} contains no tasks")

@@ -68,8 +68,7 @@ class Executor(concurrent.futures.Executor):
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory)
         self._payload_directory = Path(resolve_directory(payload_directory or self._working_directory))
-        module_path = os.pathsep.join(map(os.path.abspath, sys.path))
-        self._environment = {"PYTHONPATH": module_path, **(environment or {})}
+        self._environment = add_module_path(environment)
         self._client = Client(config_path)
         self._cursor = self._client.read_task_results(pilot).next_cursor
         # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
@@ -269,6 +268,11 @@ class Executor(concurrent.futures.Executor):
         ):
             output += chunk
         return bytes(output)
+
+
+def add_module_path(environment: Mapping[str, str] | None) -> dict[str, str]:
+    """Return an environment in which a worker imports the same modules as this process."""
+    return {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), **(environment or {})}
 
 
 def retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:

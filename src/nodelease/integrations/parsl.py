@@ -14,7 +14,7 @@ from parsl.providers.base import ExecutionProvider
 
 from nodelease.client.client import Client
 from nodelease.client.specs import PathLike, create_spec
-from nodelease.functions.executor import TASK_OPTIONS, Executor, retry_while_unavailable
+from nodelease.functions.executor import TASK_OPTIONS, Executor, add_module_path, retry_while_unavailable
 from nodelease.protocol.tasks import TaskSpec
 
 _JOB_STATES = {
@@ -91,7 +91,7 @@ class NodeleaseProvider(ExecutionProvider):
         self.init_blocks = max_blocks if init_blocks is None else init_blocks
         self.min_blocks = min_blocks
         self.parallelism = parallelism
-        self._environment = environment
+        self._environment = add_module_path(environment)
         self._client = Client(config_path)
 
     def submit(self, command: str, tasks_per_node: int, job_name: str = "parsl") -> str:
