@@ -84,6 +84,20 @@ def measure_waste(evidence: Evidence, calls: Sequence[UrgentCall], slots: int) -
     ]
 
 
+def measure_least_waste(evidence: Evidence, calls: Sequence[UrgentCall]) -> list[float]:
+    """Return, for each call, the slot-seconds lost by killing the best choice of nodes at its first send."""
+    sent_times_s = [call.sent_at_s for call in calls]
+    losses_s = [dict.fromkeys(evidence.executions_by_node, 0.0) for _ in calls]
+    for attempt, stopped_at_s, _ in _list_attempt_periods(evidence):
+        first_index = bisect_right(sent_times_s, attempt.started_at_s)
+        for index in range(first_index, bisect_right(sent_times_s, stopped_at_s)):
+            losses_s[index][attempt.node] += sent_times_s[index] - attempt.started_at_s
+    return [
+        sum(sorted(node_losses_s.values())[: call.node_count])
+        for call, node_losses_s in zip(calls, losses_s, strict=True)
+    ]
+
+
 def _list_attempt_periods(evidence: Evidence) -> list[tuple[Execution, float, bool]]:
     """Return (attempt, stop time, is completed). A killed attempt stops when its node's next owner starts."""
     attempts = evidence.group_attempts()
