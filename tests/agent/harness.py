@@ -186,8 +186,8 @@ async def open_site(agent_user=CURRENT_USER):
         site.config_path.write_text(
             f"""tls_directory = "tls"
             output_directory = "output"
-            store = [{{name = "unused", address = "{address}", peer_address = "{address}"}}]
-            scheduler = [{{name = "s1", address = "{address}", http_address = "{address}"}}]
+            store = [{{name = "unused", address = "127.0.0.1:1", peer_address = "127.0.0.1:2"}}]
+            scheduler = [{{name = "s1", address = "{address}", http_address = "127.0.0.1:3"}}]
             """
         )
         site.work_directory.mkdir()
