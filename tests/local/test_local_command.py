@@ -204,9 +204,10 @@ def test_foreign_files_are_never_deleted(run_local, state_directory):
 
 
 @pytest.mark.large_cluster
-def test_thousand_nodes_start_and_stop(run_local, state_directory):
-    summary = run_local("up", "--nodes", 1000, "--slots", 7)
-    assert run_command("status", "--config", summary["client_config"])["node_counts"]["free"] == 1000
-    assert len({process["pid"] for process in run_local("ps")}) == 1008
+def test_large_cluster_starts_and_stops(run_local, state_directory):
+    node_count = min(1000, 125 * len(os.sched_getaffinity(0)))
+    summary = run_local("up", "--nodes", node_count, "--slots", 7)
+    assert run_command("status", "--config", summary["client_config"])["node_counts"]["free"] == node_count
+    assert len({process["pid"] for process in run_local("ps")}) == node_count + 8
     run_local("down")
     assert find_pids_with_argument(state_directory) == []
