@@ -13,6 +13,7 @@ from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.scheduler.garbage_collection import run_full_collections
 from nodelease.scheduler.replica import Replica
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
@@ -50,4 +51,5 @@ async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
                 )
             )
             group.create_task(accept_connections(http_socket, http_context, cast(web.Server, runner.server)))
+            group.create_task(run_full_collections())
             await replica.run()
