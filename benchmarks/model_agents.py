@@ -8,7 +8,7 @@ import math
 import random
 import signal
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping
 from pathlib import Path
 from typing import cast
 
@@ -59,14 +59,14 @@ class ModelAgent:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
 
-    async def run(self) -> None:
+    async def run(self, address: str) -> None:
         handler = Handler(
             PilotCommand, lambda _: None, self._handle_pilot, lambda peer: self._fence.handle_disconnect(peer)
         )
-        listener = await start_listener(
-            "127.0.0.1:0", self._server_context, lambda peer: handler if peer.role == "service" else None
+        await start_listener(
+            address, self._server_context, lambda peer: handler if peer.role == "service" else None
         )
-        description = NodeDescription(f"127.0.0.1:{listener.sockets[0].getsockname()[1]}", self._slots)
+        description = NodeDescription(address, self._slots)
         boot_id = uuid.uuid4().hex
         self._fence: Fence = Fence(self._name, boot_id, description, self._config.timeouts)
         self._link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
@@ -146,16 +146,18 @@ class ModelAgent:
         self._observations.violations.append(f"{self._name}: {description}")
 
 
-def run_model_agents(site_config_path: Path, names: Sequence[str], slots: int, output_path: Path) -> None:
-    """Serve `names` until SIGTERM, then write the `Observations` to `output_path` as MessagePack."""
+def run_model_agents(
+    site_config_path: Path, addresses: Mapping[str, str], slots: int, output_path: Path
+) -> None:
+    """Serve the nodes in `addresses` until SIGTERM, then write the `Observations` to `output_path`."""
     config, observations = load_site_config(site_config_path), Observations()
 
     async def serve_agents() -> None:
         asyncio.get_running_loop().set_exception_handler(
             lambda _, context: observations.violations.append(f"unhandled exception: {context}")
         )
-        agents = [ModelAgent(config, name, slots, observations) for name in names]
-        await asyncio.gather(*(agent.run() for agent in agents))
+        agents = [ModelAgent(config, name, slots, observations) for name in addresses]
+        await asyncio.gather(*map(ModelAgent.run, agents, addresses.values()))
 
     run_daemon(serve_agents)
     output_path.write_bytes(msgspec.msgpack.encode(observations))

@@ -6,6 +6,7 @@ process with others and its tasks are timers. So the latencies exclude killing a
 
 import argparse
 import contextlib
+import ipaddress
 import math
 import multiprocessing
 import os
@@ -33,6 +34,7 @@ from nodelease.verify.workload import compute_pilot_sizes
 PHASE_TIMEOUT_S = 300.0
 DEADLINE_S = 60.0
 TASKS_PER_SLOT = 100
+HOST_COUNT = 4000  # Of the local cluster's subnet, after those of its daemons.
 
 
 def parse_options() -> argparse.Namespace:
@@ -93,6 +95,11 @@ class ScaleRun:
 
     def wait_for_nodes(self, state: str) -> None:
         def is_reached() -> bool:
+            if (
+                len(multiprocessing.active_children()) * self._options.agents_per_process
+                < self._options.nodes
+            ):
+                raise NodeleaseError("a process of the model agents has exited")
             time.sleep(self._options.nodes / 20_000)  # Each status costs the leader a scan of the nodes.
             return self._client.get_status().node_counts.get(state, 0) >= self._options.nodes
 
@@ -134,6 +141,16 @@ class ScaleRun:
         os.kill(self._scheduler_pids.pop(self._client.get_status().leader), signal.SIGKILL)
 
 
+def assign_addresses(cluster: LocalCluster, names: list[str]) -> list[tuple[str, str]]:
+    """Return (name, address) pairs. With port 0, 10,000 listeners can exhaust the ephemeral ports."""
+    last_daemon = cluster.read_topology().list_daemons()[-1]
+    first_host = ipaddress.IPv4Address(last_daemon.host) + 1
+    return [
+        (name, f"{first_host + index % HOST_COUNT}:{last_daemon.port + index // HOST_COUNT}")
+        for index, name in enumerate(names)
+    ]
+
+
 @contextlib.contextmanager
 def start_model_agents(
     cluster: LocalCluster, names: list[str], output_directory: Path, options: argparse.Namespace
@@ -141,11 +158,16 @@ def start_model_agents(
     """On exit, each process has written its `Observations` to a file in `output_directory`."""
     output_directory.mkdir()
     process_count = math.ceil(len(names) / options.agents_per_process)
-    processes = []
+    pairs, processes = assign_addresses(cluster, names), []
     try:
         for index in range(process_count):
             output_path = output_directory / f"{index}.msgpack"
-            arguments = (cluster.site_config_path, names[index::process_count], options.slots, output_path)
+            arguments = (
+                cluster.site_config_path,
+                dict(pairs[index::process_count]),
+                options.slots,
+                output_path,
+            )
             process = multiprocessing.get_context("spawn").Process(target=run_model_agents, args=arguments)
             process.start()
             processes.append(process)
