@@ -35,10 +35,13 @@ class TestBundledWorkflows(snakemake.common.tests.TestWorkflowsLocalStorageBase)
         return ExecutorSettings(pilot="peers")
 
 
-def test_reclaimed_jobs_replace_partial_output(reclaim_repeatedly, tmp_path):
+def test_reclaimed_jobs_replace_partial_output(client, reclaim_repeatedly, tmp_path):
     (tmp_path / "Snakefile").write_text(SNAKEFILE)
     with reclaim_repeatedly(delay_s=4):
-        subprocess.run(COMMAND, check=True)
+        workflow = subprocess.run(COMMAND, capture_output=True, text=True)
+        failed_tasks = client.list_tasks("peers", state="failed")
+        logs = [client.read_task_logs("peers", task.id, stream="stderr").decode() for task in failed_tasks]
+        assert workflow.returncode == 0, "\n".join([workflow.stdout, workflow.stderr[-4000:], *logs])
     assert int((tmp_path / "total.txt").read_text()) == sum(range(16)) + 16 * 100
 
 
