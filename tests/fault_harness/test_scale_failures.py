@@ -4,6 +4,7 @@ import contextlib
 import random
 import signal
 import time
+from functools import partial
 
 import pytest
 
@@ -113,7 +114,10 @@ class Scenario:
         evidence = self.workload.evidence
         for rank in wait_for_ranks(self.workload, call):
             assert evidence.executions_by_node[rank.node][-1] is rank
-            assert evidence.is_ownership_alive(rank.node, rank.owner, rank.epoch)
+            # A probe takes its lock after its start record.
+            wait_until(
+                partial(evidence.is_ownership_alive, rank.node, rank.owner, rank.epoch), 30, "a rank's lock"
+            )
         print(f"{description}: start latency {measure_start_latency(evidence, call):.2f} s")
         self.client.release_urgent(call.id)
         self.wait_until_busy()
