@@ -47,6 +47,9 @@ class Scenario:
         workload.wait_until_busy(300, sum(sizes))
         workload.start_pilot("borrower", 1, min_nodes=1, max_nodes=1 + len(self._drained_nodes))
         self.wait_until_busy()
+        wait_until(
+            lambda: self.client.get_pilot("borrower").task_counts.get("queued"), 60, "the borrower's backlog"
+        )
         # After each resume, the first job that fits needs every node, so the offer is a loan.
         for index in range(OFFER_COUNT):
             node_count = NODE_COUNT - FLOODING_NODE_COUNT - index * OFFER_NODE_COUNT
