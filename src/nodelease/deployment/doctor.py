@@ -110,7 +110,9 @@ async def _check_scheduler(config: SiteConfig, replica: SchedulerReplica) -> Fin
     except (OSError, aiohttp.ClientError) as error:
         return Finding(check, "error", f"{replica.http_address}: {str(error) or 'timeout'}")
     status: Literal["ok", "warning"] = "warning" if abs(offset_s) > MAX_CLOCK_OFFSET_S else "ok"
-    return Finding(check, status, f"this machine's wall clock differs from its by {round(offset_s):+d} s")
+    return Finding(
+        check, status, f"reachable; the local wall clock's offset from it is {round(offset_s):+d} s"
+    )
 
 
 def _check_store(config: SiteConfig) -> Iterator[Finding]:

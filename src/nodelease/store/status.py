@@ -45,7 +45,9 @@ async def get_store_status(config: SiteConfig, name: str) -> StoreStatus:
             asyncio.gather(*(channel.get_status() for channel in client.channels)),
         )
     members = [
-        _describe_member(member.name, member.address, peer_states[member.name], status)
+        _describe_member(
+            member.name, member.address, peer_states[member.name], status, generation is not None
+        )
         for member, status in zip(config.store, statuses, strict=True)
     ]
     revision = None if generation is None else client.revision
@@ -59,13 +61,15 @@ async def _get_generation(client: StoreClient) -> int | None:
         return None
 
 
-def _describe_member(name: str, address: str, peer_state: PeerState, status: Any | None) -> MemberStatus:
+def _describe_member(
+    name: str, address: str, peer_state: PeerState, status: Any | None, has_quorum: bool
+) -> MemberStatus:
     if isinstance(peer_state, DiskState):
         return MemberStatus(name, address, "waiting", *peer_state.position)
     if status is None:
         return MemberStatus(name, address, "unreachable" if peer_state == "unreachable" else "no_quorum")
     details = (status.raftTerm, status.raftIndex, status.dbSizeInUse, status.version, list(status.errors))
-    if not status.leader:
+    if not status.leader or not has_quorum:  # A member names its lost leader until an election timeout.
         return MemberStatus(name, address, "no_quorum", *details)
     if status.leader == status.header.member_id:
         return MemberStatus(name, address, "leader", *details)
