@@ -45,7 +45,7 @@ class Timeouts(Section, frozen=True, kw_only=True):
     outage_limit_s: Seconds = 600.0
     substitution_timeout_s: Seconds = 0.75  # Without progress, a handoff takes substitute nodes.
     offer_timeout_s: Seconds = 2.0
-    return_margin_s: Seconds = 1.0  # A loan's processes are killed this long before its return time.
+    return_margin_s: Seconds = 2.0  # A loan's processes are killed this long before its return time.
     start_margin_s: Seconds = 2.0  # From the time that its nodes are due until a job's planned start.
 
     @property

@@ -75,7 +75,7 @@ EXITED = Outcome(TASK, 5, "exited", 0, 1.0)
 class Driver:
     def __init__(self, script=(), spooled_outcomes=()):
         description = NodeDescription("host:1", slots=2, memory_mb=100, gpus=2)
-        self.fence = Fence("node1", "boot", description, Timeouts(), spooled_outcomes)
+        self.fence = Fence("node1", "boot", description, Timeouts(return_margin_s=1.0), spooled_outcomes)
         self.now_s = 0.0
         self.effects = []  # Of the latest event.
         for event in script:

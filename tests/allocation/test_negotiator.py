@@ -65,7 +65,7 @@ def create_allocation(nodes, offers=(), counter=1, min_nodes=0, is_contended=Fal
 
 
 def create_negotiator(workload, allocation):
-    negotiator = Negotiator(Timeouts(), Policy())
+    negotiator = Negotiator(Timeouts(return_margin_s=1.0), Policy())
     negotiator.workload = workload
     negotiator.handle_message(allocation, 0.0)
     return negotiator

@@ -40,6 +40,7 @@ def _create_config(loop: EventLoop, profile: Profile) -> SiteConfig:
         node_timeout_s=3.0,
         node_lease_s=6.0,
         lease_margin_s=4.0,
+        return_margin_s=1.0,
         pilot_lease_s=3.0,
         outage_limit_s=loop.random.choice((4.0, 15.0)) if profile == "mixed" else 600.0,
     )
