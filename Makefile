@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 22 ? n / 2 + 5 : 16)))
 
-.PHONY: install demo test test-faults test-peers lint benchmark check-install
+.PHONY: install demo test test-slurm test-faults test-peers lint benchmark check-install
 
 install: .venv/installed
 	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
@@ -32,6 +32,9 @@ test-peers: .venv/peers/installed
 # Needs root, iproute2 and, for the tests with 1,000 nodes, about 32 cores.
 test-faults: install
 	$(BIN)/pytest tests/fault_harness --capture=no $(ARGS)
+
+test-slurm: install
+	bash tests/slurm/run $(BIN)/pytest tests/slurm/check_exec.py $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -225,10 +225,10 @@ class LocalCluster:
         for directory in state.subdirectories:
             directory.mkdir(mode=0o700, exist_ok=True)
         if not manifest.is_initialized:
-            configuration.create_config_files(state, topology)
+            configuration.create_config_files(state, topology.list_daemons())
         configuration.update_site_config(state, timeouts=timeouts, policy=policy)
         if not manifest.is_initialized or topology.node_count != self.read_topology().node_count:
-            configuration.create_cluster_certificates(state, topology, external_agent_names)
+            configuration.create_cluster_certificates(state, topology.list_daemons(), external_agent_names)
         state.write_manifest(manifest)
 
     def _start_cluster(self, manifest: Manifest, report_progress: Callable[[str], object]) -> None:

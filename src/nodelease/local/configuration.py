@@ -11,7 +11,7 @@ from typing import Any
 from nodelease.certificates import STORE_ROLE, create_certificates, write_private_file
 from nodelease.config import load_site_config
 from nodelease.local.state_directory import StateDirectory
-from nodelease.local.topology import Topology
+from nodelease.local.topology import Daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tokens import hash_token
 from nodelease.transport.tls import Identity
@@ -20,10 +20,10 @@ from nodelease.transport.tls import Identity
 _SOURCE_HOST = "127.0.0.1"
 
 
-def create_config_files(state: StateDirectory, topology: Topology) -> None:
+def create_config_files(state: StateDirectory, daemons: Sequence[Daemon]) -> None:
     """Write site.toml and client.toml with a new admin token."""
     token = secrets.token_urlsafe(32)
-    schedulers = topology.list_daemons("scheduler")
+    schedulers = [daemon for daemon in daemons if daemon.kind == "scheduler"]
     site_table = {
         "tls_directory": state.tls_directory.name,
         "output_directory": state.output_directory.name,
@@ -32,7 +32,8 @@ def create_config_files(state: StateDirectory, topology: Topology) -> None:
         "admin_user": _get_user_name(),
         "store": [
             {"name": daemon.name, "address": daemon.address, "peer_address": daemon.second_address}
-            for daemon in topology.list_daemons("store")
+            for daemon in daemons
+            if daemon.kind == "store"
         ],
         "scheduler": [
             {"name": daemon.name, "address": daemon.address, "http_address": daemon.second_address}
@@ -71,10 +72,10 @@ def update_site_config(state: StateDirectory, **sections: Mapping[str, object]) 
 
 
 def create_cluster_certificates(
-    state: StateDirectory, topology: Topology, external_agent_names: Sequence[str] = ()
+    state: StateDirectory, daemons: Sequence[Daemon], external_agent_names: Sequence[str] = ()
 ) -> None:
     hosts_by_identity = {Identity("agent", name): [_SOURCE_HOST] for name in external_agent_names}
-    for daemon in topology.list_daemons():
+    for daemon in daemons:
         if daemon.kind != "store":
             role = "agent" if daemon.kind == "node" else daemon.kind
             hosts_by_identity[Identity(role, daemon.name)] = [daemon.host]

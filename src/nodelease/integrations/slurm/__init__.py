@@ -1,0 +1,1 @@
+"""A cluster inside one Slurm job. Only `allocation.SlurmAllocation` calls Slurm."""

@@ -1,0 +1,216 @@
+"""The life of a cluster inside an allocation: start, the user's command, and shutdown."""
+
+import contextlib
+import math
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+from nodelease import Client
+from nodelease.agent.linux import bind_to_parent
+from nodelease.client.config import CONFIG_VARIABLE
+from nodelease.integrations.slurm.allocation import Allocation
+from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
+from nodelease.local.cluster import STARTUP_TIMEOUT_S
+from nodelease.local.leaders import QUERY_TIMEOUT_S, read_scheduler_status
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.store.binary import find_etcd
+
+MIN_MARGIN_S = 20.0
+TIME_LIMIT_EXIT_CODE = 124  # As timeout(1).
+
+_POLL_INTERVAL_S = 0.2
+_TIME_LIMIT_INTERVAL_S = 60.0
+_LAUNCHER_NAME = "agents"
+# Kills its process group at the end of its standard input, so also after SIGKILL of this process.
+_WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' TERM INT; read line; kill -KILL 0")
+
+
+class _ShutdownRequest(Exception):
+    def __init__(self, reason: str, exit_code: int) -> None:
+        super().__init__(reason)
+        self.exit_code = exit_code
+
+
+class JobCluster:
+    def __init__(
+        self, allocation: Allocation, state_directory: Path, margin_s: float, report: Callable[[str], object]
+    ) -> None:
+        self._allocation = allocation
+        self._state = JobStateDirectory(state_directory)
+        self._margin_s = margin_s
+        self._report = report
+        self._daemons: dict[str, subprocess.Popen[bytes]] = {}  # In the order of their start.
+        self._signal_number: int | None = None
+        self._shutdown_time_s = math.inf
+        self._next_query_time_s = 0.0
+
+    def run_command(self, argv: Sequence[str]) -> int:
+        """Run `argv` with a ready cluster, stop the cluster, and return the exit code."""
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signal_number, self._record_signal)
+        remaining_s = self._read_time_limit()
+        if not MIN_MARGIN_S <= self._margin_s < remaining_s:
+            raise InvalidInputError(
+                f"margin_s={self._margin_s:g} is not between {MIN_MARGIN_S:g} and the job's {remaining_s=:g}"
+            )
+        try:
+            with self._state.claim(self._allocation), contextlib.ExitStack() as cleanup:
+                cleanup.callback(self._stop_daemons)
+                self._start_daemons()
+                cleanup.callback(self._stop_work)
+                self._resume_nodes()
+                environment = {**os.environ, CONFIG_VARIABLE: str(self._state.client_config_path)}
+                watchdog = subprocess.Popen(_WATCHDOG_COMMAND, stdin=subprocess.PIPE, process_group=0)
+                cleanup.callback(watchdog.communicate)
+                process = _start_process(argv, env=environment, process_group=watchdog.pid)
+                cleanup.callback(self._terminate_command, process, watchdog.pid)
+                self._wait_until(lambda: process.poll() is not None, "the command", math.inf)
+                self._check_shutdown()
+                return process.returncode if process.returncode >= 0 else 128 - process.returncode
+        except _ShutdownRequest as request:
+            self._report(f"stopped because {request}")
+            return request.exit_code
+        except OSError as error:
+            raise InvalidInputError(f"cannot run {argv[0]!r} with {self._state.path}: {error}") from None
+
+    def _record_signal(self, signal_number: int, _: object) -> None:
+        self._signal_number = signal_number
+
+    def _read_time_limit(self) -> float:
+        now_s = time.monotonic()
+        self._next_query_time_s = now_s + _TIME_LIMIT_INTERVAL_S
+        remaining_s = self._allocation.read_remaining_time_s()
+        self._shutdown_time_s = now_s + remaining_s - self._margin_s
+        return remaining_s
+
+    def _check_shutdown(self) -> None:
+        if self._signal_number is not None:
+            name = signal.Signals(self._signal_number).name
+            raise _ShutdownRequest(f"{name} was received", 128 + self._signal_number)
+        if time.monotonic() >= self._shutdown_time_s:
+            reason = f"the job's time limit is within margin_s={self._margin_s:g}"
+            raise _ShutdownRequest(reason, TIME_LIMIT_EXIT_CODE)
+        if self._next_query_time_s <= time.monotonic() < self._shutdown_time_s - self._margin_s:
+            with contextlib.suppress(UnavailableError):  # The last known limit remains in effect.
+                self._read_time_limit()
+
+    def _wait_until(self, condition: Callable[[], object], subject: str, timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while not condition():
+            exited_name = self._find_exited_daemon()
+            time.sleep(_POLL_INTERVAL_S)  # A signal to the whole job may reach a daemon first.
+            self._check_shutdown()
+            if exited_name is not None:
+                raise NodeleaseError(f"{exited_name} exited; see {self._state.get_log_path(exited_name)}")
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"waited {timeout_s:g} s for {subject}; see the logs in {self._state.log_directory}"
+                )
+
+    def _find_exited_daemon(self) -> str | None:
+        return next((name for name, process in self._daemons.items() if process.poll() is not None), None)
+
+    def _start_daemons(self) -> None:
+        state = self._state
+        find_etcd()
+        store, scheduler, service = state.write_configuration(self._allocation.node_count)
+        python = [sys.executable, "-P", "-m"]
+        store_arguments = ["store", "run", f"--data-dir={state.data_directory / store.name}"]
+        if not state.initialized_path.exists():
+            store_arguments.append("--new-cluster")
+        service_arguments = ["agent", "run", "--service", f"--host={service.host}"]
+        service_arguments.append(f"--run-directory={state.data_directory / service.name}")
+        for name, arguments in (
+            (store.name, store_arguments),
+            (scheduler.name, ["scheduler", "run"]),
+            (service.name, service_arguments),
+        ):
+            options = [f"--config={state.site_config_path}", f"--name={name}"]
+            self._start_daemon(name, [*python, "nodelease", *arguments, *options])
+        node_command = [*python, "nodelease.integrations.slurm.node", str(state.path)]
+        self._start_daemon(_LAUNCHER_NAME, self._allocation.create_launch_command(node_command))
+
+        def has_service_host() -> bool:
+            status = read_scheduler_status(state.client_config_path)
+            return status is not None and status.service_host_count > 0
+
+        self._wait_until(has_service_host, "the scheduler and the service host", STARTUP_TIMEOUT_S)
+        state.initialized_path.touch()
+
+    def _start_daemon(self, name: str, argv: Sequence[str]) -> None:
+        with self._state.get_log_path(name).open("ab") as log_file:
+            self._daemons[name] = _start_process(
+                argv, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file
+            )
+
+    def _resume_nodes(self) -> None:
+        names = {get_node_name(index) for index in range(self._allocation.node_count)}
+        with Client(self._state.client_config_path) as client:
+
+            def list_names(*excluded_states: str) -> set[str]:
+                return {node.name for node in client.list_nodes() if node.state not in excluded_states}
+
+            _stop_pilots(client)  # Those of a job that was killed.
+            self._wait_until(lambda: names <= list_names(), "the agents", STARTUP_TIMEOUT_S)
+            client.resume_nodes(names)
+            self._wait_until(
+                lambda: names <= list_names("quarantined", "draining"), "the agents", STARTUP_TIMEOUT_S
+            )
+        self._report(f"{len(names)} nodes are ready; {CONFIG_VARIABLE}={self._state.client_config_path}")
+
+    def _terminate_command(self, process: subprocess.Popen[bytes], process_group: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process_group, signal.SIGTERM)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(self._margin_s / 8)
+
+    def _stop_work(self) -> None:
+        """End all ownership, so that outcomes are recorded and running tasks are requeued."""
+        deadline_s = time.monotonic() + self._margin_s / 2
+        while time.monotonic() < deadline_s and self._find_exited_daemon() in (None, _LAUNCHER_NAME):
+            with (
+                contextlib.suppress(UnavailableError),
+                Client(self._state.client_config_path, timeout_s=QUERY_TIMEOUT_S) as client,
+            ):
+                nodes = client.list_nodes()
+                # Without the drain, queued jobs would start on the released nodes.
+                if names := [node.name for node in nodes if node.state != "drained"]:
+                    client.drain_nodes(names, reason="the allocation has ended")
+                owners = {node.owner for node in nodes if node.owner}
+                for kind, _, run_id in (owner.partition(":") for owner in owners):
+                    if kind != "pilot":
+                        (client.cancel_job if kind == "job" else client.release_urgent)(run_id)
+                if not _stop_pilots(client) and not owners:
+                    return
+            time.sleep(_POLL_INTERVAL_S)
+        self._report("the pilots have not ended; the next job requeues their running tasks")
+
+    def _stop_daemons(self) -> None:
+        deadline_s = time.monotonic() + self._margin_s / 4
+        for name, process in reversed(self._daemons.items()):
+            if name != _LAUNCHER_NAME:  # The agents exit at the end of their standard input.
+                process.terminate()
+            try:
+                process.communicate(timeout=max(0.0, deadline_s - time.monotonic()))
+            except subprocess.TimeoutExpired:
+                process.kill()
+                process.wait()
+
+
+def _start_process(argv: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
+    parent_pid = os.getpid()
+    return subprocess.Popen(argv, preexec_fn=lambda: bind_to_parent(parent_pid), **options)
+
+
+def _stop_pilots(client: Client) -> int:
+    """Stop every pilot, and return the number of those that had not ended."""
+    pilots = [pilot for pilot in client.list_pilots() if pilot.state != "ended"]
+    for pilot in pilots:
+        client.stop_pilot(pilot.name)
+    return len(pilots)

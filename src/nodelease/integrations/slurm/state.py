@@ -1,0 +1,84 @@
+"""The state directory that successive jobs share: exclusive use, and each job's configuration."""
+
+import contextlib
+import fcntl
+import os
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from nodelease.config import Section, load_toml
+from nodelease.integrations.slurm.allocation import Allocation
+from nodelease.local import configuration
+from nodelease.local.state_directory import StateDirectory
+from nodelease.local.topology import Daemon, create_topology
+from nodelease.protocol.errors import ConflictError, InvalidInputError
+
+
+class Settings(Section, frozen=True):
+    """Sections of the site configuration, which validates them."""
+
+    timeouts: dict[str, object] = {}
+    policy: dict[str, object] = {}
+
+
+class JobStateDirectory(StateDirectory):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        self.settings_path = self.path / "settings.toml"
+        self.claim_directory = self.path / "claims-v1"  # Symbolic links from 1, 2, ... to job ids.
+        self.initialized_path = self.claim_directory / "initialized"  # The store may hold users' data.
+
+    @contextlib.contextmanager
+    def claim(self, allocation: Allocation) -> Iterator[None]:
+        """Exclude other jobs by an atomic link, because flock is local to a node on some file systems."""
+        conflicts = [path.name for path in (self.manifest_path, *self.entries) if os.path.lexists(path)]
+        if conflicts and not self.claim_directory.is_dir():
+            raise InvalidInputError(
+                f"state directory {self.path} is not from `nodelease slurm exec`, but contains {conflicts}; "
+                "choose an empty directory"
+            )
+        for directory in (self.path, self.claim_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with (self.claim_directory / "lock").open("a") as lock_file:
+            last_number = max(
+                (int(name) for name in os.listdir(self.claim_directory) if name.isdecimal()), default=0
+            )
+            if last_number:
+                job_id = os.readlink(self.claim_directory / str(last_number))
+                if job_id != allocation.job_id and allocation.is_job_active(job_id):
+                    raise ConflictError(
+                        f"state directory {self.path} is in use by job {job_id}; "
+                        f"submit with --dependency=afterany:{job_id}"
+                    )
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.symlink(allocation.job_id, self.claim_directory / str(last_number + 1))
+            except (BlockingIOError, FileExistsError):
+                raise ConflictError(f"state directory {self.path} is in use by another command") from None
+            yield
+
+    def write_configuration(self, node_count: int) -> list[Daemon]:
+        """Write new addresses, certificates and an admin token. Return one daemon of each control role."""
+        settings = load_toml(self.settings_path, Settings) if self.settings_path.exists() else Settings()
+        topology = create_topology(node_count, slots=1, replicas=1)
+        host = socket.gethostname()
+        daemons = [
+            topology.list_daemons("store")[0],  # Its clients are on this node, so it stays on loopback.
+            replace(topology.list_daemons("scheduler")[0], host=host),
+            replace(topology.list_daemons("service")[0], host=host),
+        ]
+        for directory in self.subdirectories:
+            directory.mkdir(mode=0o700, exist_ok=True)
+        configuration.create_config_files(self, daemons)
+        configuration.update_site_config(self, timeouts=settings.timeouts, policy=settings.policy)
+        configuration.create_cluster_certificates(self, daemons, list(map(get_node_name, range(node_count))))
+        self.pending_client_config_path.replace(self.client_config_path)
+        return daemons
+
+
+def get_node_name(index: int) -> str:
+    """Names do not depend on hosts, so the ledger sees a later job's agents as restarts of the same nodes."""
+    return f"node{index + 1:04}"

@@ -1,0 +1,141 @@
+"""`nodelease slurm exec` on the real Slurm of `make test-slurm`. `make test` does not collect this file."""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+TASK_COUNT = 8
+START_PILOT = 'nodelease pilot start work --nodes "$SLURM_JOB_NUM_NODES" --wait\n'
+# Tasks 1 and 2 end at once. The others block until the file `proceed` exists.
+SUBMIT_TASKS = f"""nodelease task submit --pilot work --key tasks --array 1-{TASK_COUNT} -- sh -c '
+    touch started-$NODELEASE_ARRAY_INDEX
+    [ $NODELEASE_ARRAY_INDEX -le 2 ] || [ -e proceed ] || sleep 600
+    echo $NODELEASE_ARRAY_INDEX $(hostname) >> completed'
+"""
+WAIT_FOR_TASKS = "nodelease task wait --pilot work\n"
+
+
+def run_command(*argv, **options):
+    return subprocess.run(argv, check=True, capture_output=True, text=True, **options).stdout.strip()
+
+
+def wait_until(condition):
+    deadline_s = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.2)
+
+
+def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
+    argv = [
+        "nodelease",
+        "slurm",
+        "exec",
+        "--state-dir=state",
+        f"--margin={margin}",
+        "--",
+        "sh",
+        "-ec",
+        script,
+    ]
+    return run_command(
+        *("sbatch", "--parsable", "--exclusive", f"--nodelist={nodes}", f"--time={time_limit}"),
+        input=f"#!/bin/sh\nexec {shlex.join(argv)}\n",
+        cwd=directory,
+        env={**os.environ, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+    )
+
+
+def wait_for_job(directory, job_id):
+    """Return the job's state, its exit code and its output."""
+    wait_until(lambda: job_id not in run_command("squeue", "--noheader", "--format=%A").split())
+    words = run_command("scontrol", "show", "job", job_id).split()
+    fields = dict(word.split("=", 1) for word in words if "=" in word)
+    output = (directory / f"slurm-{job_id}.out").read_text()
+    print(output)
+    return fields["JobState"], int(fields["ExitCode"].partition(":")[0]), output
+
+
+def list_processes(directory):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cwd"):
+        if os.path.realpath(path).startswith(str(directory)):
+            pids.append(path.parent.name)
+    return pids
+
+
+@pytest.fixture(autouse=True)
+def cancel_remaining_jobs(tmp_path):
+    yield
+    for line in run_command("squeue", "--noheader", "--format=%A %Z").splitlines():
+        job_id, working_directory = line.split()
+        if working_directory == str(tmp_path):
+            run_command("scancel", job_id)
+
+
+@pytest.mark.parametrize(
+    ("ending", "first_nodes", "second_nodes"),
+    [
+        ("time_limit", "n1,n2", "n3,n4,n5"),
+        ("sigterm", "n6,n7,n8", "n1"),
+        ("scancel", "n3,n4", "n7,n8"),
+        ("sigkill", "n5,n2", "n6"),
+    ],
+)
+def test_later_job_resumes_queue_on_other_nodes(tmp_path, ending, first_nodes, second_nodes):
+    limits = {"time_limit": "1", "margin": "25s"} if ending == "time_limit" else {}
+    job_id = submit_job(tmp_path, first_nodes, START_PILOT + SUBMIT_TASKS + WAIT_FOR_TASKS, **limits)
+    started_count = 2 + 2 * len(first_nodes.split(","))
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == started_count)
+    client_config = f"--config={tmp_path}/state/client.toml"
+    list_command = (
+        sys.executable,
+        "-m",
+        "nodelease",
+        "task",
+        "list",
+        "--pilot=work",
+        "--json",
+        client_config,
+    )
+    wait_until(lambda: run_command(*list_command).count('"succeeded"') == 2)
+    if ending != "time_limit":
+        options = {"sigterm": ["--batch", "--signal=TERM"], "sigkill": ["--batch", "--signal=KILL"]}
+        run_command("scancel", *options.get(ending, []), job_id)
+    state, exit_code, output = wait_for_job(tmp_path, job_id)
+    if ending in ("time_limit", "sigterm"):
+        assert (state, exit_code) == ("FAILED", 124 if ending == "time_limit" else 143)
+        assert "have not ended" not in output
+        assert list_processes(tmp_path) == []
+    wait_until(lambda: not list_processes(tmp_path))
+
+    (tmp_path / "proceed").touch()
+    job_id = submit_job(tmp_path, second_nodes, START_PILOT + WAIT_FOR_TASKS)
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    rows = sorted(line.split() for line in (tmp_path / "completed").read_text().splitlines())
+    assert [int(index) for index, _ in rows] == list(range(1, TASK_COUNT + 1))
+    assert {host for _, host in rows[:2]} <= set(first_nodes.split(","))
+    assert {host for _, host in rows[2:]} <= set(second_nodes.split(","))
+    assert list_processes(tmp_path) == []
+
+
+def test_concurrent_job_is_refused_and_exit_code_is_returned(tmp_path):
+    script = (
+        "nodelease node list --json > nodes; touch ready; until [ -e proceed ]; do sleep 0.2; done; exit 7"
+    )
+    job_id = submit_job(tmp_path, "n1,n2", script)
+    wait_until((tmp_path / "ready").exists)
+    nodes = json.loads((tmp_path / "nodes").read_text())
+    assert [(node["labels"]["host"], node["slots"]) for node in nodes] == [("n1", 2), ("n2", 2)]
+
+    _, exit_code, output = wait_for_job(tmp_path, submit_job(tmp_path, "n8", "true"))
+    assert exit_code == 2
+    assert f"in use by job {job_id}" in output
+    (tmp_path / "proceed").touch()
+    assert wait_for_job(tmp_path, job_id)[:2] == ("FAILED", 7)

@@ -1,0 +1,23 @@
+"""The parts of `nodelease slurm exec` that need no Slurm."""
+
+import math
+
+import pytest
+
+from nodelease.cli.main import run_command
+from nodelease.integrations.slurm.allocation import parse_time_left
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_s"),
+    [("0:07", 7), ("59:59", 3599), ("1:02:03", 3723), ("2-00:00:01", 172_801), ("UNLIMITED", math.inf)],
+)
+def test_parse_time_left(text, expected_s):
+    assert parse_time_left(text) == expected_s
+
+
+def test_exec_outside_job_names_variable(tmp_path, monkeypatch, capsys):
+    monkeypatch.delenv("SLURM_JOB_ID", raising=False)
+    assert run_command(["slurm", "exec", f"--state-dir={tmp_path}/state", "--", "true"]) == 2
+    assert "SLURM_JOB_ID" in capsys.readouterr().err
+    assert not (tmp_path / "state").exists()
