@@ -139,3 +139,19 @@ def test_concurrent_job_is_refused_and_exit_code_is_returned(tmp_path):
     assert f"in use by job {job_id}" in output
     (tmp_path / "proceed").touch()
     assert wait_for_job(tmp_path, job_id)[:2] == ("FAILED", 7)
+
+
+@pytest.mark.parametrize("trap", ["", "trap 'exit 0' TERM;"], ids=["default_action", "exit_code_0"])
+def test_scancel_gives_running_tasks_no_result(tmp_path, trap):
+    task = f"[ ! -e proceed ] || exec touch completed-$NODELEASE_ARRAY_INDEX; {trap} "
+    task += "touch started-$NODELEASE_ARRAY_INDEX; sleep 600 & wait"
+    submit_tasks = f"nodelease task submit --pilot work --array 1-16 -- sh -c {shlex.quote(task)}\n"
+    job_id = submit_job(tmp_path, "n[1-8]", START_PILOT + submit_tasks + WAIT_FOR_TASKS)
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 16)
+    run_command("scancel", job_id)
+    wait_for_job(tmp_path, job_id)
+
+    (tmp_path / "proceed").touch()
+    job_id = submit_job(tmp_path, "n[1-8]", START_PILOT + WAIT_FOR_TASKS)
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    assert len(list(tmp_path.glob("completed-*"))) == 16

@@ -35,6 +35,9 @@ class AgentOptions:
     gpus: int = 0
     labels: dict[str, str] = field(default_factory=dict)
     advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
+    # Requeues tasks that a batch system signals together with the agent. Off by default, because a slot is
+    # idle while its outcome is held. Turn it on inside a batch job; see journal/slurm-allocation.md.
+    holds_outcomes: bool = False
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -83,7 +86,9 @@ async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
         output_directory = os.path.abspath(config.output_directory)
         settings = ContainmentSettings(daemon_tag, Spool(options.run_directory), output_directory)
-        service = AgentService(options.name, description, config.timeouts, settings)
+        service = AgentService(
+            options.name, description, config.timeouts, settings, holds_outcomes=options.holds_outcomes
+        )
         await service.start()
         link_task = asyncio.create_task(service.link.run(config.scheduler, client_context))
         try:

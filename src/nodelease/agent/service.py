@@ -8,6 +8,8 @@ import random
 import uuid
 from typing import cast
 
+from msgspec.structs import replace
+
 from nodelease.agent.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
 from nodelease.agent.containment import Containment
 from nodelease.agent.effects import (
@@ -23,7 +25,7 @@ from nodelease.agent.fence import Fence
 from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.config import Timeouts
-from nodelease.protocol.attempts import OutputChunk, PilotToAgent, ReadOutput
+from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, SchedulerToAgent
@@ -32,6 +34,8 @@ from nodelease.transport.leader_link import LeaderLink
 
 # The next spare is created this long after a Grant, at random, when the handoff no longer needs the CPU.
 SPARE_DELAY_RANGE_S = (0.5, 2.0)
+SUCCESS_HOLD_S = 0.1  # With `holds_outcomes`. A task may handle SIGTERM and exit with code 0.
+FAILURE_HOLD_S = 1.0
 _TIMER_RESOLUTION_S = 0.001
 
 _logger = logging.getLogger(__name__)
@@ -39,8 +43,15 @@ _logger = logging.getLogger(__name__)
 
 class AgentService:
     def __init__(
-        self, name: str, description: NodeDescription, timeouts: Timeouts, settings: ContainmentSettings
+        self,
+        name: str,
+        description: NodeDescription,
+        timeouts: Timeouts,
+        settings: ContainmentSettings,
+        *,
+        holds_outcomes: bool = False,
     ) -> None:
+        self._holds_outcomes = holds_outcomes
         boot_id = uuid.uuid4().hex
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
         self.pilot_handler = Handler(
@@ -115,11 +126,32 @@ class AgentService:
         outcomes = []
         for message in messages:
             if isinstance(message, AttemptEnded):
-                outcomes.append(message.outcome)
+                if self._holds_outcomes and message.outcome.kind == "exited":
+                    self._hold_outcome(message.outcome)
+                else:
+                    outcomes.append(message.outcome)
             elif isinstance(message, RankStarted):
                 self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
             else:
                 self._answer_output_request(message.request_id, message.data)
+        self._apply_outcomes(outcomes)
+
+    def _hold_outcome(self, outcome: Outcome) -> None:
+        """Wait for a SIGTERM that reaches the attempt before it reaches the agent."""
+        containment = self._containment
+
+        def release_outcome() -> None:
+            if self._containment is containment:  # Otherwise the outcome was read from the spool.
+                self._apply_outcomes([outcome])
+
+        delay_s = SUCCESS_HOLD_S if outcome.exit_code == 0 else FAILURE_HOLD_S
+        asyncio.get_running_loop().call_later(delay_s, release_outcome)
+
+    def _apply_outcomes(self, outcomes: list[Outcome]) -> None:
+        if self._holds_outcomes and self._is_stopping:
+            outcomes = [
+                replace(outcome, kind="lost") if outcome.kind == "exited" else outcome for outcome in outcomes
+            ]
         self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
 
     def _answer_output_request(self, request_id: int, data: bytes | None) -> None:
@@ -135,7 +167,7 @@ class AgentService:
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
         outcomes = [outcome for _, outcome in self._spool.read_outcomes(epoch)]
-        self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
+        self._apply_outcomes(outcomes)
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
         self._spool.prune_epoch_directory(epoch)
 
