@@ -76,20 +76,23 @@ class Scenario:
         assert_granted(call)
         return call
 
-    def race_with_offer(self, node_count, resume_delay_s):
+    def race_with_offer(self, node_count, resume_delay_s, flood_kinds=()):
         """Request nodes while the borrower has not read its offer, and resume it after `resume_delay_s`."""
         nodes = {self._drained_nodes.pop() for _ in range(OFFER_NODE_COUNT)}
 
         def get_nodes():
             return [node for node in self.client.list_nodes() if node.name in nodes]
 
-        with self.pause_pilot("borrower"):
-            self.client.resume_nodes(sorted(nodes))
-            wait_until(lambda: all(node.state == "offered" for node in get_nodes()), 60, "the offer")
-            request = start_thread(lambda: self.request_nodes(node_count))
-            with contextlib.suppress(TimeoutError):
-                request.result(resume_delay_s)
-        call = request.result()
+        with contextlib.ExitStack() as floods:
+            with self.pause_pilot("borrower"):
+                self.client.resume_nodes(sorted(nodes))
+                wait_until(lambda: all(node.state == "offered" for node in get_nodes()), 60, "the offer")
+                # The floods start now, because they would delay the queries above past the offer's expiry.
+                floods.enter_context(run_floods(self.cluster, flood_kinds, self.flooding_nodes))
+                request = start_thread(lambda: self.request_nodes(node_count))
+                with contextlib.suppress(TimeoutError):
+                    request.result(resume_delay_s)
+            call = request.result()
         loaned_nodes = nodes - set(call.nodes)
 
         def is_agreed():
@@ -128,10 +131,9 @@ class Scenario:
 
 @pytest.mark.large_cluster
 def test_three_failures_alone_and_together(start_cluster, start_workload):
-    # The offer stays open until the test has seen it, even when queries wait behind a flood.
-    cluster = start_cluster(
-        NODE_COUNT, SLOTS, timeouts={"offer_timeout_s": 9.0}, policy={"urgent_headroom_nodes": 0}
-    )
+    # An offer and the borrower's lease outlast the start of the floods. `PAUSE_S` exceeds the lease.
+    timeouts = {"offer_timeout_s": 30.0, "pilot_lease_s": 30.0}
+    cluster = start_cluster(NODE_COUNT, SLOTS, timeouts=timeouts, policy={"urgent_headroom_nodes": 0})
     workload = start_workload(cluster, task_duration_s=120.0)
     scenario = Scenario(cluster, workload)
 
@@ -148,15 +150,15 @@ def test_three_failures_alone_and_together(start_cluster, start_workload):
     scenario.lower_minimums()
     with run_floods(cluster, FLOOD_KINDS, scenario.flooding_nodes):
         call = scenario.request_nodes(STORM_NODE_COUNT)
-        scenario.assert_storm(call)
-        scenario.release_nodes(call, "storm with floods")
+    scenario.assert_storm(call)
+    scenario.release_nodes(call, "storm with floods")
 
-        with scenario.pause_pilot("pilot0"):
-            resume_at_s = read_clock_s() + PAUSE_S
-            call = scenario.race_with_offer(STORM_NODE_COUNT, random.uniform(0, 0.05))
-            scenario.assert_storm(call)
-            time.sleep(max(resume_at_s - read_clock_s(), 0))
-        time.sleep(5)
+    with scenario.pause_pilot("pilot0"):
+        resume_at_s = read_clock_s() + PAUSE_S
+        call = scenario.race_with_offer(STORM_NODE_COUNT, random.uniform(0, 0.05), FLOOD_KINDS)
+        scenario.assert_storm(call)
+        time.sleep(max(resume_at_s - read_clock_s(), 0))
+    time.sleep(5)
     scenario.release_nodes(call, "all together")
 
     print(assert_gate_passes(workload).format_summary())
