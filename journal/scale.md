@@ -5,16 +5,16 @@ the real store, three schedulers and real pilots. The 32-core machine was shared
 under load**, and each column is one run. CPU seconds are the more reliable figures. No run has the 300 samples
 of a p99, and old and new versions were not alternated.
 
-| | 1,000, before | 4,000, before | 10,000, fix 1 | 10,000, fixes 1-4 |
-| --- | --- | --- | --- | --- |
-| Load average | 460-700 | 300-410 | 50-57 | 48-63 |
-| Connecting all agents, wall / leader's CPU | 22 s / 7.0 s | 33 s / 20 s | 87 s / 76 s | 79 s / 63 s |
-| The leader kept its term meanwhile | yes | **no** | yes | yes |
-| Filling all slots, leader's CPU | 0.8 s | 4.7 s | 8.0 s | 5.5 s |
-| Steady state, share of a core | 6% | 10% | 18% | 16% |
-| Leader's memory | 105 MiB | 244 MiB | 886 MiB | 669 MiB |
-| Start of 300 nodes, p50 / max (samples) | 0.24 / 0.40 s (5) | 0.53 / 1.06 s (8) | 0.26 / 0.71 s (10) | 0.33 / 0.89 s (20) |
-| The same across the leader's death | 1.8 s | 2.2 s | 2.8 s | 3.9 s |
+| | 1,000, before | 4,000, before | 10,000, fix 1 | 10,000, fixes 1-4 | 10,000, fixes 1-7 |
+| --- | --- | --- | --- | --- | --- |
+| Load average | 460-700 | 300-410 | 50-57 | 48-63 | 111-161 |
+| Connecting all agents, wall / leader's CPU | 22 s / 7.0 s | 33 s / 20 s | 87 s / 76 s | 79 s / 63 s | 122 s / 87 s |
+| The leader kept its term meanwhile | yes | **no** | yes | yes | yes |
+| Filling all slots, leader's CPU | 0.8 s | 4.7 s | 8.0 s | 5.5 s | 7.4 s |
+| Steady state, share of a core | 6% | 10% | 18% | 16% | 18% |
+| Leader's memory | 105 MiB | 244 MiB | 886 MiB | 669 MiB | 757 MiB |
+| Start of 300 nodes, p50 / max (samples) | 0.24 / 0.40 s (5) | 0.53 / 1.06 s (8) | 0.26 / 0.71 s (10) | 0.33 / 0.89 s (20) | 0.23 / 0.34 s (20) |
+| The same across the leader's death | 1.8 s | 2.2 s | 2.8 s | 3.9 s | 2.3 s |
 
 In each run no owners overlapped, no task completed twice and no node lease expired.
 
@@ -38,7 +38,9 @@ Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,00
 6. **Each `Allocation` hashed every credential again.** Building those of all pilots: 11.2-12.6 ms, now 3.1-6.3 ms.
 7. **Full garbage collections stopped the leader** for 0.29-0.39 s about every 4 s during requests, and freed
    nothing. They now get 0.5% of the time (`scheduler/garbage_collection.py`). `gc.freeze` was rejected, because
-   it would keep the cycles of closed connections and of former terms for ever.
+   it would keep the cycles of closed connections and of former terms for ever. Twenty requests with their
+   regrowth then cost 11.4 s of CPU instead of 15.5 s, measured together with fixes 5 and 6 and with other
+   changes to the scheduler, such as the HTTP admission queue. A rare request still meets a 0.4 s collection.
 
 ## Not changed, and failures
 
@@ -51,7 +53,7 @@ Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,00
 
 - **Failover** grows with the node count: the new leader announces itself to every agent and reads every report.
   Announcing first to the nodes that a request needs should make it independent of the size.
-- **Cold start** is linear, 6 to 8 ms a node here. Only warm connections were built; a relay tier was not compared.
+- **Cold start** is linear, 5 to 9 ms a node here. Only warm connections were built; a relay tier was not compared.
   A replica's restart and a restart of all replicas under running tasks were not measured. If all restart at
   10,000 nodes, reconnecting takes longer than `node_timeout_s`, so requests in that time see too few nodes.
 - Victim selection scans every node: 19 ms without grace, and 60 ms with it. `status` takes 5 ms.
