@@ -15,8 +15,8 @@ from nodelease.local.cluster import LocalCluster
 
 CLONE_NEWNS = 0x0002_0000
 CLONE_NEWNET = 0x4000_0000
-SUBNET_ADDRESS = "10.77.0.0"
-CLIENT_HOST = "10.77.255.254"  # The router's address.
+SUBNET_ADDRESS = "10.213.0.0"
+CLIENT_HOST = "10.213.255.254"  # The router's address.
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
