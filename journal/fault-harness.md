@@ -55,8 +55,8 @@ Answer latency of 20 requests for 12 of 48 nodes under each flood:
 
 | Run | Granted | Answer latency: median, p99, maximum | Gate |
 | --- | --- | --- | --- |
-| Seed 3626449598, 34 faults | 1,050 of 1,050 | 0.19, 1.9, 14.2 s | Passed: 2,642 tasks, 21 loaned nodes |
-| Seed 3061213941, 34 faults | 1,431 of 1,431 | 0.15, 1.5, 4.2 s | Passed: 3,093 tasks, 31 loaned nodes |
+| Seed 3626449598, all 35 faults | 1,050 of 1,050 | 0.19, 1.9, 14.2 s | Passed: 2,642 tasks, 21 loaned nodes |
+| Seed 3061213941, all 35 faults | 1,431 of 1,431 | 0.15, 1.5, 4.2 s | Passed: 3,093 tasks, 31 loaned nodes |
 
 The 14.2 s is the 13 s partition between the leader and the nodes: such a leader does not resign. A third run
 ended when the machine's own disk filled and the store members exited.
