@@ -62,3 +62,12 @@ The 14.2 s is the 13 s partition between the leader and the nodes: such a leader
 ended when the machine's own disk filled and the store members exited.
 
 Under all four floods an ordinary call took 6 to 7 s at 200 nodes, because all users share one queue.
+
+Start latency on 1,000 nodes, in one run that passed the gate with 17,086 tasks:
+
+| Failure | Start latency |
+| --- | --- |
+| Offer race for 8 nodes, three times; the borrower won once | 0.17 to 0.37 s |
+| Pilot paused for 40 s | 0.24 s |
+| Storm of 300 nodes from 25 pilots, under all four floods | 1.29 s, above the target of 1 s |
+| All three together | 1.17 s |
