@@ -13,9 +13,6 @@ from nodelease.agent.keeper import DEADLINE_FORMAT, ContainmentSettings, fork_ke
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.succession import wait_until_readable
 
-# The keeper of an empty containment is killed this much later, so that its exit does not delay a handoff.
-KEEPER_EXIT_DELAY_S = 0.5
-
 
 class Containment:
     """Commands may be sent at once; they are held back until the init is ready and its timer is armed.
@@ -79,8 +76,6 @@ class Containment:
             else:
                 await self._serve_init(timer_socket, init_socket)
             self._on_end(self)
-            if not self._is_killed and not self.error:
-                await asyncio.sleep(KEEPER_EXIT_DELAY_S)
             self.kill()
             while self._pidfds:  # The init becomes our child when the keeper has exited.
                 await wait_until_readable(self._pidfds[0])

@@ -172,8 +172,7 @@ class _Init:
             commands = []
             self._reap_children()
             self._finish_attempts()
-            # Outcomes of a close are spooled one by one, but sent together: the pilot commits once.
-            is_flushed = (self._is_closing and bool(self._running)) or self._channel.flush()
+            is_flushed = self._channel.flush()
             if self._is_closing and not self._running and not self._ending:
                 return  # The agent reads from the spool what the socket did not take.
             self._poller.register(self._channel.socket, select.POLLIN | (0 if is_flushed else select.POLLOUT))
