@@ -71,3 +71,10 @@ Start latency on 1,000 nodes, in one run that passed the gate with 17,086 tasks:
 | Pilot paused for 40 s | 0.24 s |
 | Storm of 300 nodes from 25 pilots, under all four floods | 1.29 s, above the target of 1 s |
 | All three together | 1.17 s |
+
+## A leader without its nodes
+
+A leader that was cut from the nodes but not from the store kept its term, so a longer partition than the
+harness's 13 s would have refused feasible requests. It now resigns at the moment that heartbeat timeouts take
+it below half of the nodes, and stays out of the next election. Resigning whenever most nodes are silent was
+rejected: with the nodes really down, the replicas would take turns for ever.

@@ -134,3 +134,14 @@ def test_requests_are_answered_while_a_partition_leaves_no_quorum(start_routed_c
             assert workload.request_urgent(2, deadline_s=deadline_s).status == "unavailable"
     assert_granted(workload.request_urgent(2))
     assert_gate_passes(workload)
+
+
+def test_leader_that_is_cut_from_the_nodes_resigns(start_routed_cluster, start_workload):
+    cluster = start_routed_cluster(6, 2)
+    workload = start_workload(cluster, task_duration_s=2.0)
+    workload.fill_cluster(2)
+    leader = select_processes(cluster, "scheduler_leader", random.Random())
+    with create_fault(cluster, leader, "cut_from_nodes"):
+        assert_granted(workload.request_urgent(3, deadline_s=30))
+        assert workload.client.get_status().leader != leader[0].name
+    assert_gate_passes(workload)

@@ -55,6 +55,7 @@ class Ledger:
         self.claims: dict[str, Claim] = {}  # By owner.
         self.reservation: Reservation | None = None
         self.is_contended = False
+        self.is_cut_off = False  # Most nodes fell silent in this term; another replica may reach them.
         # Indexes.
         self.owners: dict[str, Pilot | Run] = {}
         self.unowned_nodes: dict[str, Node] = {}

@@ -6,7 +6,7 @@ import logging
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.cluster_time import ClusterClock
-from nodelease.scheduler.leader import Leader
+from nodelease.scheduler.leader import CutOffError, Leader
 from nodelease.scheduler.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership
@@ -30,13 +30,17 @@ class Replica:
                 tracking = group.create_task(self._clock.track_leader(self.store_client))
                 leadership = await self.election.campaign()
                 tracking.cancel()
+            is_cut_off = False
             try:
                 await self._lead(leadership)
             except* UnavailableError as errors:
+                is_cut_off = errors.subgroup(CutOffError) is not None
                 _logger.warning("term %d ended: %s", leadership.writer.term, errors.exceptions[0])
             finally:
                 self.leader = None
                 self.peers.set_leader(None)
+            if is_cut_off:  # Another replica wins meanwhile.
+                await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
     async def _lead(self, leadership: Leadership) -> None:
         self._clock.start_term(leadership)
