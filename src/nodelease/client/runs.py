@@ -27,7 +27,9 @@ from nodelease.protocol.resources import (
 ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
 URGENT_LONG_POLL_S = 0.5
 CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
-ANSWER_MARGIN_S = 0.02  # `unavailable` is returned this long before the deadline, to allow for timer slack.
+# `unavailable` is returned this long before the deadline, or a twentieth of it, so that a busy client is on
+# time. The scheduler decides at least twice as early.
+MAX_ANSWER_MARGIN_S = 0.25
 
 RunT = TypeVar("RunT", bound=Run)
 Collection = Literal["urgent", "jobs"]
@@ -165,7 +167,7 @@ class RunMethods:
 
     def _send_urgent(self, spec: UrgentSpec) -> UrgentRequest:
         sent_at_s = read_clock_s()
-        deadline_s = sent_at_s + spec.deadline_s - min(ANSWER_MARGIN_S, spec.deadline_s / 10)
+        deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
         reading = self._session.request(
             "GET",
             "/v1/clock",
