@@ -17,8 +17,10 @@ install: .venv/installed
 demo: install
 	$(BIN)/nodelease demo $(ARGS)
 
+# A large cluster needs every core and most of the pids, so those tests run alone. Status 5 is "none selected".
 test: install
-	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
+	$(BIN)/pytest -m large_cluster $(ARGS) || test $$? = 5
+	$(BIN)/pytest -m 'not large_cluster' --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
 
 # The peers have their own environment, because they need an older pytest.
 .venv/peers/installed: pyproject.toml | install
