@@ -90,7 +90,7 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
 
     with pytest.raises(NotFoundError):
         admin.revoke_token(token.id[:4])
-    admin.revoke_token(token.id)
+    assert admin.revoke_token(token.id) == admin.revoke_token(token.id) == token
     with pytest.raises(UnauthenticatedError):
         user.list_nodes()
 

@@ -27,7 +27,6 @@ class TokenStore(Protocol):
     async def get(self, key: str) -> bytes | None: ...
     async def get_prefix(self, prefix: str) -> dict[str, bytes]: ...
     async def put(self, key: str, value: bytes) -> None: ...
-    async def delete(self, key: str) -> None: ...
 
 
 class Authenticator:
@@ -67,22 +66,24 @@ class Authenticator:
 
     async def list_tokens(self) -> list[Token]:
         records = await self._store.get_prefix(TOKEN_PREFIX)
-        return sorted(map(_decode_token, records.values()), key=lambda token: token.create_time)
+        tokens = [record.token for record in map(_decode_record, records.values()) if not record.is_revoked]
+        return sorted(tokens, key=lambda token: token.create_time)
 
     async def revoke_token(self, token_id: str) -> Token:
         for key, record in (await self._store.get_prefix(TOKEN_PREFIX + token_id)).items():
-            if (token := _decode_token(record)).id == token_id:
-                await self._store.delete(key)
+            if (token := _decode_record(record).token).id == token_id:
+                # The record stays, so that a retry after a lost answer succeeds too.
+                await self._store.put(key, msgspec.json.encode(TokenRecord(1, token, is_revoked=True)))
                 self._cache.pop(key.removeprefix(TOKEN_PREFIX), None)
                 return token
         raise NotFoundError(f"no token has id={token_id!r}")
 
     async def _load_principal(self, digest: str) -> Principal:
-        record = await self._store.get(TOKEN_PREFIX + digest)
-        if record is None:
+        value = await self._store.get(TOKEN_PREFIX + digest)
+        if value is None or (record := _decode_record(value)).is_revoked:
             self._cache.pop(digest, None)
             raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
-        token = _decode_token(record)
+        token = record.token
         principal = Principal(token.user, token.role, token.urgent_node_quota)
         self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
         return principal
@@ -100,5 +101,5 @@ def require_user(principal: Principal, user: str) -> None:
         raise ForbiddenError(f"this resource belongs to {user=}, and the token to user={principal.user!r}")
 
 
-def _decode_token(record: bytes) -> Token:
-    return msgspec.json.decode(record, type=TokenRecord).token
+def _decode_record(value: bytes) -> TokenRecord:
+    return msgspec.json.decode(value, type=TokenRecord)

@@ -30,6 +30,7 @@ class TokenRecord(Struct, frozen=True):
 
     version: Literal[1]
     token: Token
+    is_revoked: bool = False
 
 
 def hash_token(secret: str) -> str:
