@@ -47,3 +47,11 @@ Other work shared the 32 cores (load average 40 to 840), so these are upper boun
 | SIGKILL until the API answers, real cluster, 1 million queued entries and 60,000 results | 5.6, 5.7 and 5.7 s |
 | Pilot CPU for each `true` task, real cluster, 64 slots | 260 to 307 µs |
 | Pilot memory | 64 MB empty; about 0.5 kB for each result; 1.1 GB after submitting 1 million entries |
+
+## An attempt that nobody saw
+
+The fault test with a series of SIGKILLs once found `attempt_count` 2 for a task whose probes showed three starts.
+The result was right. By the order of the faults, a pilot died between a launch and its `Placed` record, and the
+node's agent had been killed too, so no report named that attempt. A new incarnation now counts its held attempts
+whenever an inherited session ends without a complete answer. That can count one that never started, which is the
+safer error for a user who asks whether side effects may have been repeated.

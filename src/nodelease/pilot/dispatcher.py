@@ -82,6 +82,7 @@ class Dispatcher:
         self._active_s = 0.0
         self._ticked_at_s = now_s
         self._unknown_session_count = len(queue.sessions)
+        self._has_lost_attempts = False  # An inherited session ended without telling what it had started.
         for record in sorted(queue.sessions.values(), key=lambda record: record.epoch):
             session = self._add_session(record, now_s)
             session.has_unknown_attempts = True
@@ -206,7 +207,7 @@ class Dispatcher:
             self._send_cancel(self._cancellations.popleft()[1])
         if self.held_task_ids and not self._unknown_session_count:
             for task_id in sorted(self.held_task_ids):
-                queue.append(Withdrawn(task_id, may_have_started=True))
+                queue.append(Withdrawn(task_id, may_have_started=True, is_counted=self._has_lost_attempts))
             self.held_task_ids.clear()
         if self.is_active:
             self._fill_sessions(now_s)
@@ -363,6 +364,7 @@ class Dispatcher:
 
     def _end_session(self, session: Session, now_s: float, *, have_attempts_started: bool) -> None:
         """Resolve the attempts without an outcome. Every process of `session` is known to be dead."""
+        self._has_lost_attempts |= have_attempts_started and session.has_unknown_attempts
         for task, started_at_s in list(session.attempts.values()):
             if have_attempts_started:
                 session.remove_attempt(task, now_s)

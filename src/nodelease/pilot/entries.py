@@ -77,6 +77,7 @@ class TaskStatus(Struct, eq=False, gc=False):
     placement: tuple[str, int] | None = None  # (node, epoch) while it runs.
     history: tuple[AttemptRecord, ...] = ()
     is_cancel_requested: bool = False
+    unlocated_attempt_count: int = 0  # Attempts that may have started on a lost node. They have no history.
 
     def get_rank(self) -> Rank:
         return (-self.entry.spec.priority, 0 if self.list_killed_durations() else 1, self.id)

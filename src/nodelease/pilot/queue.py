@@ -93,6 +93,7 @@ class TaskQueue:
             case Withdrawn():
                 task = self.tasks[record.task_id]
                 task.attempt -= not record.may_have_started
+                task.unlocated_attempt_count += record.is_counted
                 self._set_phase(task, "cancelled" if task.is_cancel_requested else "queued")
             case Submitted():
                 self._add_submission(record)

@@ -39,6 +39,7 @@ class Withdrawn(BaseRecord, frozen=True, tag=4):
 
     task_id: int
     may_have_started: bool = False  # Its attempt number is then not used again.
+    is_counted: bool = False  # A node on which it may have started was lost, so it counts as an attempt.
 
 
 class Ended(BaseRecord, frozen=True, tag=5):

@@ -69,7 +69,8 @@ def get_task_status(queue: TaskQueue, task_id: int) -> TaskStatus:
 
 def describe_task(queue: TaskQueue, task_id: int) -> Task:
     status, state = get_task_status(queue, task_id), queue.get_state(task_id)
-    task = Task(task_id, state, None, len(status.history), None, status.entry.get_array_index(task_id))
+    attempt_count = len(status.history) + status.unlocated_attempt_count
+    task = Task(task_id, state, None, attempt_count, None, status.entry.get_array_index(task_id))
     if status.placement is not None:
         task.attempt_count += 1
         task.node = status.placement[0]
