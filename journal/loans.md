@@ -31,3 +31,9 @@ That does not show that 2 s suffices under the first run's load.
 With delays drawn from 0 to 6 ms on both sides, the pilot won 9,812 of 10,000 races: an urgent request needs
 two more round trips, so few races were close. The delay now follows the winner (10% up or down after each
 race), and the next 10,000 split 5,008 to 4,992. Neither run had a violation.
+
+## Open: urgent walltimes
+
+An independent check found that a 4 s urgent command with a walltime of 2 h, on one reserved node, moved a job's
+plan by 2 h, and that the loans made meanwhile held it there. No promise is broken, but the policy is poor. Not
+tried: leaving urgent walltimes out of the return time, or short loans that are extended while the request runs.
