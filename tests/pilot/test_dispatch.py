@@ -123,6 +123,22 @@ def test_new_incarnation_adopts_attempts_whose_placement_was_not_committed():
     assert sorted(world.list_started_ids()) == list(range(1, 9))
 
 
+def test_attempt_that_died_unlogged_with_its_node_is_counted():
+    world = start_world(create_task(1, 2), create_task(10, 2), node_count=1)
+    world.is_store_available = False
+    world.run_for(2)
+    world.pilot.is_paused = True
+    world.restart_node("n0")
+    world.start_incarnation()
+    world.is_store_available = True
+    world.run_for(1)
+    world.grant("n0")
+    world.run_until_finished()
+    assert world.list_started_ids().count(3) == 2
+    task = world.queue.tasks[3]
+    assert (len(task.history), task.unlocated_attempt_count) == (1, 1)
+
+
 def test_fenced_incarnation_does_not_confirm_its_successors_outcomes():
     world = World(node_count=1)
     world.grant()
