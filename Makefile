@@ -36,7 +36,7 @@ test-faults: install
 	$(BIN)/pytest tests/fault_harness --capture=no $(ARGS)
 
 test-slurm: install
-	bash tests/slurm/run $(BIN)/pytest tests/slurm/check_exec.py $(ARGS)
+	$(BIN)/python -m nodelease.verify.private_slurm $(BIN)/pytest tests/slurm/check_exec.py $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

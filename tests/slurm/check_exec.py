@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from nodelease.verify.private_slurm import start_private_slurm
+
 TASK_COUNT = 8
 START_PILOT = 'nodelease pilot start work --nodes "$SLURM_JOB_NUM_NODES" --wait\n'
 # Tasks 1 and 2 end at once. The others block until the file `proceed` exists.
@@ -68,6 +70,12 @@ def list_processes(directory):
         if os.path.realpath(path).startswith(str(directory)):
             pids.append(path.parent.name)
     return pids
+
+
+@pytest.fixture(autouse=True, scope="module")
+def slurm():
+    with start_private_slurm(8) as slurm:
+        yield slurm
 
 
 @pytest.fixture(autouse=True)
