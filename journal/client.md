@@ -44,3 +44,16 @@ Not tried: connecting to all replicas at once. It would save 0.2 s when a new cl
 `task submit python fit.py --retries 3` gave `--retries` to nodelease. Ending the options at the first word
 only moves the silent error to `task submit sleep 5 --wait`. A command is now accepted without `--` only if
 no option follows its first word.
+
+## One implementation for the blocking and the asyncio form
+
+| Option | Verdict |
+| --- | --- |
+| `AsyncClient` runs `Client` in threads | Not built. A wait holds a thread for hours and cannot be cancelled, and an urgent request could wait for a free thread |
+| `Client` runs `AsyncClient` on an event loop | Not built. Every command would import asyncio and aiohttp, and it fails inside a running loop such as a notebook's |
+| Generate one form from the other | Not built. It needs a build step and a second copy in the tree |
+| Methods are coroutines over a transport with three operations: send, sleep, close | Chosen. The blocking transport never suspends, so `Client` runs a coroutine to its end with one `next()` |
+
+Retries, redirects, deadlines and waits exist once. `Client` costs one line for each method, which keeps the
+signatures typed; a test fails if a line is missing. The failover tests run against both forms. They showed one
+difference: asyncio rewrites "Connection refused" as "Connect call failed", so the session words errors by errno.

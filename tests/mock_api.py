@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from nodelease import Client, UnavailableError
+from nodelease import AsyncClient, Client, UnavailableError
 from nodelease.api.authentication import Authenticator
 from nodelease.api.server import start_api
 from nodelease.certificates import create_certificates
@@ -37,6 +37,19 @@ class MemoryStore:
 
     async def delete(self, key):
         self.records.pop(key, None)
+
+
+class AsyncClientCaller:
+    """Runs each call of an `AsyncClient` on `loop` and waits for it, so that one test serves both forms."""
+
+    def __init__(self, client, loop):
+        self._client, self._loop = client, loop
+
+    def __getattr__(self, name):
+        method = getattr(self._client, name)
+        return lambda *arguments, **options: asyncio.run_coroutine_threadsafe(
+            method(*arguments, **options), self._loop
+        ).result()
 
 
 class MockApi:
@@ -86,6 +99,11 @@ class MockApi:
 
     def create_client(self, *endpoints, token=ADMIN_TOKEN, **options):
         return self._exit_stack.enter_context(Client(self.write_config(*endpoints, token=token), **options))
+
+    def create_async_client(self, *endpoints, **options):
+        client = AsyncClientCaller(AsyncClient(self.write_config(*endpoints), **options), self._loop)
+        self._exit_stack.callback(client.close)
+        return client
 
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()

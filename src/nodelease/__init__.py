@@ -7,6 +7,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from nodelease.client.async_client import AsyncClient
     from nodelease.client.client import Client
     from nodelease.client.task_file import read_task_file
     from nodelease.client.waiting import WaitTimeoutError
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
     from nodelease.protocol.tasks import TaskSpec
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "ConflictError",
     "Executor",
@@ -41,6 +43,7 @@ __all__ = [
 ]
 
 _MODULES = {
+    "AsyncClient": "client.async_client",
     "Client": "client.client",
     "Executor": "functions.executor",
     "TaskFailedError": "functions.executor",

@@ -7,13 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from aiohttp import web
 
-from nodelease import NotFoundError, UnavailableError, WaitTimeoutError
+from nodelease import AsyncClient, Client, NotFoundError, UnavailableError, WaitTimeoutError
 from nodelease.api.server import create_response, read_body
+from nodelease.certificates import create_certificates
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSummary
 
 CLUSTER_CLOCK_OFFSET_S = 5000.0
+
+
+@pytest.fixture(params=["create_client", "create_async_client"])
+def create_client(request, mock_api):
+    return getattr(mock_api, request.param)
 
 
 def create_pilot(endpoint, state="running"):
@@ -77,10 +83,10 @@ async def read_slow_clock(request):
     return create_response(ClockReading(read_clock_s() + CLUSTER_CLOCK_OFFSET_S))
 
 
-def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(mock_api):
+def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(mock_api, create_client):
     redirects = []
     leader = mock_api.start_server(create_route("GET", "/v1/nodes", lambda _: []))
-    client = mock_api.create_client(
+    client = create_client(
         mock_api.reserve_closed_port(),
         mock_api.start_frozen_server(),
         mock_api.start_server(create_route("GET", "/v1/nodes", raise_unavailable)),
@@ -92,8 +98,8 @@ def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(moc
     assert len(redirects) == redirect_count > 0
 
 
-def test_unavailable_error_names_each_replica_and_its_failure(mock_api):
-    client = mock_api.create_client(
+def test_unavailable_error_names_each_replica_and_its_failure(mock_api, create_client):
+    client = create_client(
         mock_api.reserve_closed_port(),
         mock_api.start_server(create_route("GET", "/v1/nodes", raise_unavailable)),
         timeout_s=2,
@@ -102,36 +108,36 @@ def test_unavailable_error_names_each_replica_and_its_failure(mock_api):
         client.list_nodes()
 
 
-def test_final_error_is_not_retried(mock_api):
+def test_final_error_is_not_retried(mock_api, create_client):
     requests = []
 
     def raise_not_found(request):
         requests.append(request)
         raise NotFoundError("no pilot has name='tomo'")
 
-    client = mock_api.create_client(
-        mock_api.start_server(create_route("GET", "/v1/pilots/tomo", raise_not_found))
-    )
+    client = create_client(mock_api.start_server(create_route("GET", "/v1/pilots/tomo", raise_not_found)))
     with pytest.raises(NotFoundError, match="name='tomo'"):
         client.get_pilot("tomo")
     assert len(requests) == 1
 
 
-def test_threads_reuse_connections_and_get_their_own_answers(mock_api):
+def test_threads_reuse_connections_and_get_their_own_answers(mock_api, create_client):
     peers = set()
 
     def echo_after(request):
         peers.add(request.transport.get_extra_info("peername"))
         return [Event(int(request.query["after"]), 0, "test", None, [], None, "")]
 
-    client = mock_api.create_client(mock_api.start_server(create_route("GET", "/v1/events", echo_after)))
+    client = create_client(mock_api.start_server(create_route("GET", "/v1/events", echo_after)))
     with ThreadPoolExecutor(4) as pool:
         sequences = list(pool.map(lambda after: client.list_events(after=after)[0].sequence, range(200)))
     assert sequences == list(range(200))
     assert len(peers) < 20
 
 
-def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(mock_api, tmp_path, monkeypatch):
+def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(
+    mock_api, create_client, tmp_path, monkeypatch
+):
     submissions = []
 
     async def accept_without_answer(request):
@@ -151,14 +157,14 @@ def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(mock_api, tm
         "POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoints[bool(submissions)])
     )
     monkeypatch.chdir(tmp_path)
-    receipt = mock_api.create_client(mock_api.start_server(open_route)).submit_tasks("tomo", [["true"]])
+    receipt = create_client(mock_api.start_server(open_route)).submit_tasks("tomo", [["true"]])
     assert receipt.id_ranges == [(1, 1)]
     assert submissions[0] == submissions[1]
     assert submissions[0].working_directory == str(tmp_path)
     assert submissions[0].environment == {"PATH": os.environ["PATH"]}
 
 
-def test_pages_come_from_known_pilot_without_a_scheduler(mock_api):
+def test_pages_come_from_known_pilot_without_a_scheduler(mock_api, create_client):
     def get_page(request):
         task_id = int(request.query.get("after", 0)) + 1
         return TaskPage([Task(task_id, "queued", None, 0, None)], task_id if task_id < 3 else None)
@@ -167,14 +173,14 @@ def test_pages_come_from_known_pilot_without_a_scheduler(mock_api):
     scheduler = mock_api.start_server(
         create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(pilot))
     )
-    client = mock_api.create_client(scheduler)
+    client = create_client(scheduler)
     tasks = client.list_tasks("tomo")
     mock_api.stop_server(scheduler)
     assert client.list_tasks("tomo") == tasks
     assert [task.id for task in tasks] == [1, 2, 3]
 
 
-def test_wait_ends_with_pilot_or_at_timeout(mock_api):
+def test_wait_ends_with_pilot_or_at_timeout(mock_api, create_client):
     state = "queued"
     summary = TaskSummary({"queued": 2}, is_pilot_active=False)
     endpoint = mock_api.start_server(
@@ -182,14 +188,14 @@ def test_wait_ends_with_pilot_or_at_timeout(mock_api):
         create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoint, state)),
         create_route("GET", "/v1/pilots/tomo", lambda _: create_pilot(endpoint, state)),
     )
-    client = mock_api.create_client(endpoint)
+    client = create_client(endpoint)
     with pytest.raises(WaitTimeoutError, match="2 tasks"):
         client.wait_for_tasks("tomo", timeout_s=0.2)
     state = "ended"
     assert client.wait_for_tasks("tomo") == summary
 
 
-def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api):
+def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api, create_client):
     specs, clock_request_times_s = [], []
 
     async def read_clock(request):
@@ -204,7 +210,7 @@ def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_ap
         specs.append(await read_body(request, UrgentSpec))
         return create_response(create_answer(specs[-1], "granted" if len(specs) >= 3 else "pending"))
 
-    client = mock_api.create_client(
+    client = create_client(
         mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", freeze)),
         mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", answer)),
     )
@@ -214,7 +220,7 @@ def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_ap
 
 
 @pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])
-def test_urgent_request_without_answer_is_unavailable(mock_api, failure):
+def test_urgent_request_without_answer_is_unavailable(mock_api, create_client, failure):
     async def answer_pending(request):
         return create_response(create_answer(await read_body(request, UrgentSpec), "pending"))
 
@@ -225,9 +231,48 @@ def test_urgent_request_without_answer_is_unavailable(mock_api, failure):
             web.get("/v1/clock", read_slow_clock), web.post("/v1/urgent", answer_pending)
         ),
     }
-    client = mock_api.create_client(endpoints[failure], timeout_s=3600)
+    client = create_client(endpoints[failure], timeout_s=3600)
     answer = client.request_urgent(["true"], nodes=1, deadline_s=0.5, walltime_s=1, id="scan")
-    assert (answer.id, answer.status, answer.nodes) == ("scan", "unavailable", [])
+    assert (answer.id, answer.status, answer.state, answer.nodes) == ("scan", "unavailable", "unknown", [])
+
+
+def test_untrusted_certificate_is_named(mock_api, create_client, tmp_path):
+    endpoint = mock_api.start_server()
+    create_certificates(tmp_path / "other", {})
+    (tmp_path / "other" / "ca.pem").replace(tmp_path / "tls" / "ca.pem")
+    with pytest.raises(UnavailableError, match="certificate is rejected, check ca_file"):
+        create_client(endpoint, timeout_s=2).list_nodes()
+
+
+def test_both_forms_have_the_same_methods():
+    def list_methods(client_type):
+        return [name for name in dir(client_type) if not name.startswith("_")]
+
+    assert list_methods(Client) == list_methods(AsyncClient)
+
+
+def test_async_calls_pass_blocked_calls_and_can_be_cancelled(mock_api):
+    blocked_requests = []
+
+    async def block(request):
+        blocked_requests.append(request)
+        await asyncio.Event().wait()
+
+    endpoint = mock_api.start_server(
+        web.get("/v1/jobs/big", block), create_route("GET", "/v1/nodes", lambda _: [])
+    )
+
+    async def call_concurrently():
+        async with AsyncClient(mock_api.write_config(endpoint), timeout_s=3600) as client:
+            waits = [asyncio.create_task(client.wait_for_job("big")) for _ in range(3)]
+            while len(blocked_requests) < len(waits):
+                await asyncio.sleep(0.01)
+            assert await client.list_nodes() == []
+            assert all(wait.cancel() for wait in waits)
+            await asyncio.wait(waits)
+            assert all(wait.cancelled() for wait in waits)
+
+    asyncio.run(call_concurrently())
 
 
 @pytest.mark.parametrize(

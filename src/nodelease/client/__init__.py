@@ -1,1 +1,1 @@
-"""The Python SDK. It imports neither asyncio nor aiohttp, so that commands start quickly."""
+"""The Python SDK. `Client` imports neither asyncio nor aiohttp, so that commands start quickly."""

@@ -1,21 +1,56 @@
-"""The entry point of the SDK."""
+"""The blocking form of the SDK.
 
-import os
-from collections.abc import Iterable
-from typing import Self
+Over a `BlockingTransport` the SDK's coroutines never suspend, so they run to their end without an event loop.
+"""
 
+import functools
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import Concatenate, ParamSpec, Self, TypeVar, cast
+
+from nodelease.client.blocking_transport import BlockingTransport
 from nodelease.client.config import load_client_config
-from nodelease.client.runs import RunMethods
+from nodelease.client.methods import Methods
 from nodelease.client.session import Session
-from nodelease.client.specs import DurationLike, PathLike, create_spec
-from nodelease.client.tasks import TaskMethods
-from nodelease.protocol.durations import parse_duration
-from nodelease.protocol.identifiers import validate_name
-from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Role, Status
-from nodelease.protocol.tokens import Token, TokenSpec, hash_token
+from nodelease.client.specs import DurationLike, PathLike
+
+P = ParamSpec("P")
+ResultT = TypeVar("ResultT")
 
 
-class Client(TaskMethods, RunMethods):
+def _run_to_end(awaitable: Awaitable[ResultT]) -> ResultT:
+    try:
+        next(awaitable.__await__())
+    except StopIteration as stop:
+        return cast(ResultT, stop.value)
+    raise RuntimeError(f"{awaitable!r} suspended; a method of the SDK may await only its session")
+
+
+def _create_method(
+    method: Callable[Concatenate[Methods, P], Awaitable[ResultT]],
+) -> Callable[Concatenate["Client", P], ResultT]:
+    @functools.wraps(method)
+    def call_method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> ResultT:
+        return _run_to_end(method(client._methods, *args, **kwargs))
+
+    return call_method
+
+
+def _create_iterator(
+    method: Callable[Concatenate[Methods, P], AsyncIterator[ResultT]],
+) -> Callable[Concatenate["Client", P], Iterator[ResultT]]:
+    @functools.wraps(method)
+    def iterate_items(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[ResultT]:
+        items = method(client._methods, *args, **kwargs)
+        while True:
+            try:
+                yield _run_to_end(anext(items))
+            except StopAsyncIteration:
+                return
+
+    return iterate_items
+
+
+class Client:
     """A connection to one cluster, safe to share between threads.
 
     `config_path` defaults to `NODELEASE_CONFIG`, then to the default local cluster. A call is retried across
@@ -24,9 +59,7 @@ class Client(TaskMethods, RunMethods):
 
     def __init__(self, config_path: PathLike | None = None, *, timeout_s: DurationLike | None = None) -> None:
         config = load_client_config(config_path)
-        self._session = Session(
-            config, config.timeout_s if timeout_s is None else parse_duration("timeout_s", timeout_s)
-        )
+        self._methods = Methods(Session(config, BlockingTransport(config), timeout_s))
 
     def __enter__(self) -> Self:
         return self
@@ -34,69 +67,49 @@ class Client(TaskMethods, RunMethods):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def close(self) -> None:
-        """Close the idle connections. A later call opens new ones."""
-        self._session.close()
+    close = _create_method(Methods.close)
 
-    def get_status(self) -> Status:
-        return self._session.request("GET", "/v1/status", Status)
+    get_status = _create_method(Methods.get_status)
+    list_nodes = _create_method(Methods.list_nodes)
+    drain_nodes = _create_method(Methods.drain_nodes)
+    resume_nodes = _create_method(Methods.resume_nodes)
+    list_loans = _create_method(Methods.list_loans)
+    list_events = _create_method(Methods.list_events)
+    create_token = _create_method(Methods.create_token)
+    list_tokens = _create_method(Methods.list_tokens)
+    revoke_token = _create_method(Methods.revoke_token)
 
-    def list_nodes(self) -> list[Node]:
-        return self._session.request("GET", "/v1/nodes", list[Node])
+    start_pilot = _create_method(Methods.start_pilot)
+    get_pilot = _create_method(Methods.get_pilot)
+    list_pilots = _create_method(Methods.list_pilots)
+    wait_for_pilot = _create_method(Methods.wait_for_pilot)
+    wait_for_pilot_end = _create_method(Methods.wait_for_pilot_end)
+    resize_pilot = _create_method(Methods.resize_pilot)
+    stop_pilot = _create_method(Methods.stop_pilot)
 
-    def drain_nodes(
-        self, nodes: str | Iterable[str], *, grace_s: DurationLike | None = None, reason: str = ""
-    ) -> list[Node]:
-        """Take nodes out of service. `nodes` is a host list or names."""
-        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes), grace_s=grace_s, reason=reason)
-        return self._session.request("POST", "/v1/nodes/drain", list[Node], selection)
+    submit_tasks = _create_method(Methods.submit_tasks)
+    publish_results = _create_method(Methods.publish_results)
+    resubmit_failed_tasks = _create_method(Methods.resubmit_failed_tasks)
+    iterate_tasks = _create_iterator(Methods.iterate_tasks)
+    list_tasks = _create_method(Methods.list_tasks)
+    get_task = _create_method(Methods.get_task)
+    get_task_summary = _create_method(Methods.get_task_summary)
+    read_task_results = _create_method(Methods.read_task_results)
+    wait_for_tasks = _create_method(Methods.wait_for_tasks)
+    cancel_tasks = _create_method(Methods.cancel_tasks)
+    read_task_logs = _create_method(Methods.read_task_logs)
 
-    def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
-        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
-        return self._session.request("POST", "/v1/nodes/resume", list[Node], selection)
-
-    def list_loans(self) -> list[Loan]:
-        return self._session.request("GET", "/v1/loans", list[Loan])
-
-    def list_events(
-        self,
-        *,
-        after: int | None = None,
-        limit: int | None = None,
-        node: str | None = None,
-        wait_s: float = 0.0,
-    ) -> list[Event]:
-        """Return the events that follow sequence number `after`, waiting up to `wait_s` for the first.
-
-        Without `after`, return the newest events.
-        """
-        query = {"after": after, "limit": limit, "node": node}
-        return self._session.request("GET", "/v1/events", list[Event], query=query, wait_s=wait_s)
-
-    def create_token(
-        self, user: str, role: Role = "user", *, urgent_node_quota: int | None = None
-    ) -> tuple[str, Token]:
-        """Return the secret for the user's client.toml and its record. Only its digest is stored."""
-        secret = os.urandom(32).hex()
-        spec = create_spec(
-            TokenSpec,
-            sha256=hash_token(secret),
-            user=validate_name("user", user),
-            role=role,
-            urgent_node_quota=urgent_node_quota,
-        )
-        return secret, self._session.request("POST", "/v1/tokens", Token, spec)
-
-    def list_tokens(self) -> list[Token]:
-        return self._session.request("GET", "/v1/tokens", list[Token])
-
-    def revoke_token(self, id: str) -> Token:
-        return self._session.request("POST", f"/v1/tokens/{validate_name('id', id)}/revoke", Token)
-
-
-def _list_node_names(nodes: str | Iterable[str]) -> list[str]:
-    if not isinstance(nodes, str):
-        return list(nodes)
-    from nodelease.client.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
-
-    return expand_host_list("nodes", nodes)
+    request_urgent = _create_method(Methods.request_urgent)
+    estimate_urgent = _create_method(Methods.estimate_urgent)
+    get_urgent = _create_method(Methods.get_urgent)
+    list_urgent = _create_method(Methods.list_urgent)
+    wait_for_urgent = _create_method(Methods.wait_for_urgent)
+    release_urgent = _create_method(Methods.release_urgent)
+    extend_urgent = _create_method(Methods.extend_urgent)
+    read_urgent_logs = _create_method(Methods.read_urgent_logs)
+    submit_job = _create_method(Methods.submit_job)
+    get_job = _create_method(Methods.get_job)
+    list_jobs = _create_method(Methods.list_jobs)
+    wait_for_job = _create_method(Methods.wait_for_job)
+    cancel_job = _create_method(Methods.cancel_job)
+    read_job_logs = _create_method(Methods.read_job_logs)

@@ -1,6 +1,6 @@
-"""The pilot methods of `Client`."""
+"""The SDK's methods for pilots."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, create_spec
@@ -12,7 +12,7 @@ from nodelease.protocol.resources import Pilot, PilotResize, PilotSpec
 class PilotMethods:
     _session: Session
 
-    def start_pilot(
+    async def start_pilot(
         self,
         name: str,
         nodes: int,
@@ -38,15 +38,15 @@ class PilotMethods:
             signal_number=signal_number,
             notice_s=notice_s,
         )
-        return self._session.request("POST", "/v1/pilots", Pilot, spec)
+        return await self._session.request("POST", "/v1/pilots", Pilot, spec)
 
-    def get_pilot(self, name: str) -> Pilot:
-        return self._session.request("GET", _format_path(name), Pilot)
+    async def get_pilot(self, name: str) -> Pilot:
+        return await self._session.request("GET", _format_path(name), Pilot)
 
-    def list_pilots(self) -> list[Pilot]:
-        return self._session.request("GET", "/v1/pilots", list[Pilot])
+    async def list_pilots(self) -> list[Pilot]:
+        return await self._session.request("GET", "/v1/pilots", list[Pilot])
 
-    def wait_for_pilot(
+    async def wait_for_pilot(
         self,
         name: str,
         *,
@@ -56,17 +56,20 @@ class PilotMethods:
     ) -> Pilot:
         """Wait until the pilot runs, on at least `node_count` nodes if that is given, or has ended."""
 
-        def is_done(pilot: Pilot) -> bool:
+        async def is_done(pilot: Pilot) -> bool:
             return pilot.state == "ended" or (
                 pilot.state == "running" and pilot.node_count >= (node_count or 0)
             )
 
-        return self._wait_for_pilot_state(name, is_done, timeout_s, on_progress)
+        return await self._wait_for_pilot_state(name, is_done, timeout_s, on_progress)
 
-    def wait_for_pilot_end(self, name: str, *, timeout_s: DurationLike | None = None) -> Pilot:
-        return self._wait_for_pilot_state(name, lambda pilot: pilot.state == "ended", timeout_s, None)
+    async def wait_for_pilot_end(self, name: str, *, timeout_s: DurationLike | None = None) -> Pilot:
+        async def is_done(pilot: Pilot) -> bool:
+            return pilot.state == "ended"
 
-    def resize_pilot(
+        return await self._wait_for_pilot_state(name, is_done, timeout_s, None)
+
+    async def resize_pilot(
         self,
         name: str,
         nodes: int | None = None,
@@ -75,20 +78,21 @@ class PilotMethods:
         max_nodes: int | None = None,
     ) -> Pilot:
         resize = create_spec(PilotResize, nodes=nodes, min_nodes=min_nodes, max_nodes=max_nodes)
-        return self._session.request("POST", f"{_format_path(name)}/resize", Pilot, resize)
+        return await self._session.request("POST", f"{_format_path(name)}/resize", Pilot, resize)
 
-    def stop_pilot(self, name: str) -> Pilot:
+    async def stop_pilot(self, name: str) -> Pilot:
         """Begin to stop the pilot. Its unfinished tasks stay queued under its name."""
-        return self._session.request("POST", f"{_format_path(name)}/stop", Pilot)
+        return await self._session.request("POST", f"{_format_path(name)}/stop", Pilot)
 
-    def _wait_for_pilot_state(
+    async def _wait_for_pilot_state(
         self,
         name: str,
-        is_done: Callable[[Pilot], bool],
+        is_done: Callable[[Pilot], Awaitable[bool]],
         timeout_s: DurationLike | None,
         on_progress: Callable[[Pilot], object] | None,
     ) -> Pilot:
-        return wait_until(
+        return await wait_until(
+            self._session,
             lambda _, deadline_s: self._session.request(
                 "GET", _format_path(name), Pilot, deadline_s=deadline_s
             ),

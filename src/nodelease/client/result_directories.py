@@ -6,7 +6,7 @@ The user's own process renames, so no daemon needs access to the user's files.
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -35,8 +35,8 @@ def add_result_directory(task: TaskSpec, pilot: str, result_directory: PathLike)
     )
 
 
-def publish_results(
-    pilot: str, result_directory: PathLike, get_task: Callable[[int], TaskDetail]
+async def publish_results(
+    pilot: str, result_directory: PathLike, get_task: Callable[[int], Awaitable[TaskDetail]]
 ) -> list[int]:
     """Publish each succeeded task as `result_directory/ID`, delete its other attempts, and return the ids."""
     staging_directory = _get_staging_directory(pilot, result_directory)
@@ -47,7 +47,7 @@ def publish_results(
     published_ids = []
     for task_id, paths in sorted(paths_by_id.items()):
         try:
-            task = get_task(task_id)
+            task = await get_task(task_id)
         except NotFoundError:  # Left by a queue of another cluster.
             continue
         if task.state != "succeeded" or task.spec.environment.get(_STAGING_VARIABLE) != str(

@@ -1,4 +1,4 @@
-"""The methods of `Client` for urgent requests and batch jobs."""
+"""The SDK's methods for urgent requests and batch jobs."""
 
 import os
 import time
@@ -38,7 +38,7 @@ Collection = Literal["urgent", "jobs"]
 class RunMethods:
     _session: Session
 
-    def request_urgent(
+    async def request_urgent(
         self,
         command: Sequence[str],
         *,
@@ -72,11 +72,11 @@ class RunMethods:
         )
         submit_time = time.time()
         try:
-            return self._send_urgent(spec)
+            return await self._send_urgent(spec)
         except UnavailableError as error:
             return _create_unavailable_answer(spec, submit_time, str(error))
 
-    def estimate_urgent(
+    async def estimate_urgent(
         self,
         *,
         nodes: int,
@@ -100,32 +100,34 @@ class RunMethods:
             start_after_s=start_after_s,
             labels=labels,
         )
-        return self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec)
+        return await self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec)
 
-    def get_urgent(self, id: str) -> UrgentRequest:
-        return self._session.request("GET", _format_path("urgent", id), UrgentRequest)
+    async def get_urgent(self, id: str) -> UrgentRequest:
+        return await self._session.request("GET", _format_path("urgent", id), UrgentRequest)
 
-    def list_urgent(self) -> list[UrgentRequest]:
-        return self._session.request("GET", "/v1/urgent", list[UrgentRequest])
+    async def list_urgent(self) -> list[UrgentRequest]:
+        return await self._session.request("GET", "/v1/urgent", list[UrgentRequest])
 
-    def wait_for_urgent(self, id: str, *, timeout_s: DurationLike | None = None) -> UrgentRequest:
+    async def wait_for_urgent(self, id: str, *, timeout_s: DurationLike | None = None) -> UrgentRequest:
         """Wait until the request is refused or its command has ended on every node."""
-        return self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s)
+        return await self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s)
 
-    def release_urgent(self, id: str) -> UrgentRequest:
+    async def release_urgent(self, id: str) -> UrgentRequest:
         """Kill the command, and give the nodes back."""
-        return self._session.request("POST", f"{_format_path('urgent', id)}/release", UrgentRequest)
+        return await self._session.request("POST", f"{_format_path('urgent', id)}/release", UrgentRequest)
 
-    def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
+    async def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
         """Set a new total walltime, counted from the start of the command."""
         extension = create_spec(Extension, walltime_s=walltime_s)
-        return self._session.request("POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension)
+        return await self._session.request(
+            "POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension
+        )
 
-    def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+    async def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return self._read_run_logs(_format_path("urgent", id), rank, offset)
+        return await self._read_run_logs(_format_path("urgent", id), rank, offset)
 
-    def submit_job(
+    async def submit_job(
         self,
         command: Sequence[str],
         *,
@@ -147,28 +149,28 @@ class RunMethods:
             priority=priority,
             labels=labels,
         )
-        return self._session.request("POST", "/v1/jobs", Job, spec)
+        return await self._session.request("POST", "/v1/jobs", Job, spec)
 
-    def get_job(self, id: str) -> Job:
-        return self._session.request("GET", _format_path("jobs", id), Job)
+    async def get_job(self, id: str) -> Job:
+        return await self._session.request("GET", _format_path("jobs", id), Job)
 
-    def list_jobs(self) -> list[Job]:
-        return self._session.request("GET", "/v1/jobs", list[Job])
+    async def list_jobs(self) -> list[Job]:
+        return await self._session.request("GET", "/v1/jobs", list[Job])
 
-    def wait_for_job(self, id: str, *, timeout_s: DurationLike | None = None) -> Job:
-        return self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
+    async def wait_for_job(self, id: str, *, timeout_s: DurationLike | None = None) -> Job:
+        return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
 
-    def cancel_job(self, id: str) -> Job:
-        return self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job)
+    async def cancel_job(self, id: str) -> Job:
+        return await self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job)
 
-    def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+    async def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return self._read_run_logs(_format_path("jobs", id), rank, offset)
+        return await self._read_run_logs(_format_path("jobs", id), rank, offset)
 
-    def _send_urgent(self, spec: UrgentSpec) -> UrgentRequest:
+    async def _send_urgent(self, spec: UrgentSpec) -> UrgentRequest:
         sent_at_s = read_clock_s()
         deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
-        reading = self._session.request(
+        reading = await self._session.request(
             "GET",
             "/v1/clock",
             ClockReading,
@@ -180,25 +182,31 @@ class RunMethods:
         spec = msgspec.structs.replace(spec, sent_cluster_time_s=cluster_clock.convert_time(sent_at_s))
         while True:
             polled_at_s = read_clock_s()
-            answer = self._session.request(
+            answer = await self._session.request(
                 "POST", "/v1/urgent", UrgentRequest, spec, wait_s=URGENT_LONG_POLL_S, deadline_s=deadline_s
             )
             if answer.status != "pending":
                 return answer
-            time.sleep(max(0.0, min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s) - read_clock_s()))
+            await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
 
-    def _wait_for_run(self, path: str, run_type: type[RunT], timeout_s: DurationLike | None) -> RunT:
-        return wait_until(
+    async def _wait_for_run(self, path: str, run_type: type[RunT], timeout_s: DurationLike | None) -> RunT:
+        async def is_done(run: RunT) -> bool:
+            return run.state in ENDED_STATES
+
+        return await wait_until(
+            self._session,
             lambda wait_s, deadline_s: self._session.request(
                 "GET", path, run_type, wait_s=wait_s, deadline_s=deadline_s
             ),
-            lambda run: run.state in ENDED_STATES,
+            is_done,
             lambda run: f"{run.id} is {run.state}",
             timeout_s,
         )
 
-    def _read_run_logs(self, path: str, rank: int, offset: int) -> bytes:
-        return self._session.request("GET", f"{path}/logs", bytes, query={"rank": rank, "offset": offset})
+    async def _read_run_logs(self, path: str, rank: int, offset: int) -> bytes:
+        return await self._session.request(
+            "GET", f"{path}/logs", bytes, query={"rank": rank, "offset": offset}
+        )
 
 
 def _format_path(collection: Collection, id: str) -> str:
@@ -213,7 +221,7 @@ def _create_unavailable_answer(spec: UrgentSpec, submit_time: float, cause: str)
     return UrgentRequest(
         id=spec.id,
         user="",
-        state="queued",
+        state="unknown",
         status="unavailable",
         requested_node_count=spec.nodes,
         secured_node_count=0,

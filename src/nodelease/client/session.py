@@ -5,10 +5,10 @@ Every request of the API is idempotent, so any attempt without an answer is sent
 
 import http.client
 import math
+import os
 import random
 import ssl
-import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar, cast
 from urllib.parse import urlencode
@@ -16,8 +16,10 @@ from urllib.parse import urlencode
 import msgspec
 
 from nodelease.client.config import ClientConfig
-from nodelease.client.connections import ConnectionPool, Response, get_address
+from nodelease.client.specs import DurationLike
+from nodelease.client.transport import Response, Transport, get_address
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import ERROR_TYPES, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import ErrorBody, Pilot
@@ -48,15 +50,15 @@ class _Call:
 
 
 class Session:
-    def __init__(self, config: ClientConfig, timeout_s: float) -> None:
-        self.timeout_s = timeout_s
-        self._pool = ConnectionPool(config)
+    def __init__(self, config: ClientConfig, transport: Transport, timeout_s: DurationLike | None) -> None:
+        self.timeout_s = config.timeout_s if timeout_s is None else parse_duration("timeout_s", timeout_s)
+        self._transport = transport
         self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
         self._leader = self._replicas[0]
         self._pilot_addresses: dict[str, str] = {}
         self._has_reached_server = False
 
-    def request(
+    async def request(
         self,
         method: str,
         path: str,
@@ -89,23 +91,27 @@ class Session:
         give_up_at_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
         if pilot is None:
             first_address = self._leader
-            self._leader, response = self._retry(
+            self._leader, response = await self._retry(
                 call, lambda index: self._get_replica(first_address, index), give_up_at_s
             )
         else:
-            _, response = self._retry(
+            _, response = await self._retry(
                 call, lambda index: self._locate_pilot(pilot, index, deadline_s), math.inf
             )
         return _decode_response(response, result_type)
 
-    def close(self) -> None:
-        self._pool.close()
+    async def sleep_until(self, time_s: float) -> None:
+        if (duration_s := time_s - read_clock_s()) > 0:
+            await self._transport.sleep(duration_s)
 
-    def _get_replica(self, first_address: str, attempt_index: int) -> str:
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def _get_replica(self, first_address: str, attempt_index: int) -> str:
         addresses = list(dict.fromkeys([first_address, *self._replicas]))
         return addresses[attempt_index % len(addresses)]
 
-    def _locate_pilot(self, pilot: str, attempt_index: int, deadline_s: float | None) -> str:
+    async def _locate_pilot(self, pilot: str, attempt_index: int, deadline_s: float | None) -> str:
         """Return the address of the pilot's process. A known one keeps working while no leader answers."""
         address = self._pilot_addresses.get(pilot)
         if address is not None and attempt_index == 0:
@@ -114,10 +120,8 @@ class Session:
             deadline_s = min(deadline_s or math.inf, read_clock_s() + PILOT_LOOKUP_TIMEOUT_S)
         try:
             path = f"/v1/pilots/{pilot}/open"
-            endpoint = self.request(
-                "POST", path, Pilot, wait_s=PILOT_OPEN_WAIT_S, deadline_s=deadline_s
-            ).endpoint
-            if endpoint is None:
+            opened = await self.request("POST", path, Pilot, wait_s=PILOT_OPEN_WAIT_S, deadline_s=deadline_s)
+            if (endpoint := opened.endpoint) is None:
                 raise UnavailableError(f"{pilot=} has no endpoint")
         except UnavailableError:
             if address is None:
@@ -126,12 +130,12 @@ class Session:
         address = self._pilot_addresses[pilot] = get_address(endpoint)
         return address
 
-    def _retry(
-        self, call: _Call, select_address: Callable[[int], str], give_up_at_s: float
+    async def _retry(
+        self, call: _Call, select_address: Callable[[int], Awaitable[str]], give_up_at_s: float
     ) -> tuple[str, Response]:
         """Return the first final response, and the address that sent it."""
         attempt_index = 0
-        while (answer := self._follow_redirects(call, select_address(attempt_index))) is None:
+        while (answer := await self._follow_redirects(call, await select_address(attempt_index))) is None:
             attempt_index += 1
             backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
             resume_at_s = read_clock_s() + backoff_s
@@ -142,12 +146,12 @@ class Session:
                 raise UnavailableError(
                     f"no answer to {call.method} {call.target.partition('?')[0]} ({failures})"
                 )
-            time.sleep(backoff_s)
+            await self.sleep_until(resume_at_s)
         return answer
 
-    def _follow_redirects(self, call: _Call, address: str) -> tuple[str, Response] | None:
+    async def _follow_redirects(self, call: _Call, address: str) -> tuple[str, Response] | None:
         for _ in range(MAX_REDIRECT_COUNT):
-            response = self._send_once(call, address)
+            response = await self._send_once(call, address)
             if response is None:
                 return None
             if response.status == http.HTTPStatus.TEMPORARY_REDIRECT and response.location:
@@ -160,14 +164,16 @@ class Session:
                 return address, response
         return None
 
-    def _send_once(self, call: _Call, address: str) -> Response | None:
+    async def _send_once(self, call: _Call, address: str) -> Response | None:
         timeout_count, timed_out_at_s = call.timeouts.get(address, (0, -math.inf))
         now_s = read_clock_s()
         if now_s < timed_out_at_s + TIMEOUT_COOLDOWN_S:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
         try:
-            response = self._pool.send_request(address, call.method, call.target, call.body, deadline_s)
+            response = await self._transport.send_request(
+                address, call.method, call.target, call.body, deadline_s
+            )
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, TimeoutError):
                 call.timeouts[address] = (timeout_count + 1, read_clock_s())
@@ -176,10 +182,16 @@ class Session:
             elif isinstance(error, ssl.SSLCertVerificationError):
                 call.failures[address] = f"its certificate is rejected, check ca_file: {error.verify_message}"
             else:
-                call.failures[address] = getattr(error, "strerror", None) or repr(error)
+                call.failures[address] = _describe_failure(error)
             return None
         self._has_reached_server = True
         return response
+
+
+def _describe_failure(error: Exception) -> str:
+    if isinstance(error, ConnectionError) and error.errno:
+        return os.strerror(error.errno)  # asyncio replaces the text with one that omits the cause.
+    return getattr(error, "strerror", None) or repr(error)
 
 
 def _decode_response(response: Response, result_type: type[ResultT]) -> ResultT:

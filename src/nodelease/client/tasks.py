@@ -1,7 +1,7 @@
-"""The task methods of `Client`."""
+"""The SDK's methods for tasks."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Literal
 
@@ -43,7 +43,7 @@ def count_unfinished_tasks(summary: TaskSummary) -> int:
 
 
 class TaskMethods(PilotMethods):
-    def submit_tasks(
+    async def submit_tasks(
         self,
         pilot: str,
         tasks: Iterable[TaskSpec | Sequence[str]],
@@ -69,55 +69,63 @@ class TaskMethods(PilotMethods):
             working_directory=base_directory,
             environment=create_environment(environment),
         )
-        return self._session.request("POST", "", Receipt, submission, pilot=pilot)
+        return await self._session.request("POST", "", Receipt, submission, pilot=pilot)
 
-    def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
+    async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
         """Move each recorded success to `result_directory/ID`, and return the ids that are new there."""
-        return result_directories.publish_results(pilot, result_directory, partial(self.get_task, pilot))
+        return await result_directories.publish_results(
+            pilot, result_directory, partial(self.get_task, pilot)
+        )
 
-    def resubmit_failed_tasks(self, pilot: str) -> Receipt:
+    async def resubmit_failed_tasks(self, pilot: str) -> Receipt:
         """Add a copy, with a new id, of each failed task that has no copy yet."""
-        task_ids = [task.id for task in self.iterate_tasks(pilot, state="failed")]
+        task_ids = [task.id async for task in self.iterate_tasks(pilot, state="failed")]
         id_ranges = []
         for start in range(0, len(task_ids), PAGE_SIZE):
             body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
-            id_ranges += self._session.request("POST", "/resubmit", Receipt, body, pilot=pilot).id_ranges
+            receipt = await self._session.request("POST", "/resubmit", Receipt, body, pilot=pilot)
+            id_ranges += receipt.id_ranges
         return Receipt(len(id_ranges), id_ranges, is_duplicate=False)
 
-    def iterate_tasks(
+    async def iterate_tasks(
         self,
         pilot: str,
         *,
         state: TaskState | None = None,
         after: int | None = None,
         page_size: int = PAGE_SIZE,
-    ) -> Iterator[Task]:
+    ) -> AsyncIterator[Task]:
         """Yield the tasks with an id above `after` in order, holding one page in memory."""
         while True:
             query = {"after": after, "limit": page_size, "state": state}
-            page = self._session.request("GET", "", TaskPage, query=query, pilot=pilot)
-            yield from page.tasks
+            page = await self._session.request("GET", "", TaskPage, query=query, pilot=pilot)
+            for task in page.tasks:
+                yield task
             if (after := page.next_after) is None:
                 return
 
-    def list_tasks(self, pilot: str, *, state: TaskState | None = None) -> list[Task]:
-        return list(self.iterate_tasks(pilot, state=state))
+    async def list_tasks(self, pilot: str, *, state: TaskState | None = None) -> list[Task]:
+        return [task async for task in self.iterate_tasks(pilot, state=state)]
 
-    def get_task(self, pilot: str, task_id: int) -> TaskDetail:
-        return self._session.request("GET", f"/{task_id:d}", TaskDetail, pilot=pilot)
+    async def get_task(self, pilot: str, task_id: int) -> TaskDetail:
+        return await self._session.request("GET", f"/{task_id:d}", TaskDetail, pilot=pilot)
 
-    def get_task_summary(self, pilot: str) -> TaskSummary:
-        return self._session.request("GET", "/summary", TaskSummary, pilot=pilot)
+    async def get_task_summary(self, pilot: str) -> TaskSummary:
+        return await self._session.request("GET", "/summary", TaskSummary, pilot=pilot)
 
-    def read_task_results(self, pilot: str, cursor: int | None = None, *, wait_s: float = 0.0) -> ResultPage:
+    async def read_task_results(
+        self, pilot: str, cursor: int | None = None, *, wait_s: float = 0.0
+    ) -> ResultPage:
         """Return the tasks that finished after `cursor`, waiting up to `wait_s` for the first.
 
         Cursor 0 is the start of the queue. Without `cursor`, return only the present cursor.
         """
         query = {"cursor": cursor}
-        return self._session.request("GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s)
+        return await self._session.request(
+            "GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s
+        )
 
-    def wait_for_tasks(
+    async def wait_for_tasks(
         self,
         pilot: str,
         *,
@@ -126,12 +134,13 @@ class TaskMethods(PilotMethods):
     ) -> TaskSummary:
         """Wait until no task is queued or running, or until the pilot has ended and left some queued."""
 
-        def is_done(summary: TaskSummary) -> bool:
+        async def is_done(summary: TaskSummary) -> bool:
             if count_unfinished_tasks(summary) == 0:
                 return True
-            return not summary.is_pilot_active and self.get_pilot(pilot).state == "ended"
+            return not summary.is_pilot_active and (await self.get_pilot(pilot)).state == "ended"
 
-        return wait_until(
+        return await wait_until(
+            self._session,
             lambda wait_s, deadline_s: self._session.request(
                 "GET", "/summary", TaskSummary, pilot=pilot, wait_s=wait_s, deadline_s=deadline_s
             ),
@@ -141,7 +150,7 @@ class TaskMethods(PilotMethods):
             on_progress,
         )
 
-    def cancel_tasks(
+    async def cancel_tasks(
         self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None = None
     ) -> TaskSummary:
         """Cancel tasks by id or by inclusive (first, last) range. None cancels every unfinished task."""
@@ -149,9 +158,9 @@ class TaskMethods(PilotMethods):
             None if task_ids is None else [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
         )
         selection = create_spec(TaskSelection, id_ranges=ranges)
-        return self._session.request("POST", "/cancel", TaskSummary, selection, pilot=pilot)
+        return await self._session.request("POST", "/cancel", TaskSummary, selection, pilot=pilot)
 
-    def read_task_logs(
+    async def read_task_logs(
         self,
         pilot: str,
         task_id: int,
@@ -162,7 +171,7 @@ class TaskMethods(PilotMethods):
     ) -> bytes:
         """Return the next chunk of an attempt's output from `offset`, or no bytes at its end."""
         query = {"stream": stream, "attempt": attempt, "offset": offset}
-        return self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
+        return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
 
 
 def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSpec:

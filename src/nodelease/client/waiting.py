@@ -1,11 +1,10 @@
 """Waiting by short long polls, so that a frozen server is noticed within seconds."""
 
 import math
-import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from nodelease.client.session import RESPONSE_TIMEOUT_S
+from nodelease.client.session import RESPONSE_TIMEOUT_S, Session
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import NodeleaseError
@@ -24,9 +23,10 @@ class WaitTimeoutError(NodeleaseError, TimeoutError):
     exit_code = 4
 
 
-def wait_until(
-    fetch: Callable[[float, float | None], ValueT],
-    is_done: Callable[[ValueT], bool],
+async def wait_until(
+    session: Session,
+    fetch: Callable[[float, float | None], Awaitable[ValueT]],
+    is_done: Callable[[ValueT], Awaitable[bool]],
     describe: Callable[[ValueT], str],
     timeout_s: float | str | None,
     on_progress: Callable[[ValueT], object] | None = None,
@@ -34,16 +34,17 @@ def wait_until(
     """Call `fetch(wait_s, deadline_s)` until its result is done. `describe` words the timeout."""
     limit_s = math.inf if timeout_s is None else parse_duration("timeout_s", timeout_s)
     end_s = read_clock_s() + limit_s
-    value = fetch(0.0, None if timeout_s is None else end_s + 2 * RESPONSE_TIMEOUT_S)
+    value = await fetch(0.0, None if timeout_s is None else end_s + 2 * RESPONSE_TIMEOUT_S)
+    polled_at_s = -math.inf
     while True:
         if on_progress is not None:
             on_progress(value)
-        if is_done(value):
+        if await is_done(value):
             return value
         now_s = read_clock_s()
         if now_s >= end_s:
             raise WaitTimeoutError(f"{describe(value)} after timeout_s={limit_s:g}")
+        await session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, end_s))
+        polled_at_s = read_clock_s()
         deadline_s = min(now_s + OUTAGE_TIMEOUT_S, end_s + 2 * RESPONSE_TIMEOUT_S)
-        value = fetch(min(LONG_POLL_S, end_s - now_s), deadline_s)
-        if not is_done(value):
-            time.sleep(max(0.0, now_s + MIN_POLL_INTERVAL_S - read_clock_s()))
+        value = await fetch(max(0.0, min(LONG_POLL_S, end_s - polled_at_s)), deadline_s)

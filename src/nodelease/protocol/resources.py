@@ -103,7 +103,7 @@ class Run(Struct, kw_only=True):
 
     id: str
     user: str
-    state: RunState
+    state: RunState | Literal["unknown"]  # The SDK's `unavailable` answer is "unknown".
     requested_node_count: int
     nodes: list[str]
     argv: tuple[str, ...]

@@ -1,47 +1,31 @@
-"""A thread-safe pool of HTTPS keep-alive connections."""
+"""A thread-safe pool of HTTPS keep-alive connections. Its coroutines block, and never suspend."""
 
 import http.client
 import os
 import ssl
+import time
 from collections import defaultdict, deque
-from typing import NamedTuple
-from urllib.parse import urlsplit
 
 from nodelease.client.config import ClientConfig
-from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError
-
-MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
-
-
-class Response(NamedTuple):
-    status: int
-    location: str | None
-    body: bytes
+from nodelease.client.transport import (
+    MAX_HANDSHAKE_TIMEOUT_S,
+    Response,
+    create_headers,
+    create_tls_context,
+    get_timeout,
+)
 
 
-def get_address(url: str) -> str:
-    """Return the `host:port` of an HTTPS URL, or of an address without a scheme."""
-    return urlsplit(url.strip() if "//" in url else f"//{url}").netloc
-
-
-class ConnectionPool:
+class BlockingTransport:
     def __init__(self, config: ClientConfig) -> None:
-        try:
-            self._context = ssl.create_default_context(cafile=config.ca_file)
-        except OSError as error:
-            raise InvalidInputError(f"cannot load ca_file={config.ca_file!r}: {error}") from None
-        self._headers = {
-            "Authorization": f"Bearer {config.token.strip()}",
-            "Content-Type": "application/json",
-        }
+        self._context = create_tls_context(config)
+        self._headers = create_headers(config)
         # Keyed by pid too, because a forked child must not write to its parent's TLS sessions.
         self._idle: defaultdict[tuple[int, str], deque[http.client.HTTPSConnection]] = defaultdict(deque)
 
-    def send_request(
+    async def send_request(
         self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
     ) -> Response:
-        """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
         idle = self._idle[os.getpid(), address]
         while True:
             try:
@@ -58,7 +42,10 @@ class ConnectionPool:
             idle.append(connection)
             return response
 
-    def close(self) -> None:
+    async def sleep(self, duration_s: float) -> None:
+        time.sleep(duration_s)
+
+    async def close(self) -> None:
         while self._idle:
             for connection in self._idle.popitem()[1]:
                 connection.close()
@@ -73,19 +60,12 @@ class ConnectionPool:
     ) -> Response:
         if connection.sock is None:
             # The timeout applies to the TCP handshake, and again to the TLS handshake.
-            connection.timeout = min(_get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
+            connection.timeout = min(get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
             connection.connect()
         tls_socket = connection.sock
-        tls_socket.settimeout(_get_timeout(deadline_s))
+        tls_socket.settimeout(get_timeout(deadline_s))
         connection.request(method, target, body, self._headers)
-        tls_socket.settimeout(_get_timeout(deadline_s))
+        tls_socket.settimeout(get_timeout(deadline_s))
         response = connection.getresponse()
-        tls_socket.settimeout(_get_timeout(deadline_s))
+        tls_socket.settimeout(get_timeout(deadline_s))
         return Response(response.status, response.getheader("Location"), response.read())
-
-
-def _get_timeout(deadline_s: float) -> float:
-    timeout_s = deadline_s - read_clock_s()
-    if timeout_s <= 0:
-        raise TimeoutError("timed out")
-    return timeout_s

@@ -1,0 +1,77 @@
+"""The SDK's methods for the cluster's state, its nodes and its tokens."""
+
+import os
+from collections.abc import Iterable
+
+from nodelease.client.session import Session
+from nodelease.client.specs import DurationLike, create_spec
+from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Role, Status
+from nodelease.protocol.tokens import Token, TokenSpec, hash_token
+
+
+class ClusterMethods:
+    _session: Session
+
+    async def get_status(self) -> Status:
+        return await self._session.request("GET", "/v1/status", Status)
+
+    async def list_nodes(self) -> list[Node]:
+        return await self._session.request("GET", "/v1/nodes", list[Node])
+
+    async def drain_nodes(
+        self, nodes: str | Iterable[str], *, grace_s: DurationLike | None = None, reason: str = ""
+    ) -> list[Node]:
+        """Take nodes out of service. `nodes` is a host list or names."""
+        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes), grace_s=grace_s, reason=reason)
+        return await self._session.request("POST", "/v1/nodes/drain", list[Node], selection)
+
+    async def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
+        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
+        return await self._session.request("POST", "/v1/nodes/resume", list[Node], selection)
+
+    async def list_loans(self) -> list[Loan]:
+        return await self._session.request("GET", "/v1/loans", list[Loan])
+
+    async def list_events(
+        self,
+        *,
+        after: int | None = None,
+        limit: int | None = None,
+        node: str | None = None,
+        wait_s: float = 0.0,
+    ) -> list[Event]:
+        """Return the events that follow sequence number `after`, waiting up to `wait_s` for the first.
+
+        Without `after`, return the newest events.
+        """
+        query = {"after": after, "limit": limit, "node": node}
+        return await self._session.request("GET", "/v1/events", list[Event], query=query, wait_s=wait_s)
+
+    async def create_token(
+        self, user: str, role: Role = "user", *, urgent_node_quota: int | None = None
+    ) -> tuple[str, Token]:
+        """Return the secret for the user's client.toml and its record. Only its digest is stored."""
+        secret = os.urandom(32).hex()
+        spec = create_spec(
+            TokenSpec,
+            sha256=hash_token(secret),
+            user=validate_name("user", user),
+            role=role,
+            urgent_node_quota=urgent_node_quota,
+        )
+        return secret, await self._session.request("POST", "/v1/tokens", Token, spec)
+
+    async def list_tokens(self) -> list[Token]:
+        return await self._session.request("GET", "/v1/tokens", list[Token])
+
+    async def revoke_token(self, id: str) -> Token:
+        return await self._session.request("POST", f"/v1/tokens/{validate_name('id', id)}/revoke", Token)
+
+
+def _list_node_names(nodes: str | Iterable[str]) -> list[str]:
+    if not isinstance(nodes, str):
+        return list(nodes)
+    from nodelease.client.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
+
+    return expand_host_list("nodes", nodes)

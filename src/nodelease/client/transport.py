@@ -1,0 +1,52 @@
+"""The only part of the SDK that differs between `Client` and `AsyncClient`."""
+
+import ssl
+from typing import NamedTuple, Protocol
+from urllib.parse import urlsplit
+
+from nodelease.client.config import ClientConfig
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError
+
+MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
+
+
+class Response(NamedTuple):
+    status: int
+    location: str | None
+    body: bytes
+
+
+class Transport(Protocol):
+    async def send_request(
+        self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
+    ) -> Response:
+        """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
+
+    async def sleep(self, duration_s: float) -> None: ...
+
+    async def close(self) -> None:
+        """Close the idle connections. A later request opens new ones."""
+
+
+def get_address(url: str) -> str:
+    """Return the `host:port` of an HTTPS URL, or of an address without a scheme."""
+    return urlsplit(url.strip() if "//" in url else f"//{url}").netloc
+
+
+def create_tls_context(config: ClientConfig) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=config.ca_file)
+    except OSError as error:
+        raise InvalidInputError(f"cannot load ca_file={config.ca_file!r}: {error}") from None
+
+
+def create_headers(config: ClientConfig) -> dict[str, str]:
+    return {"Authorization": f"Bearer {config.token.strip()}", "Content-Type": "application/json"}
+
+
+def get_timeout(deadline_s: float) -> float:
+    timeout_s = deadline_s - read_clock_s()
+    if timeout_s <= 0:
+        raise TimeoutError("timed out")
+    return timeout_s
