@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from nodelease.agent.output import MAX_INLINE_BYTES
+from nodelease.agent.spool import Spool
 from nodelease.protocol.attempts import (
     AttemptId,
     Cancel,
@@ -76,8 +77,12 @@ def find_containment(site):
     raise AssertionError("no init has children")
 
 
-def list_spool_files(site):
-    return list((site.directory / "run" / "spool").glob("*/*"))
+def read_spool(site):
+    spool = Spool(site.directory / "run")
+    try:
+        return spool.load_outcomes()
+    finally:
+        spool.close_file()
 
 
 @with_agent
@@ -355,7 +360,7 @@ async def test_outcome_survives_a_stopped_then_killed_agent_until_confirmed(site
     await site.wait_for_files("started", "task")
     site.process.send_signal(signal.SIGSTOP)
     (site.work_directory / "finish").touch()
-    await wait_until(lambda: any(path.stat().st_size for path in list_spool_files(site)))
+    await wait_until(lambda: read_spool(site))
     site.process.kill()
     await wait_until(lambda: not is_alive(site, "task"))
     await site.start_daemon()
@@ -364,7 +369,7 @@ async def test_outcome_survives_a_stopped_then_killed_agent_until_confirmed(site
     assert pilot.attached.state == "ended"
     assert [(item.kind, item.stdout) for item in pilot.attached.outcomes] == [("exited", Output(b"result\n"))]
     pilot.send(ConfirmOutcomes(QUEUE_ID, [AttemptId(1, 1)]))
-    await wait_until(lambda: not list((site.directory / "run" / "spool").iterdir()))
+    await wait_until(lambda: not read_spool(site))
 
 
 @with_agent

@@ -50,6 +50,7 @@ class StartProcess(Message):
     attempt_id: AttemptId
     command: Command
     start_by_s: float | None = None
+    spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it for a task.
 
 
 class KillAttempt(Message):

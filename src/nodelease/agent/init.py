@@ -44,6 +44,7 @@ class _Attempt:
     attempt_id: AttemptId
     tag: int
     started_at_s: float
+    spool_offset: int | None
     pid: int = 0
     worker: Worker | None = None  # Set while its answer is awaited.
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
@@ -194,7 +195,7 @@ class _Init:
         grant, take_ownership = self._grant, self._account.take_ownership
         try:
             if grant.queue_id:
-                self._spool_descriptor = take_ownership(spool.open_epoch_directory(grant.epoch))
+                self._spool_descriptor = spool.open_writer()
         except OSError as error:
             _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
         try:
@@ -234,7 +235,7 @@ class _Init:
                 assert_never(command)
 
     def _start_attempt(self, start: StartProcess) -> None:
-        attempt = _Attempt(start.attempt_id, next(self._tags), read_clock_s())
+        attempt = _Attempt(start.attempt_id, next(self._tags), read_clock_s(), start.spool_offset)
         if start.start_by_s is not None and attempt.started_at_s > start.start_by_s:
             self._channel.enqueue(RankStarted(False))
             return
@@ -370,9 +371,6 @@ class _Init:
             outputs.get("stdout"),
             outputs.get("stderr"),
         )
-        if self._spool_descriptor is not None:
-            try:
-                write_outcome(self._spool_descriptor, self._grant.queue_id, outcome)
-            except OSError as error:
-                _logger.warning("cannot spool the outcome of %s: %s", attempt.attempt_id, error)
+        if attempt.spool_offset is not None:
+            write_outcome(self._spool_descriptor, attempt.spool_offset, self._grant.queue_id, outcome)
         self._channel.enqueue(AttemptEnded(outcome))

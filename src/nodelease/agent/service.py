@@ -20,6 +20,7 @@ from nodelease.agent.effects import (
     SendToPilot,
     SetKillTimer,
     SpoolOutcome,
+    StartProcess,
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.keeper import ContainmentSettings
@@ -59,10 +60,10 @@ class AgentService:
         )
         self._settings = settings
         self._spool = settings.spool
-        self._fence = Fence(name, boot_id, description, timeouts, self._spool.read_outcomes())
+        self._fence = Fence(name, boot_id, description, timeouts, self._spool.load_outcomes())
         self._loop = asyncio.get_running_loop()
-        self._containment: Containment | None = None  # Of `_containment_epoch`, until it is proven empty.
-        self._containment_epoch: int | None = None
+        self._containment: Containment | None = None  # Of `_grant`, until it is proven empty.
+        self._grant: OpenContainment | None = None
         self._spare: Containment | None = None
         self._containment_tasks: set[asyncio.Task[None]] = set()
         self._output_requests: dict[int, tuple[Connection, int]] = {}
@@ -161,15 +162,13 @@ class AgentService:
     def _handle_containment_end(self, containment: Containment) -> None:
         if containment is self._spare:
             self._spare = None
-        if containment is not self._containment or (epoch := self._containment_epoch) is None:
+        if containment is not self._containment or (grant := self._grant) is None:
             return
-        self._containment = self._containment_epoch = None
+        self._containment = self._grant = None
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
-        outcomes = [outcome for _, outcome in self._spool.read_outcomes(epoch)]
-        self._apply_outcomes(outcomes)
+        self._apply_outcomes(self._spool.read_outcomes(grant.epoch))
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
-        self._spool.prune_epoch_directory(epoch)
 
     def _apply_effects(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -182,15 +181,18 @@ class AgentService:
                     self._spool.add_outcome(effect.queue_id, effect.outcome)
                 case DeleteOutcome():
                     self._spool.delete_outcome(effect.outcome)
-                    if effect.outcome.epoch != self._containment_epoch:
-                        self._spool.prune_epoch_directory(effect.outcome.epoch)
                 case OpenContainment():
                     self._containment, self._spare = self._spare or self._create_containment(), None
-                    self._containment_epoch = effect.epoch
+                    self._grant = effect
+                    if effect.queue_id:
+                        self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
                     self._loop.call_later(random.uniform(*SPARE_DELAY_RANGE_S), self._create_spare)
                 case _ if self._containment is None:
                     pass  # It has already ended.
+                case StartProcess() if self._grant is not None and self._grant.queue_id:
+                    effect.spool_offset = self._spool.reserve_cell(self._grant.epoch, effect.attempt_id)
+                    self._containment.send(effect)
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
                 case _:

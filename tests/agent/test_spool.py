@@ -1,0 +1,67 @@
+import msgspec
+import pytest
+
+from nodelease.agent.output import MAX_INLINE_BYTES
+from nodelease.agent.spool import CELL_BYTES, Spool
+from nodelease.protocol.attempts import AttemptId, Outcome, Output
+from nodelease.protocol.errors import InvalidInputError
+
+
+def create_outcome(task_id, epoch=5):
+    output = Output(bytes([task_id % 256]) * MAX_INLINE_BYTES)
+    return Outcome(AttemptId(task_id, 1), epoch, "exited", 0, 1.5, output, output)
+
+
+@pytest.fixture
+def restart_spool(tmp_path):
+    spools = []
+
+    def restart():
+        spools.append(Spool(tmp_path))
+        return spools[-1], spools[-1].load_outcomes()
+
+    yield restart
+    for spool in spools:
+        spool.close_file()
+
+
+def test_only_unconfirmed_outcomes_survive_and_cells_are_reused(tmp_path, restart_spool):
+    spool, _ = restart_spool()
+    for task_id in range(1, 1001):
+        spool.add_outcome("q", create_outcome(task_id))
+        if task_id not in (7, 500):
+            spool.delete_outcome(create_outcome(task_id))
+    spool, records = restart_spool()
+    assert records == [("q", create_outcome(7)), ("q", create_outcome(500))]
+    spool.add_outcome("other", create_outcome(7, epoch=6))
+    assert spool.read_outcomes(6) == [create_outcome(7, epoch=6)]
+    assert restart_spool()[1] == [*records, ("other", create_outcome(7, epoch=6))]
+    assert (tmp_path / "spool" / "outcomes").stat().st_size <= 3 * CELL_BYTES
+
+
+def test_incomplete_write_loses_only_its_own_outcome(tmp_path, restart_spool):
+    spool, _ = restart_spool()
+    for task_id in (1, 2):
+        spool.add_outcome("q", create_outcome(task_id))
+    with open(tmp_path / "spool" / "outcomes", "r+b") as file:
+        file.seek(4096)
+        file.write(bytes(4096))
+    assert restart_spool()[1] == [("q", create_outcome(2))]
+
+
+def test_later_version_is_refused(tmp_path, restart_spool):
+    restart_spool()
+    (tmp_path / "spool" / "outcomes").write_bytes(b"\3" + bytes(100))
+    with pytest.raises(InvalidInputError, match="version=3"):
+        restart_spool()
+
+
+def test_version_1_files_are_migrated(tmp_path, restart_spool):
+    directory = tmp_path / "spool" / "5"
+    directory.mkdir(parents=True)
+    record = {"version": 1, "queue_id": "q", "outcome": create_outcome(1)}
+    (directory / "1.1").write_bytes(msgspec.msgpack.encode(record))
+    (directory / "2.1").touch()
+    assert restart_spool()[1] == [("q", create_outcome(1))]
+    assert not directory.exists()
+    assert restart_spool()[1] == [("q", create_outcome(1))]
