@@ -32,8 +32,18 @@ With delays drawn from 0 to 6 ms on both sides, the pilot won 9,812 of 10,000 ra
 two more round trips, so few races were close. The delay now follows the winner (10% up or down after each
 race), and the next 10,000 split 5,008 to 4,992. Neither run had a violation.
 
-## Open: urgent walltimes
+## Urgent walltimes
 
 An independent check found that a 4 s urgent command with a walltime of 2 h, on one reserved node, moved a job's
-plan by 2 h, and that the loans made meanwhile held it there. No promise is broken, but the policy is poor. Not
-tried: leaving urgent walltimes out of the return time, or short loans that are extended while the request runs.
+plan by 2 h, and that the loans made meanwhile held it there. No promise was broken, but the job waited for nothing.
+
+| Option | The job's delay after a 4 s command | Verdict |
+| --- | --- | --- |
+| Lend until the walltime | 2 h | The first version |
+| Make no loan while an urgent command holds a reserved node | 0 | Not built: a scan of several hours would idle all other reserved nodes |
+| Loans of a fixed short length, extended in steps | At most that length | Not built: longer tasks never fit |
+| Assume that the command runs as long again as it has, and at least 60 s | At most 56 s | Chosen |
+
+The estimate grows in steps of 25%, so a command of 12 h costs 33 extensions, and the remaining loan is always
+between 1 and 1.5 times the command's age. Tasks of two minutes fit once the command has run for two minutes. The
+planned start still uses the walltime, because it is a promise.

@@ -77,6 +77,7 @@ class Policy(Section, frozen=True, kw_only=True):
     idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
     lends_nodes: bool = True
     min_loan_s: Seconds = 3.0
+    urgent_estimate_s: Seconds = 60.0  # Loans assume this run time of a young urgent command.
     history_record_count: Annotated[int, Meta(ge=1)] = 2_000  # Ended requests and jobs that are kept.
     history_event_count: Annotated[int, Meta(ge=1)] = 10_000
 

@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
@@ -6,9 +7,9 @@ from nodelease.protocol.allocation import Accept
 from tests.scheduler.harness import Cluster
 
 
-def create_waiting_cluster(*demands, headroom=0, accepts_offers=True):
-    """Return a cluster in which a job holds one node for 1,000 s and six idle nodes wait for the next."""
-    cluster = Cluster(7 + len(demands), urgent_headroom_nodes=headroom)
+def create_waiting_cluster(*demands, headroom=0, accepts_offers=True, urgent_estimate_s=10_000):
+    """Return a cluster in which a request holds one node for 1,000 s and six idle nodes wait for a job."""
+    cluster = Cluster(7 + len(demands), urgent_headroom_nodes=headroom, urgent_estimate_s=urgent_estimate_s)
     cluster.accepts_offers = accepts_offers
     cluster.blocker = cluster.request_urgent(1, walltime_s=1000)
     for index in range(len(demands)):
@@ -68,6 +69,18 @@ def test_loan_is_extended_within_its_epoch_when_the_plan_moves_later():
     assert len(loans) == 6
     assert all(499 <= cluster.get_loans()[name] - return_time <= 501 for name, return_time in loans.items())
     assert {name: cluster.agents[name].epoch for name in loans} == epochs
+
+
+@pytest.mark.parametrize(("run_time_s", "max_delay_s"), [(4, 60), (100, 150), (300, 450)])
+def test_loans_follow_the_run_time_of_an_urgent_command_and_not_its_walltime(run_time_s, max_delay_s):
+    cluster = create_waiting_cluster(7, urgent_estimate_s=60)
+    epochs = {name: cluster.agents[name].epoch for name in cluster.get_loans()}
+    cluster.advance_time(run_time_s)
+    assert len(epochs) == 6
+    assert {name: cluster.agents[name].epoch for name in cluster.get_loans()} == epochs
+    cluster.finish_run(cluster.blocker)
+    cluster.advance_time(max_delay_s)
+    assert cluster.get_run(cluster.big_job).start_time is not None
 
 
 def test_brief_failure_of_a_waiting_node_extends_no_loan():

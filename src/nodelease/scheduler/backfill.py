@@ -15,6 +15,7 @@ from nodelease.scheduler.victims import (
 )
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
+ESTIMATE_GROWTH_FACTOR = 1.25  # Each step of an urgent command's estimate costs one extension of the loans.
 
 
 def plan_queue(ledger: Ledger) -> None:
@@ -111,9 +112,13 @@ def _get_available_time(ledger: Ledger, node: Node) -> float:
         time_s = record.end_time_s if record.reclaim_time_s is None else record.reclaim_time_s
     else:
         time_s = -math.inf if node.is_clean else record.kill_time_s
-    if record.home is not None:
-        time_s = max(time_s, ledger.pilots[record.home].record.end_time_s or time_s)
-    return time_s
+    return max(time_s, _get_home_end_time(ledger, node))
+
+
+def _get_home_end_time(ledger: Ledger, node: Node) -> float:
+    """Return the end of the pilot to which `node` returns first."""
+    home = node.record.home
+    return (home and ledger.pilots[home].record.end_time_s) or -math.inf
 
 
 def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
@@ -152,18 +157,36 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
 
 
 def _compute_return_time(ledger: Ledger, candidates: list[tuple[float, Node]], node_count: int) -> float:
-    """Return when `node_count` nodes are available if the recently quarantined ones rejoin.
+    """Return when `node_count` nodes are likely to be available.
 
-    A loan is firm, so it must not outlast a plan that a brief failure or an open handoff has moved later.
+    A loan is firm, so it must not outlast a plan that a brief failure, an open handoff or the walltime of a
+    short urgent command has moved later.
     """
     outage_limit_s = ledger.timeouts.outage_limit_s
+    urgent_end_times_s = {
+        owner: _estimate_end_time(ledger, run) for owner, run in ledger.open_runs.items() if run.record.urgent
+    }
     expected = []
     for time_s, node in candidates:
-        if node.problem is not None and node.record.owner is None:
+        if node.record.owner in urgent_end_times_s and node.record.claimant is None:
+            time_s = min(time_s, max(urgent_end_times_s[node.record.owner], _get_home_end_time(ledger, node)))
+        elif node.problem is not None and node.record.owner is None:
             written_off_time_s = max(node.heard_time_s, ledger.elected_time_s) + outage_limit_s
             if written_off_time_s <= ledger.now_s:
                 continue
             ledger.set_timer("write_off", written_off_time_s, ledger.request_plan)
         expected.append((time_s, node))
-    time_s, last_node = expected[node_count - 1]
+    time_s, last_node = sorted(expected, key=itemgetter(0))[node_count - 1]
     return time_s if last_node.record.claimant is None else -math.inf
+
+
+def _estimate_end_time(ledger: Ledger, run: Run) -> float:
+    """Assume that an urgent command runs at least as long again, and plan anew when that no longer holds."""
+    start_time_s = run.record.start_time_s
+    if start_time_s is None:
+        return math.inf
+    duration_s = ledger.policy.urgent_estimate_s
+    while (update_time_s := start_time_s + duration_s / 2) <= ledger.now_s:
+        duration_s *= ESTIMATE_GROWTH_FACTOR
+    ledger.set_timer(f"estimate/{run.owner}", update_time_s, ledger.request_plan)
+    return start_time_s + duration_s
