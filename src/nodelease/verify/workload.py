@@ -118,7 +118,13 @@ class Workload:
         wait_until(is_busy, timeout_s, f"{expected_count} running tasks")
 
     def request_urgent(
-        self, node_count: int, *, deadline_s: float = 30.0, grace_s: float = 0.0, duration_s: float = 0.5
+        self,
+        node_count: int,
+        *,
+        deadline_s: float = 30.0,
+        grace_s: float = 0.0,
+        duration_s: float = 0.5,
+        labels: Mapping[str, str] | None = None,
     ) -> UrgentCall:
         """Send one request whose command is a probe. Threads may call it concurrently."""
         call = UrgentCall(f"scan{next(self._request_numbers)}", node_count, deadline_s, read_clock_s())
@@ -130,6 +136,7 @@ class Workload:
             walltime_s=duration_s + 60,
             grace_s=grace_s,
             id=call.id,
+            labels=labels,
         )
         call.answered_at_s = read_clock_s()
         call.status, call.nodes, call.reason = answer.status, answer.nodes, answer.reason
