@@ -34,6 +34,19 @@ class SchedulerReplica(Section, frozen=True):
     http_address: str
 
 
+class Hook(Section, frozen=True, kw_only=True):
+    """A command that every agent runs between two owners."""
+
+    name: str
+    command: Annotated[tuple[str, ...], Meta(min_length=1)]
+    timeout_s: Seconds = 10.0
+    retry_interval_s: Seconds = 30.0  # After a failure.
+
+    def __post_init__(self) -> None:
+        if any("\0" in argument for argument in self.command):
+            raise ValueError(f"command={list(self.command)} contains a NUL character")
+
+
 class Timeouts(Section, frozen=True, kw_only=True):
     leader_timeout_s: Seconds = 1.0  # A follower takes over after this long without a leader's write.
     heartbeat_interval_s: Seconds = 4.0
@@ -100,12 +113,18 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     store_quota_mb: Annotated[int, Meta(ge=16)] = 8192
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
+    hook: tuple[Hook, ...] = ()
+
+    @property
+    def hook_timeout_s(self) -> float:
+        """The longest time from an empty node until its agent reports the result of the hooks."""
+        return sum(hook.timeout_s for hook in self.hook)
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"([0-9a-fA-F]{64})?", self.admin_token_sha256.strip()):
             # The value is omitted because it may be the token itself.
             raise ValueError("admin_token_sha256 is not a SHA-256 digest of 64 hexadecimal digits")
-        for table_name in ("store", "scheduler"):
+        for table_name in ("store", "scheduler", "hook"):
             entries = getattr(self, table_name)
             names = {f"{table_name}[{index}].name": entry.name for index, entry in enumerate(entries)}
             for key, name in names.items():

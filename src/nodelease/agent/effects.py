@@ -37,6 +37,13 @@ class DeleteOutcome(Struct, frozen=True):
     outcome: Outcome
 
 
+class RunHooks(Struct, frozen=True):
+    """The node is empty. Both fields are empty after the agent's start."""
+
+    former_owner: str = ""
+    former_user: str = ""
+
+
 class OpenContainment(Message):
     """Assigns an empty containment to a grant. Nothing starts in it before the first `SetKillTimer`."""
 
@@ -73,4 +80,4 @@ class CloseContainment(Message):
 
 
 ContainmentEffect = OpenContainment | StartProcess | KillAttempt | SignalProcesses | CloseContainment
-Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | ContainmentEffect
+Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | RunHooks | ContainmentEffect

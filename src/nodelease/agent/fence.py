@@ -14,6 +14,7 @@ from nodelease.agent.effects import (
     Effect,
     KillAttempt,
     OpenContainment,
+    RunHooks,
     SendReport,
     SendToPilot,
     SetKillTimer,
@@ -66,6 +67,8 @@ class Fence:
         description: NodeDescription,
         timeouts: Timeouts,
         spooled_outcomes: Iterable[tuple[str, Outcome]] = (),
+        *,
+        has_hooks: bool = False,
     ) -> None:
         self.epoch = 0
         self._name = name
@@ -78,6 +81,9 @@ class Fence:
         self._end_subscribers: dict[Hashable, None] = {}  # Peers that await `OwnershipEnded`.
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
         self._is_shutting_down = False
+        self._has_hooks = self._needs_hooks = has_hooks  # They are needed from a Grant until they succeed.
+        self._pending_hooks = RunHooks() if has_hooks else None  # Starts when the node is vacant.
+        self._hook_error: str | None = None
         self._kernel_kill_at_s = math.inf
         self._report_at_s = -math.inf
         self._effects: list[Effect] = []
@@ -87,8 +93,8 @@ class Fence:
     @property
     def state(self) -> AgentState:
         ownership = self._ownership
-        if ownership is None or (ownership.is_revoked and ownership.is_empty):
-            return "clean"
+        if ownership is None or ownership.is_vacated:
+            return "clean" if not self._needs_hooks else "faulty" if self._hook_error else "draining"
         if ownership.is_revoked:
             return "faulty" if ownership.is_faulty else "draining"
         return "owned" if ownership.is_active else "ended"
@@ -190,6 +196,12 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
+    def handle_hook_result(self, error: str | None, now_s: float) -> list[Effect]:
+        """A hook has failed and will be retried, or, without `error`, all have succeeded."""
+        self._needs_hooks, self._hook_error = error is not None, error
+        self._request_report()
+        return self._finish_step(now_s)
+
     def handle_shutdown(self, now_s: float) -> list[Effect]:
         """The agent is about to exit: kill every process, and apply no further Grant."""
         self._apply_deadlines(now_s)
@@ -228,6 +240,8 @@ class Fence:
         if ownership.end_reason is not None:
             ownership.is_empty = True
             return
+        if self._has_hooks:
+            self._needs_hooks, self._pending_hooks = True, RunHooks(grant.owner, grant.user)
         self._kernel_kill_at_s = ownership.kernel_kill_at_s
         self._effects += (
             OpenContainment(grant.epoch, grant.user, grant.queue_id, rank.output_path if rank else ""),
@@ -373,6 +387,9 @@ class Fence:
             if ownership.close_kind is None or not is_postponed:
                 self._kernel_kill_at_s = ownership.kernel_kill_at_s
                 self._effects.append(SetKillTimer(self._kernel_kill_at_s))
+        if self._pending_hooks is not None and (self._ownership is None or self._ownership.is_vacated):
+            self._effects.append(self._pending_hooks)
+            self._pending_hooks = None
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + self._timeouts.heartbeat_interval_s
             self._effects.append(SendReport(self._create_report(now_s)))
@@ -389,6 +406,7 @@ class Fence:
             if report.state != "clean":
                 report.detail = ownership.detail
                 report.lease_until_s = ownership.lease_until_s if ownership.lease_until_s < math.inf else None
+        report.detail = self._hook_error or report.detail
         return report
 
 

@@ -87,7 +87,12 @@ async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
         output_directory = os.path.abspath(config.output_directory)
         settings = ContainmentSettings(daemon_tag, Spool(options.run_directory), output_directory)
         service = AgentService(
-            options.name, description, config.timeouts, settings, holds_outcomes=options.holds_outcomes
+            options.name,
+            description,
+            config.timeouts,
+            settings,
+            holds_outcomes=options.holds_outcomes,
+            hooks=config.hook,
         )
         await service.start()
         link_task = asyncio.create_task(service.link.run(config.scheduler, client_context))

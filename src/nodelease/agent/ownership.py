@@ -57,6 +57,10 @@ class Ownership:
         return not self.is_revoked and self.end_reason is None
 
     @property
+    def is_vacated(self) -> bool:
+        return self.is_revoked and self.is_empty
+
+    @property
     def end_at_s(self) -> float:
         """When the agent closes the containment for the walltime or the return time."""
         return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S

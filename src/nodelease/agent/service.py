@@ -16,6 +16,7 @@ from nodelease.agent.effects import (
     DeleteOutcome,
     Effect,
     OpenContainment,
+    RunHooks,
     SendReport,
     SendToPilot,
     SetKillTimer,
@@ -23,9 +24,10 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence
+from nodelease.agent.hooks import HookRunner
 from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
-from nodelease.config import Timeouts
+from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
@@ -51,6 +53,7 @@ class AgentService:
         settings: ContainmentSettings,
         *,
         holds_outcomes: bool = False,
+        hooks: tuple[Hook, ...] = (),
     ) -> None:
         self._holds_outcomes = holds_outcomes
         boot_id = uuid.uuid4().hex
@@ -60,7 +63,11 @@ class AgentService:
         )
         self._settings = settings
         self._spool = settings.spool
-        self._fence = Fence(name, boot_id, description, timeouts, self._spool.load_outcomes())
+        self._fence = Fence(
+            name, boot_id, description, timeouts, self._spool.load_outcomes(), has_hooks=bool(hooks)
+        )
+        self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
+        self._hook_task: asyncio.Task[None] | None = None
         self._loop = asyncio.get_running_loop()
         self._containment: Containment | None = None  # Of `_grant`, until it is proven empty.
         self._grant: OpenContainment | None = None
@@ -91,6 +98,8 @@ class AgentService:
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
         if self._spare is not None:
             self._spare.kill()
+        if self._hook_task is not None:
+            self._hook_task.cancel()
         if self._containment_tasks:
             await asyncio.wait(self._containment_tasks, timeout=2 * CLOSE_TIMEOUT_S)
         await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
@@ -188,6 +197,8 @@ class AgentService:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
                     self._loop.call_later(random.uniform(*SPARE_DELAY_RANGE_S), self._create_spare)
+                case RunHooks():
+                    self._start_hooks(effect)
                 case _ if self._containment is None:
                     pass  # It has already ended.
                 case StartProcess() if self._grant is not None and self._grant.queue_id:
@@ -204,6 +215,14 @@ class AgentService:
             delay_s = max(timer_at_s - read_clock_s(), _TIMER_RESOLUTION_S)
             self._timer = self._loop.call_later(delay_s, self._handle_timer)
 
+    def _start_hooks(self, request: RunHooks) -> None:
+        def apply_result(error: str | None) -> None:
+            self._apply_effects(self._fence.handle_hook_result(error, read_clock_s()))
+
+        if not self._is_stopping:
+            self._hook_task = self._loop.create_task(self._hook_runner.run_hooks(request, apply_result))
+            self._hook_task.add_done_callback(self._finish_task)
+
     def _send_report(self, report: NodeReport) -> None:
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:
@@ -218,10 +237,10 @@ class AgentService:
     def _create_containment(self) -> Containment:
         containment = Containment(self._settings, self._handle_init_messages, self._handle_containment_end)
         self._containment_tasks.add(containment.task)
-        containment.task.add_done_callback(self._finish_containment_task)
+        containment.task.add_done_callback(self._finish_task)
         return containment
 
-    def _finish_containment_task(self, task: asyncio.Task[None]) -> None:
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._containment_tasks.discard(task)
         if not task.cancelled() and (error := task.exception()) is not None and not self.failure.done():
             self.failure.set_exception(error)

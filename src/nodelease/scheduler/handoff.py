@@ -40,7 +40,8 @@ def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -
         grace_s = window_s / 4 if request.grace_s is None else request.grace_s
         claim.is_urgent, claim.min_node_count = True, request.min_nodes or request.nodes
         claim.start_time_s = recipient.record.submit_time_s + request.start_after_s
-        claim.kill_time_s = claim.start_time_s + min(grace_s, window_s - min(MAX_KILL_MARGIN_S, window_s / 2))
+        kill_margin_s = min(MAX_KILL_MARGIN_S + 2 * ledger.config.hook_timeout_s, window_s / 2)
+        claim.kill_time_s = claim.start_time_s + min(grace_s, window_s - kill_margin_s)
         margin_s = min(MAX_COMMIT_MARGIN_S, window_s / 10)
         claim.cutoff_time_s = min(
             recipient.deadline_time_s - margin_s, ledger.get_start_by_time(recipient) - margin_s / 2
@@ -281,7 +282,7 @@ def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
             node.problem = node.problem or SILENT
         elif node.name in claim.ready or node.name in claim.failed:
             continue
-        elif node.record.owner is None and node.record.kill_time_s <= overdue_time_s:
+        elif node.record.owner is None and _compute_clean_time(ledger, claim, node) <= overdue_time_s:
             node.problem = NOT_CLEAN
         else:
             continue
@@ -294,6 +295,12 @@ def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
         if len(failed_nodes) > len(claim.ready):
             # Most nodes are late, so the cause may be overload, which more victims would only add to.
             claim.stall_timeout_s *= 2
+
+
+def _compute_clean_time(ledger: Ledger, claim: Claim, node: Node) -> float:
+    """Return when a fenced node is due. Its hooks leave half of the remaining time to a substitute's."""
+    kill_time_s = node.record.kill_time_s
+    return kill_time_s + max(0.0, min(ledger.config.hook_timeout_s, (claim.cutoff_time_s - kill_time_s) / 2))
 
 
 def _reprobe_nodes(ledger: Ledger, claim: Claim) -> bool:

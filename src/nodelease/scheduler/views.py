@@ -30,7 +30,8 @@ class LedgerView:
         reservation = self._ledger.reservation
         if reservation is None or reservation.owner != owner or owner not in self._ledger.waiting:
             return None
-        return self._convert_time(reservation.due_time_s + self._ledger.timeouts.start_margin_s)
+        margin_s = self._ledger.timeouts.start_margin_s + self._ledger.config.hook_timeout_s
+        return self._convert_time(reservation.due_time_s + margin_s)
 
     def _get_node_state(self, node: Node) -> NodeState:
         record, reservation = node.record, self._ledger.reservation

@@ -8,6 +8,7 @@ from nodelease.agent.effects import (
     DeleteOutcome,
     Effect,
     OpenContainment,
+    RunHooks,
     SendReport,
     SendToPilot,
     SetKillTimer,
@@ -17,6 +18,7 @@ from nodelease.agent.fence import Fence, PilotCommand
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, SchedulerToAgent
 from nodelease.simulation.faults.containment import Containment, Spool
 from nodelease.simulation.faults.event_loop import Machine, Process
+from nodelease.simulation.faults.evidence import ViolationError
 from nodelease.simulation.faults.network import SimulatedLeaderLink
 from nodelease.simulation.faults.site import Site
 from nodelease.transport.connection import Connection, Handler
@@ -32,6 +34,7 @@ class NodeState:
 
     spool: Spool = field(default_factory=dict)
     containment: Containment | None = None
+    needs_hooks: bool = False
 
 
 class AgentProcess(Process):
@@ -53,7 +56,12 @@ class AgentProcess(Process):
         self._node.containment = None
         description = NodeDescription(f"{self.name}:1", SLOT_COUNT)
         self._fence = fence = Fence(
-            self.name, self._boot_id, description, site.config.timeouts, self._node.spool.values()
+            self.name,
+            self._boot_id,
+            description,
+            site.config.timeouts,
+            self._node.spool.values(),
+            has_hooks=bool(site.config.hook),
         )
         handler = Handler(PilotCommand, lambda _: None, self._handle_pilot, fence.handle_disconnect)
         site.network.listeners[identity] = (self, lambda _: handler)
@@ -99,6 +107,15 @@ class AgentProcess(Process):
             self._node.containment = None
             self._apply_effects(self._fence.handle_containment_end(self.machine.read_clock_s()))
 
+    async def _run_hooks(self) -> None:
+        for hook in self._site.config.hook:
+            await self.sleep(self.loop.random.uniform(0, hook.timeout_s))
+            while self.loop.random.random() < self._site.hook_failure_probability:
+                self._apply_effects(self._fence.handle_hook_result("failed", self.machine.read_clock_s()))
+                await self.sleep(hook.retry_interval_s)
+        self._node.needs_hooks = False
+        self._apply_effects(self._fence.handle_hook_result(None, self.machine.read_clock_s()))
+
     def _apply_effects(self, effects: list[Effect]) -> None:
         node = self._node
         for effect in effects:
@@ -116,6 +133,9 @@ class AgentProcess(Process):
                 case DeleteOutcome():
                     node.spool.pop((effect.outcome.epoch, effect.outcome.attempt_id), None)
                 case OpenContainment():
+                    if node.needs_hooks:
+                        raise ViolationError("hooks", f"{self.name} applied {effect} before its hooks ran")
+                    node.needs_hooks = bool(self._site.config.hook)
                     node.containment = Containment(
                         self._site,
                         self.machine,
@@ -123,6 +143,8 @@ class AgentProcess(Process):
                         node.spool,
                         lambda: self.call_later(0, self._poll_containment),
                     )
+                case RunHooks():
+                    self.start_task(self._run_hooks())
                 case _ if node.containment is None:
                     pass  # It has already ended.
                 case SetKillTimer():

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from nodelease.config import Policy, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.config import Hook, Policy, SchedulerReplica, SiteConfig, Timeouts
 from nodelease.simulation.faults.checker import Checker
 from nodelease.simulation.faults.cluster import Cluster
 from nodelease.simulation.faults.event_loop import EventLoop
@@ -21,6 +21,7 @@ HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
 LIVENESS_TIMEOUT_S = 600.0
 PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
+HOOK = Hook(name="scratch", command=("true",), timeout_s=1.0, retry_interval_s=2.0)
 
 
 @dataclass(frozen=True)
@@ -33,7 +34,7 @@ class SeedResult:
     counts: Counter[str]
 
 
-def _create_config(loop: EventLoop, profile: Profile) -> SiteConfig:
+def _create_config(loop: EventLoop, profile: Profile, seed: int) -> SiteConfig:
     """Leases are shorter than the defaults, so that they expire during the faults of one seed."""
     timeouts = Timeouts(
         heartbeat_interval_s=1.0,
@@ -59,13 +60,14 @@ def _create_config(loop: EventLoop, profile: Profile) -> SiteConfig:
         output_directory="output",
         timeouts=timeouts,
         policy=policy,
+        hook=(HOOK,) if profile == "mixed" and seed % 4 == 3 else (),
     )
 
 
 def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> SeedResult:
     loop = EventLoop(seed, write_trace)
     profile = loop.random.choices(list(PROFILE_WEIGHTS), list(PROFILE_WEIGHTS.values()))[0]
-    config, network = _create_config(loop, profile), Network(loop)
+    config, network = _create_config(loop, profile, seed), Network(loop)
     loop.log("faults", profile, config.timeouts, config.policy)
     checker = Checker(loop, config.timeouts, allows_lost_attempts=profile == "mixed")
     failed_check, detail = None, ""

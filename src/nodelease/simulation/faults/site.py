@@ -20,6 +20,7 @@ class Site:
     # Called around each commit with records and each effect on a containment, so that a fault can hit it.
     on_step: Callable[[Process], None] = lambda _: None
     slow_exit_probability: float = 0.0  # Of a process that outlives SIGKILL by seconds.
+    hook_failure_probability: float = 0.0
 
     @property
     def replica_names(self) -> list[str]:

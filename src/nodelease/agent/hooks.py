@@ -1,0 +1,109 @@
+"""Site hooks: commands that prepare an empty node for its next owner."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Sequence
+
+from nodelease.agent.effects import RunHooks
+from nodelease.agent.linux import bind_to_parent
+from nodelease.agent.process_tags import set_daemon_tag
+from nodelease.agent.succession import wait_until_readable
+from nodelease.config import Hook
+
+OUTPUT_TAIL_BYTES = 2048  # Of a failed hook, for the log.
+MAX_DETAIL_LENGTH = 200  # Of its last line, for the node's report.
+
+_logger = logging.getLogger(__name__)
+
+
+class HookRunner:
+    def __init__(self, hooks: Sequence[Hook], node_name: str, daemon_tag: int) -> None:
+        self._hooks, self._node_name, self._daemon_tag = hooks, node_name, daemon_tag
+
+    async def run_hooks(self, request: RunHooks, on_result: Callable[[str | None], None]) -> None:
+        """Run each hook in order until it succeeds. `on_result` gets each failure's cause, and then None."""
+        environment = os.environ | {
+            "NODELEASE_NODE": self._node_name,
+            "NODELEASE_FORMER_OWNER": request.former_owner,
+            "NODELEASE_FORMER_USER": request.former_user,
+        }
+        for hook in self._hooks:
+            while not await self._run_hook(hook, environment, on_result):
+                await asyncio.sleep(hook.retry_interval_s)
+        on_result(None)
+
+    async def _run_hook(
+        self, hook: Hook, environment: dict[str, str], on_failure: Callable[[str], None]
+    ) -> bool:
+        """Return whether `hook` succeeded, once every process of its group has exited."""
+        async with contextlib.AsyncExitStack() as stack:
+            output = ""
+            try:
+                output_descriptor = os.memfd_create("hook-output")
+                stack.callback(os.close, output_descriptor)
+                process = self._start_process(hook, environment, output_descriptor)
+                # A failure is reported first, because a process in a hung file system outlives SIGKILL.
+                stack.push_async_callback(_kill_process_group, process)
+                cause = await _wait_for_failure(process.pid, hook.timeout_s)
+                if cause is None:
+                    return True
+                offset = max(0, os.fstat(output_descriptor).st_size - OUTPUT_TAIL_BYTES)
+                output = os.pread(output_descriptor, OUTPUT_TAIL_BYTES, offset).decode(errors="replace")
+            except (OSError, subprocess.SubprocessError) as error:
+                cause = f"cannot start: {error}"
+            _logger.warning("hook %r %s", hook.name, cause, extra={"output": output})
+            last_line = output.strip().rpartition("\n")[2][:MAX_DETAIL_LENGTH]
+            on_failure(f"hook {hook.name!r} {cause}" + (f": {last_line}" if last_line else ""))
+        return False
+
+    def _start_process(
+        self, hook: Hook, environment: dict[str, str], output_descriptor: int
+    ) -> subprocess.Popen[bytes]:
+        agent_pid = os.getpid()
+
+        def prepare_child() -> None:
+            set_daemon_tag(self._daemon_tag)  # The agent's successor kills what remains of the hook.
+            bind_to_parent(agent_pid)
+
+        return subprocess.Popen(
+            hook.command,
+            stdin=subprocess.DEVNULL,
+            stdout=output_descriptor,
+            stderr=output_descriptor,
+            cwd="/",
+            env=environment,
+            start_new_session=True,
+            preexec_fn=prepare_child,
+        )
+
+
+async def _wait_for_failure(pid: int, timeout_s: float) -> str | None:
+    """Return how the process failed, or None. It is not reaped, so its process group id stays valid."""
+    pidfd = os.pidfd_open(pid)
+    try:
+        async with asyncio.timeout(timeout_s):
+            await wait_until_readable(pidfd)
+    except TimeoutError:
+        return f"exceeded {timeout_s=:g}"
+    finally:
+        os.close(pidfd)
+    result = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    if result is None or result.si_status == 0:
+        return None
+    cause = "exited with code" if result.si_code == os.CLD_EXITED else "was killed by signal"
+    return f"{cause} {result.si_status}"
+
+
+async def _kill_process_group(process: subprocess.Popen[bytes]) -> None:
+    """Kill and reap the group. The agent is a subreaper, so each orphan in it is the agent's child."""
+    os.killpg(process.pid, signal.SIGKILL)
+    delay_s = 0.001
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            if process.poll() is None or os.waitid(os.P_PGID, process.pid, os.WEXITED | os.WNOHANG) is None:
+                await asyncio.sleep(delay_s)
+                delay_s = min(2 * delay_s, 1.0)
