@@ -1,0 +1,142 @@
+"""The storm on stock Slurm: an urgent job preempts whole pilots. Needs root; see docs/performance.md.
+
+The set-up favours Slurm: each pilot has one sleeping process for each node and no step, nothing is encrypted
+or replicated, and `srun` starts the urgent command without a batch job.
+"""
+
+import argparse
+import json
+import random
+import statistics
+import time
+from collections.abc import Sequence
+
+from nodelease.verify.private_slurm import (
+    PrivateSlurm,
+    enter_namespaces,
+    run_slurm_command,
+    start_private_slurm,
+)
+from nodelease.verify.waiting import wait_until
+
+SLOTS = 7
+TIMEOUT_S = 300.0
+CONFIG_LINES = [
+    "ProctrackType=proctrack/pgid",
+    "SelectType=select/linear",
+    "SelectTypeParameters=CR_Memory",
+    "PreemptType=preempt/partition_prio",
+    "PreemptMode=CANCEL",
+    "KillWait=1",
+    "EpilogMsgTime=1",
+    "MessageTimeout=60",
+    "MaxArraySize=2000",
+    "SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0,default_queue_depth=2000",
+    "PartitionName=pilot Nodes=ALL PriorityTier=1 PreemptMode=CANCEL GraceTime=0 Default=YES",
+    "PartitionName=urgent Nodes=ALL PriorityTier=10 PreemptMode=OFF",
+]
+
+
+def list_pilot_nodes() -> list[int]:
+    """Return the node count of each running pilot."""
+    output = run_slurm_command(
+        "squeue", "--noheader", "--array", "--partition=pilot", "--states=R", "--format=%D"
+    )
+    return [int(count) for count in output.split()]
+
+
+def split_nodes(node_count: int, pilot_count: int, generator: random.Random) -> list[int]:
+    """Return uneven pilot sizes with the sum `node_count`."""
+    bounds = [
+        0,
+        *sorted(generator.sample(range(1, node_count), min(pilot_count, node_count) - 1)),
+        node_count,
+    ]
+    return [end - start for start, end in zip(bounds, bounds[1:], strict=False)]
+
+
+def fill_cluster(slurm: PrivateSlurm, pilot_count: int | None, generator: random.Random) -> None:
+    """Start pilots on all idle nodes: one for each node, or as many as make `pilot_count` in all."""
+    node_count = len(slurm.node_names)
+
+    def is_settled() -> bool:
+        states = run_slurm_command(
+            "sinfo", "--noheader", "--Node", "--partition=pilot", "--format=%t"
+        ).split()
+        if drained := [
+            name for name, state in zip(slurm.node_names, states, strict=False) if "drain" in state
+        ]:
+            run_slurm_command("scontrol", "update", "NodeName=ALL", "State=RESUME")
+        return not drained and set(states) <= {"idle", "alloc"}
+
+    wait_until(is_settled, TIMEOUT_S, "the end of the preempted pilots")
+    running = list_pilot_nodes()
+    submit = ["sbatch", "--exclusive", "--output=/dev/null"]
+    if pilot_count is None:
+        run_slurm_command(*submit, f"--array=1-{node_count - sum(running)}", "--wrap=exec sleep 86400")
+    else:
+        for size in split_nodes(node_count - sum(running), max(1, pilot_count - len(running)), generator):
+            run_slurm_command(*submit, f"--nodes={size}", "--wrap=exec srun --ntasks-per-node=1 sleep 86400")
+    wait_until(lambda: sum(list_pilot_nodes()) == node_count, TIMEOUT_S, "pilots on every node")
+    time.sleep(2 + node_count / 200)  # Slurm reports a job as running before its processes exist.
+
+
+def measure_request(node_count: int) -> tuple[float, int]:
+    """Return the time until the command runs on the last node, and how many nodes lost their pilot."""
+    busy_count = sum(list_pilot_nodes())
+    sent_at_s = time.time()
+    options = ["--partition=urgent", "--exclusive", f"--nodes={node_count}", "--ntasks-per-node=1"]
+    start_times_s = run_slurm_command("srun", "--quiet", *options, "date", "+%s.%N").split()
+    if len(start_times_s) != node_count:
+        raise SystemExit(f"the command ran on {len(start_times_s)} of {node_count} nodes")
+    return max(map(float, start_times_s)) - sent_at_s, busy_count - sum(list_pilot_nodes())
+
+
+def measure_preemption(
+    node_count: int,
+    request_node_count: int,
+    pilot_count: int | None,
+    request_count: int,
+    config_lines: Sequence[str],
+) -> dict[str, object]:
+    generator = random.Random()
+    replaced_keys = {line.partition("=")[0] for line in config_lines}
+    lines = [line for line in CONFIG_LINES if line.partition("=")[0] not in replaced_keys]
+    samples = []
+    with start_private_slurm(node_count, SLOTS, [*lines, *config_lines]) as slurm:
+        for _ in range(request_count):
+            fill_cluster(slurm, pilot_count, generator)
+            samples.append(measure_request(request_node_count))
+    latencies_s = [round(latency_s, 2) for latency_s, _ in samples]
+    return {
+        "p50_s": statistics.median(latencies_s),
+        "latencies_s": latencies_s,
+        "killed_node_counts": [count for _, count in samples],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--request-nodes", type=int, default=300)
+    parser.add_argument("--pilots", type=int, default=25, help="the number of multi-node pilots")
+    parser.add_argument("--count", type=int, default=5, help="requests for each kind of pilot")
+    parser.add_argument("--kind", choices=("multi_node", "single_node"), action="append")
+    parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")
+    options = parser.parse_args()
+    enter_namespaces()
+    results = {
+        kind: measure_preemption(
+            options.nodes,
+            options.request_nodes,
+            options.pilots if kind == "multi_node" else None,
+            options.count,
+            options.set,
+        )
+        for kind in options.kind or ("multi_node", "single_node")
+    }
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    main()
