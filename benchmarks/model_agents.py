@@ -1,16 +1,17 @@
 """Many agents in one process: the production `Fence` over real TLS sockets, with timers as processes.
 
-The argv of every command is `sleep SECONDS [LABEL]`. A task takes a uniformly random time with that mean.
+Every command is the probe of `nodelease.verify`. A timer appends the records that the probe would append, so
+one checker serves real and model agents.
 """
 
 import asyncio
 import math
-import random
+import os
 import signal
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
-from typing import cast
+from typing import NamedTuple, cast
 
 import msgspec
 
@@ -28,34 +29,62 @@ from nodelease.agent.effects import (
 from nodelease.agent.fence import Fence, PilotCommand
 from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
-from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind
+from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import AgentHello, NodeDescription, SchedulerToAgent
+from nodelease.scheduler.garbage_collection import run_full_collections
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
+from nodelease.verify.evidence import CLOCK_RESOLUTION_S, Record, RecordKind
 
 TIMER_RESOLUTION_S = 0.001
+FINISH_POLL_INTERVAL_S = 0.5
+MODEL_LABELS = {"agent": "model"}
 
 
-class Observations(msgspec.Struct):
-    violations: list[str] = []
-    completed_tasks: list[tuple[str, int]] = []  # (queue id, task id)
-    rank_starts: list[tuple[str, str, float]] = []  # (label, node, clock reading)
-    expired_leases: set[tuple[str, int]] = set()  # (node, epoch)
+class ModelProcess(NamedTuple):
+    start_record: Record
+    exit_code: int
+    exit_timer: asyncio.TimerHandle
+
+
+class RecordWriter:
+    """Appends to the evidence directory, once in each iteration of the event loop."""
+
+    def __init__(self, directory: Path) -> None:
+        self.is_finished = False  # As after `Evidence.finish_probes`.
+        self._directory = directory
+        self._records: list[Record] = []
+
+    def add_record(self, template: Record, kind: RecordKind, detail: str) -> None:
+        if not self._records:
+            asyncio.get_running_loop().call_soon(self._write_records)
+        time_s = round(read_clock_s() // CLOCK_RESOLUTION_S * CLOCK_RESOLUTION_S, 6)
+        self._records.append(msgspec.structs.replace(template, kind=kind, time_s=time_s, detail=detail))
+
+    async def wait_for_finish(self) -> None:
+        while not (self._directory / "finished").exists():
+            await asyncio.sleep(FINISH_POLL_INTERVAL_S)
+        self.is_finished = True
+
+    def _write_records(self) -> None:
+        records, self._records = self._records, []
+        with open(self._directory / "records.jsonl", "ab", buffering=0) as records_file:
+            records_file.write(msgspec.json.Encoder().encode_lines(records))
 
 
 class ModelAgent:
-    def __init__(self, config: SiteConfig, name: str, slots: int, observations: Observations) -> None:
-        self._config, self._name, self._slots, self._observations = config, name, slots, observations
+    def __init__(self, config: SiteConfig, name: str, slots: int, writer: RecordWriter) -> None:
+        self._config, self._name, self._slots, self._writer = config, name, slots, writer
         self._loop = asyncio.get_running_loop()
         identity = Identity("agent", name)
         self._server_context = create_context(config.tls_directory, identity, is_server=True)
         self._client_context = create_context(config.tls_directory, identity, is_server=False)
         self._containment: OpenContainment | None = None
         self._latest_epoch = 0
-        self._processes: dict[AttemptId, tuple[float, asyncio.TimerHandle]] = {}  # Start time and exit timer.
+        self._processes: dict[AttemptId, ModelProcess] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
 
@@ -66,12 +95,15 @@ class ModelAgent:
         await start_listener(
             address, self._server_context, lambda peer: handler if peer.role == "service" else None
         )
-        description = NodeDescription(address, self._slots)
+        description = NodeDescription(address, self._slots, labels=MODEL_LABELS)
         boot_id = uuid.uuid4().hex
         self._fence: Fence = Fence(self._name, boot_id, description, self._config.timeouts)
         self._link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
         self._handle_timer()
         await self._link.run(self._config.scheduler, self._client_context)
+
+    def finish_processes(self) -> None:
+        self._end_processes(list(self._processes), "exited")
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
@@ -89,8 +121,6 @@ class ModelAgent:
             match effect:
                 case SendReport(report=report):
                     self._link.send(report, "report")
-                    if report.end_reason == "lease_expired":
-                        self._observations.expired_leases.add((self._name, report.epoch))
                 case SendToPilot():
                     cast(Connection, effect.peer).send(effect.message)
                 case OpenContainment():
@@ -113,28 +143,33 @@ class ModelAgent:
             self._timer = self._loop.call_later(delay_s, self._handle_timer)
 
     def _start_process(self, start: StartProcess) -> None:
-        now_s, duration_s = read_clock_s(), float(start.command.argv[1])
         if self._containment is None or start.attempt_id in self._processes:
             self._record_violation(f"{start.attempt_id} started twice or without an owner")
-        if start.attempt_id == RANK_ATTEMPT_ID:
-            self._observations.rank_starts.append((start.command.argv[2], self._name, now_s))
+        *_, owner, variant, duration_text = start.command.argv
+        now_s, is_rank = read_clock_s(), start.attempt_id == RANK_ATTEMPT_ID
+        task_id, attempt = (-1, 1) if is_rank else (start.attempt_id.task_id, start.attempt_id.attempt)
+        record = Record("start", now_s, self._name, owner, self._latest_epoch, task_id, attempt, "")
+        self._writer.add_record(record, "start", start.command.environment["NODELEASE_OWNER"])
+        if is_rank:
             self._loop.call_soon(lambda: self._apply_effects(self._fence.handle_rank_start(True, now_s)))
-        else:
-            duration_s *= random.uniform(0, 2)
+        duration_s = TIMER_RESOLUTION_S if self._writer.is_finished else float(duration_text)
         timer = self._loop.call_later(duration_s, self._end_processes, [start.attempt_id], "exited")
-        self._processes[start.attempt_id] = (now_s, timer)
+        self._processes[start.attempt_id] = ModelProcess(record, 3 if variant == "fails" else 0, timer)
 
     def _end_processes(self, attempt_ids: list[AttemptId], kind: OutcomeKind) -> None:
         now_s, outcomes = read_clock_s(), []
         for attempt_id in attempt_ids:
             if self._containment is None or attempt_id not in self._processes:
                 continue
-            started_at_s, timer = self._processes.pop(attempt_id)
+            record, exit_code, timer = self._processes.pop(attempt_id)
             timer.cancel()
-            exit_code = 0 if kind == "exited" else -signal.SIGKILL
-            outcomes.append(Outcome(attempt_id, self._latest_epoch, kind, exit_code, now_s - started_at_s))
-            if kind == "exited" and self._containment.queue_id:
-                self._observations.completed_tasks.append((self._containment.queue_id, attempt_id.task_id))
+            stdout = None
+            if kind == "exited":
+                self._writer.add_record(record, "end", str(exit_code))
+                stdout = Output(f"result {record.owner} {record.task_id} {record.attempt}\n".encode())
+            else:
+                exit_code = -signal.SIGKILL
+            outcomes.append(Outcome(attempt_id, record.epoch, kind, exit_code, now_s - record.time_s, stdout))
         self._apply_effects(self._fence.handle_outcomes(outcomes, now_s))
 
     def _close_containment(self, kind: OutcomeKind) -> None:
@@ -143,21 +178,31 @@ class ModelAgent:
         self._apply_effects(self._fence.handle_containment_end(read_clock_s()))
 
     def _record_violation(self, description: str) -> None:
-        self._observations.violations.append(f"{self._name}: {description}")
+        record = Record("overlap", 0.0, self._name, "", self._latest_epoch, -1, 0, "")
+        self._writer.add_record(record, "overlap", description)
 
 
 def run_model_agents(
-    site_config_path: Path, addresses: Mapping[str, str], slots: int, output_path: Path
+    site_config_path: Path, addresses: Mapping[str, str], slots: int, evidence_directory: Path
 ) -> None:
-    """Serve the nodes in `addresses` until SIGTERM, then write the `Observations` to `output_path`."""
-    config, observations = load_site_config(site_config_path), Observations()
+    """Serve the nodes in `addresses` until SIGTERM. An unhandled exception ends the process."""
+    config, writer = load_site_config(site_config_path), RecordWriter(evidence_directory)
+
+    def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+        loop.default_exception_handler(context)
+        os._exit(1)
+
+    async def finish_tasks(agents: list[ModelAgent]) -> None:
+        await writer.wait_for_finish()
+        for agent in agents:
+            agent.finish_processes()
+            await asyncio.sleep(0)
 
     async def serve_agents() -> None:
-        asyncio.get_running_loop().set_exception_handler(
-            lambda _, context: observations.violations.append(f"unhandled exception: {context}")
+        asyncio.get_running_loop().set_exception_handler(exit_on_exception)
+        agents = [ModelAgent(config, name, slots, writer) for name in addresses]
+        await asyncio.gather(
+            finish_tasks(agents), run_full_collections(), *map(ModelAgent.run, agents, addresses.values())
         )
-        agents = [ModelAgent(config, name, slots, observations) for name in addresses]
-        await asyncio.gather(*map(ModelAgent.run, agents, addresses.values()))
 
     run_daemon(serve_agents)
-    output_path.write_bytes(msgspec.msgpack.encode(observations))

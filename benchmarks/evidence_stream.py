@@ -1,0 +1,172 @@
+"""Copies the probes' records from each compute machine to the benchmark's machine, on the latter's clock.
+
+The stream is plain TCP without authentication: use it on a private network. The reply to each `Batch` is the
+collector's clock, and whether the run has finished.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+import time
+from collections import deque
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from nodelease.daemon import run_daemon
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.identifiers import split_address
+from nodelease.verify.checker import Violation
+from nodelease.verify.evidence import Evidence, Record
+
+BATCH_INTERVAL_S = 0.25
+CLOCK_SAMPLE_COUNT = 40  # The offset comes from the shortest of this many latest round trips.
+MAX_BATCH_BYTES = 2**30
+OVERLAP_TOLERANCE_S = 0.1  # For the clock offsets, and from an attempt's death until that of its ownership.
+SIGHTINGS_FILE_NAME = "sightings.jsonl"
+
+_logger = logging.getLogger(__name__)
+
+
+class Sighting(Struct, array_like=True):
+    """The last time at which the lock of an ownership was seen held."""
+
+    node: str
+    epoch: int
+    time_s: float
+
+
+class Batch(Struct):
+    sender: str
+    sequence: int  # A repeated batch is ignored.
+    records: list[Record]
+    sightings: list[Sighting]
+
+
+class Reply(Struct):
+    clock_s: float
+    is_finished: bool
+
+
+class Forwarder:
+    """`real_nodes` are those nodes of `evidence` whose probes hold locks."""
+
+    def __init__(self, evidence: Evidence, real_nodes: list[str], collector_address: str) -> None:
+        self._evidence, self._real_nodes = evidence, real_nodes
+        self._collector_address = split_address(collector_address)
+        self._clock_samples: deque[tuple[float, float]] = deque(maxlen=CLOCK_SAMPLE_COUNT)
+        self._live_ownerships: dict[tuple[str, str, int], float] = {}  # When each was last seen alive.
+        self._sightings: list[Sighting] = []
+        self._sent_count = 0
+        self._batch = Batch(min(evidence.executions_by_node), 0, [], [])
+
+    async def run(self) -> None:
+        await asyncio.gather(self._maintain_stream(), self._observe_ownerships())
+
+    async def _maintain_stream(self) -> None:
+        while True:
+            try:
+                reader, writer = await asyncio.open_connection(*self._collector_address)
+                with contextlib.closing(writer):
+                    await self._send_batches(reader, writer)
+            except (OSError, asyncio.IncompleteReadError) as error:
+                _logger.debug("no connection to the collector: %r", error)
+            await asyncio.sleep(1.0)
+
+    async def _send_batches(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        is_finished = False
+        while True:
+            line, sent_at_s = msgspec.json.encode(self._batch) + b"\n", read_clock_s()
+            writer.write(line)
+            reply = msgspec.json.decode(await reader.readuntil(), type=Reply)
+            round_trip_s = read_clock_s() - sent_at_s
+            self._clock_samples.append((round_trip_s, reply.clock_s - sent_at_s - round_trip_s / 2))
+            if reply.is_finished and not is_finished:
+                is_finished = True
+                self._evidence.finish_probes()
+            await asyncio.sleep(BATCH_INTERVAL_S)
+            self._batch = self._create_batch()
+
+    def _create_batch(self) -> Batch:
+        self._evidence.read_new_records()
+        records, self._sent_count = self._evidence.records[self._sent_count :], len(self._evidence.records)
+        sightings, self._sightings = self._sightings, []
+        _, offset_s = min(self._clock_samples)
+        return Batch(
+            self._batch.sender,
+            self._batch.sequence + 1,
+            [msgspec.structs.replace(record, time_s=record.time_s + offset_s) for record in records],
+            [Sighting(sighting.node, sighting.epoch, sighting.time_s + offset_s) for sighting in sightings],
+        )
+
+    async def _observe_ownerships(self) -> None:
+        """It continues while the machine is cut off, which is when attempts could overlap."""
+        while True:
+            await asyncio.sleep(BATCH_INTERVAL_S)
+            self._evidence.read_new_records()
+            previous, self._live_ownerships = self._live_ownerships, {}
+            for node in self._real_nodes:
+                for execution in self._evidence.executions_by_node[node][-1:]:
+                    key, now_s = (node, execution.owner, execution.epoch), read_clock_s()
+                    if execution.is_task and self._evidence.is_ownership_alive(*key):
+                        self._live_ownerships[key] = now_s
+            self._sightings += [
+                Sighting(node, epoch, time_s)
+                for (node, owner, epoch), time_s in previous.items()
+                if (node, owner, epoch) not in self._live_ownerships
+            ]
+
+
+def run_collector(address: str, directory: Path) -> None:
+    """Append what the forwarders send to the evidence in `directory`, until SIGTERM."""
+    sequences: dict[str, int] = {}
+    encoder = msgspec.json.Encoder()
+
+    async def receive_batches(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            while True:
+                line = await reader.readuntil()
+                writer.write(encoder.encode(Reply(read_clock_s(), (directory / "finished").exists())) + b"\n")
+                batch = msgspec.json.decode(line, type=Batch)
+                if batch.sequence > sequences.get(batch.sender, -1):
+                    sequences[batch.sender] = batch.sequence
+                    for name, lines in (
+                        ("records.jsonl", batch.records),
+                        (SIGHTINGS_FILE_NAME, batch.sightings),
+                    ):
+                        if lines:
+                            with open(directory / name, "ab") as file:
+                                file.write(encoder.encode_lines(lines))
+
+    async def serve_forwarders() -> None:
+        (directory / SIGHTINGS_FILE_NAME).touch()
+        host, port = split_address(address)
+        server = await asyncio.start_server(receive_batches, host, port, limit=MAX_BATCH_BYTES, backlog=4096)
+        with contextlib.closing(server):
+            await asyncio.Event().wait()
+
+    run_daemon(serve_forwarders)
+
+
+def wait_for_last_records(directory: Path) -> None:
+    """Return when no record has arrived for several batch intervals."""
+    size = -1
+    while size != (size := (directory / "records.jsonl").stat().st_size):
+        time.sleep(8 * BATCH_INTERVAL_S)
+
+
+def check_remote_attempts(evidence: Evidence) -> Iterator[Violation]:
+    """Find attempts of one task that overlapped on different machines, where the probes share no lock."""
+    lines = (evidence.directory / SIGHTINGS_FILE_NAME).read_bytes()
+    seen_times_s = {(s.node, s.epoch): s.time_s for s in msgspec.json.Decoder(Sighting).decode_lines(lines)}
+    for attempts in evidence.group_attempts().values():
+        for earlier, later in itertools.pairwise(attempts):
+            alive_at_s = earlier.ended_at_s or seen_times_s.get((earlier.node, earlier.epoch), -math.inf)
+            if earlier.node != later.node and alive_at_s > later.started_at_s + OVERLAP_TOLERANCE_S:
+                yield Violation(
+                    "concurrent_attempts", f"{earlier} had {alive_at_s=} after the start of {later}"
+                )
