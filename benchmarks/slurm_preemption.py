@@ -5,6 +5,7 @@ or replicated, and `srun` starts the urgent command without a batch job.
 """
 
 import argparse
+import itertools
 import json
 import random
 import statistics
@@ -52,7 +53,7 @@ def split_nodes(node_count: int, pilot_count: int, generator: random.Random) -> 
         *sorted(generator.sample(range(1, node_count), min(pilot_count, node_count) - 1)),
         node_count,
     ]
-    return [end - start for start, end in zip(bounds, bounds[1:], strict=False)]
+    return [end - start for start, end in itertools.pairwise(bounds)]
 
 
 def fill_cluster(slurm: PrivateSlurm, pilot_count: int | None, generator: random.Random) -> None:
