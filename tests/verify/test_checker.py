@@ -128,7 +128,7 @@ def test_defect_fails_the_gate(tmp_path, inject_defect, expected_kind):
 def test_metrics_of_one_request(tmp_path):
     run = Run()
     evidence = run.create_evidence(tmp_path)
-    assert measure_start_latency(evidence, run.call) == pytest.approx(1.01)
+    assert measure_start_latency(evidence, run.call) == pytest.approx(1.0, abs=1e-5)
     assert measure_regrowth(evidence, run.call) == 0.5
     # The victim ran from 8 until the command started at 11. The tasks' ages at the request are 10 and 2.
     assert measure_waste(evidence, [run.call], slots=1) == [Waste(1, 3.0, 6.0)]

@@ -9,9 +9,9 @@ wakeup, finished        a FIFO and a marker that end all probes early
 The directory lives for one run and is read by the version that wrote it.
 """
 
-import contextlib
 import fcntl
 import os
+import platform
 import shutil
 import threading
 from collections.abc import Iterable
@@ -24,7 +24,9 @@ from msgspec import Struct
 
 from nodelease.protocol.errors import NodeleaseError
 
-CLOCK_RESOLUTION_S = 0.01  # Probes read /proc/uptime, which is `read_clock_s()` rounded down.
+CLOCK_RESOLUTION_S = 1e-6  # Of the times in the records, which are readings of `read_clock_s()`.
+# By architecture. Perl's own clock module would double the cost of a probe, and minimal systems lack it.
+_CLOCK_GETTIME_SYSCALLS = {"x86_64": 228, "aarch64": 113, "riscv64": 113, "ppc64le": 246, "s390x": 260}
 
 Variant = Literal["plain", "ignores_sigterm", "exits_on_sigterm", "leaves_daemon", "fails"]
 RecordKind = Literal["start", "end", "signal", "overlap", "concurrent_attempt"]
@@ -64,9 +66,11 @@ class Evidence:
     """Creates the directory, and indexes the records. `read_new_records` is safe in any thread."""
 
     def __init__(self, directory: Path, nodes: Iterable[str]) -> None:
-        missing_programs = [name for name in ("bash", "flock", "setsid") if shutil.which(name) is None]
+        missing_programs = [name for name in ("perl", "setsid") if shutil.which(name) is None]
         if missing_programs:
-            raise NodeleaseError(f"the probe needs {missing_programs} on PATH; install bash and util-linux")
+            raise NodeleaseError(f"the probe needs {missing_programs} on PATH; install perl and util-linux")
+        if (machine := platform.machine()) not in _CLOCK_GETTIME_SYSCALLS:
+            raise NodeleaseError(f"the probe runs on {list(_CLOCK_GETTIME_SYSCALLS)}, not on {machine=}")
         self.directory = directory.absolute()
         self.records: list[Record] = []
         self.executions: list[Execution] = []
@@ -74,7 +78,12 @@ class Evidence:
         self.executions_by_node: dict[str, list[Execution]] = {node: [] for node in nodes}
         self.completed_task_ids: dict[str, set[int]] = {}
         self._open_executions: dict[tuple[str, str, int, int, int], Execution] = {}
-        self._bash_path = str(shutil.which("bash"))
+        self._command_prefix = (
+            str(shutil.which("perl")),
+            str(self.directory / "probe.pl"),
+            str(_CLOCK_GETTIME_SYSCALLS[machine]),
+            str(self.directory),
+        )
         self._lock = threading.Lock()
         self._offset = 0
         (self.directory / "tasks").mkdir(parents=True)
@@ -82,8 +91,8 @@ class Evidence:
             (self.directory / "nodes" / node).mkdir(parents=True)
             (self.directory / "nodes" / node / "current").touch()
         (self.directory / "records.jsonl").touch()
-        (self.directory / "probe.sh").write_text(
-            resources.files(__package__).joinpath("probe.sh").read_text()
+        (self.directory / "probe.pl").write_text(
+            resources.files(__package__).joinpath("probe.pl").read_text()
         )
         os.mkfifo(self.directory / "wakeup")
         self._wakeup_descriptor = os.open(self.directory / "wakeup", os.O_RDWR | os.O_NONBLOCK)
@@ -92,14 +101,12 @@ class Evidence:
         os.close(self._wakeup_descriptor)
 
     def create_command(self, owner: str, duration_s: float, variant: Variant = "plain") -> tuple[str, ...]:
-        arguments = (str(self.directory), owner, variant, f"{max(duration_s, 0.001):.3f}")
-        return (self._bash_path, str(self.directory / "probe.sh"), *arguments)
+        return (*self._command_prefix, owner, variant, f"{max(duration_s, 0.001):.3f}")
 
     def finish_probes(self) -> None:
         """Make every running and future probe complete without waiting for its duration."""
         (self.directory / "finished").touch()
-        with contextlib.suppress(BlockingIOError):  # The FIFO is full from an earlier call.
-            os.write(self._wakeup_descriptor, b"\n" * 65536)
+        os.write(self._wakeup_descriptor, b"\n")  # No probe reads it, so the FIFO stays readable.
 
     def is_ownership_alive(self, node: str, owner: str, epoch: int) -> bool:
         """Return whether a probe of this ownership, or a descendant of one, exists."""
