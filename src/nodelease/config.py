@@ -9,12 +9,13 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.durations import MAX_DURATION_S, parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.validation import describe_validation_error
 
-Seconds = Annotated[float, Meta(gt=0)]
+Seconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
+Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 SectionT = TypeVar("SectionT", bound=Struct)
 
 
@@ -86,7 +87,7 @@ class Policy(Section, frozen=True, kw_only=True):
     urgent_headroom_nodes: Annotated[int, Meta(ge=0)] | None = None  # Default: 10% of the nodes.
     headroom_limits_jobs: bool = False  # Apply the headroom to batch jobs and pilots' minimums too.
     max_pilot_min_nodes: Annotated[int, Meta(ge=0)] | None = None
-    reclaim_grace_s: Annotated[float, Meta(ge=0)] = 30.0  # For every reclaim but an urgent request's.
+    reclaim_grace_s: Duration = 30.0  # For every reclaim but an urgent request's.
     idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
     lends_nodes: bool = True
     min_loan_s: Seconds = 3.0
@@ -155,7 +156,7 @@ def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
     except msgspec.ValidationError as error:
-        cause = str(error) if error.__cause__ else describe_validation_error(error, table)
+        cause = str(error) if error.__cause__ else describe_validation_error(error, table, section_type)
     except (OSError, ValueError, InvalidInputError) as error:
         cause = str(error)
     raise InvalidInputError(f"configuration file {path}: {cause}")

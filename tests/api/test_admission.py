@@ -10,9 +10,8 @@ from nodelease.protocol.errors import UnavailableError
 COST_S = 0.01
 
 
-def test_calls_get_their_cpu_share_in_order_and_the_excess_is_rejected(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_WAITING_CALL_COUNT", 10)
-    monkeypatch.setattr(admission, "BURST_S", 0.0)
+def run_calls(users, body_bytes=0):
+    """Return the indexes of the calls in the order in which they ran, and the errors by index."""
     started_indexes = []
 
     async def run_query(index):
@@ -21,17 +20,38 @@ def test_calls_get_their_cpu_share_in_order_and_the_excess_is_rejected(monkeypat
         while time.thread_time() < end_s:
             pass
 
-    async def run():
-        queue = AdmissionQueue()
-        calls = [
-            queue.run_call(lambda i=i: run_query(i), is_abandoned=lambda i=i: i == 5) for i in range(200)
-        ]
-        return await asyncio.gather(*calls, return_exceptions=True)
+    async def run_call(queue, index):
+        await queue.wait_for_admission(users[index], body_bytes, lambda: asyncio.sleep(0))
+        await queue.run_call(run_query(index))
 
+    async def run_all():
+        queue = AdmissionQueue()
+        return await asyncio.gather(*(run_call(queue, i) for i in range(len(users))), return_exceptions=True)
+
+    return started_indexes, {index: error for index, error in enumerate(asyncio.run(run_all())) if error}
+
+
+@pytest.fixture(autouse=True)
+def set_limits(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_WAITING_CALL_COUNT", 10)
+    monkeypatch.setattr(admission, "BURST_S", 0.0)
+
+
+def test_calls_get_their_cpu_share_in_order_and_the_excess_is_rejected():
     started_at_s = time.monotonic()
-    results = asyncio.run(run())
-    assert time.monotonic() - started_at_s >= (len(started_indexes) - 1) * COST_S / admission.CPU_SHARE
-    assert started_indexes == sorted(started_indexes)
-    assert set(range(11)) - set(started_indexes) == {5}
-    with pytest.raises(UnavailableError, match="overloaded"):
-        raise next(error for error in results[6:] if error is not None)
+    started_indexes, errors = run_calls(["alice"] * 200)
+    assert time.monotonic() - started_at_s >= 9 * COST_S / admission.CPU_SHARE
+    assert started_indexes == list(range(10))
+    assert list(errors) == list(range(10, 200))
+    with pytest.raises(UnavailableError, match="overloaded by user='alice'"):
+        raise errors[10]
+
+
+def test_flood_of_one_user_neither_rejects_nor_queues_the_call_of_another():
+    started_indexes, _ = run_calls(["alice"] * 200 + ["bob"])
+    assert started_indexes.index(200) <= 2
+
+
+def test_waiting_bodies_of_one_user_are_bounded():
+    _, errors = run_calls(["alice"] * 3 + ["bob"], body_bytes=admission.MAX_WAITING_BODY_BYTES // 2)
+    assert list(errors) == [2]

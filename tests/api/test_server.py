@@ -8,14 +8,13 @@ from aiohttp import web
 
 from nodelease import ForbiddenError, NotFoundError, UnauthenticatedError
 from nodelease.api import authentication
-from nodelease.api.server import create_response, get_principal, get_query, read_body
+from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
 from tests.mock_api import ADMIN_TOKEN
 
 
-async def echo_request(request):
-    spec = await read_body(request, PilotSpec)
-    return create_response([get_principal(request), spec.nodes, get_query(request, "wait", float, 0.0)])
+async def echo_request(request, body: PilotSpec, wait: Wait = 0.0) -> tuple[Principal, int, float]:
+    return get_principal(request), body.nodes, wait
 
 
 async def list_nothing(request):
@@ -24,7 +23,7 @@ async def list_nothing(request):
 
 @pytest.fixture
 def post(mock_api, tmp_path):
-    endpoint = mock_api.start_server(web.post("/echo", echo_request))
+    endpoint = mock_api.start_server(Endpoint("POST", "/echo", "user", echo_request))
     context = ssl.create_default_context(cafile=tmp_path / "tls/ca.pem")
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
@@ -51,12 +50,20 @@ def test_handler_gets_principal_body_and_query(post):
 @pytest.mark.parametrize(
     ("target", "body", "expected_status", "expected_text"),
     [
-        ("/echo", b'{"name": "a", "nodes": 0}', 400, "nodes=0"),
-        ("/echo", b'{"name": "a", "nodes": 1, "node": 2}', 400, "unknown field `node`"),
+        ("/echo", b'{"name": "a", "nodes": 0}', 400, "nodes=0 must be at least 1"),
+        (
+            "/echo",
+            b'{"name": "a", "nodes": 1, "node": 2}',
+            400,
+            "'node' is not a known key; did you mean nodes?",
+        ),
         ("/echo", b'{"name": ', 400, "request body"),
         ("/echo", b'{"name": "\xff", "nodes": 1}', 400, "request body"),
         ("/echo?wait=nan", b'{"name": "a", "nodes": 1}', 400, "wait='nan'"),
         ("/echo?wait=-1", b'{"name": "a", "nodes": 1}', 400, "wait='-1'"),
+        pytest.param("/echo", b'{"labels": {"a": ' + b"[" * 100_000, 400, "nested", id="nesting"),
+        pytest.param("/echo", b" " * (MAX_BODY_BYTES + 1), 413, "above the limit", id="size"),
+        pytest.param("/echo", iter([b" " * (MAX_BODY_BYTES + 1)]), 413, "size limit", id="chunked_size"),
         ("/missing", b"{}", 404, "/missing"),
     ],
 )

@@ -4,7 +4,7 @@ import pytest
 from aiohttp import web
 
 from nodelease import InvalidInputError
-from nodelease.api.server import create_response
+from nodelease.api.endpoints import create_response
 from nodelease.cli.main import NOUNS
 
 URGENT = "urgent request --nodes 2 --deadline 5 --walltime 5"

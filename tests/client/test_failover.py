@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 
 from nodelease import AsyncClient, Client, NotFoundError, UnavailableError, WaitTimeoutError
-from nodelease.api.server import create_response, read_body
+from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec

@@ -120,8 +120,12 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         ('"scheduler3"', '"scheduler1"', "scheduler[2].name='scheduler1' duplicates scheduler[0].name"),
         ("org:7421", "org", "scheduler[0].http_address='head1.example.org' is not of the form"),
         ("org:7420", "org:2379", "scheduler[0].address='head1.example.org:2379' duplicates store[0].address"),
-        ('admin_user = "nobody"', "store_quota_mb = 3", "store_quota_mb=3: Expected"),
-        ('admin_user = "nobody"', "timeouts = {node_lease_s = -1}", "timeouts.node_lease_s=-1: Expected"),
+        ('admin_user = "nobody"', "store_quota_mb = 3", "store_quota_mb=3 must be at least 16"),
+        (
+            'admin_user = "nobody"',
+            "timeouts = {node_lease_s = -1}",
+            "timeouts.node_lease_s=-1 must be greater than 0",
+        ),
         ('admin_user = "nobody"', 'admin_token_sha256 = "secret"', "admin_token_sha256 is not a SHA-256"),
     ],
 )

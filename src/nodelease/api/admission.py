@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from nodelease.protocol.errors import UnavailableError
@@ -11,47 +12,62 @@ CPU_SHARE = 0.25
 BURST_S = 0.2  # After an idle period, calls run without a delay until they have used the share of this time.
 FIXED_COST_S = 0.0003  # TLS, parsing and the commit, which happen outside the measured call.
 MAX_DELAY_S = 0.25  # After one call, so that a garbage collection inside it does not stall the others.
-MAX_WAITING_CALL_COUNT = 2048
+MAX_WAITING_CALL_COUNT = 2048  # Of one user, as is the next.
+MAX_WAITING_BODY_BYTES = 64 * 2**20
 
 ValueT = TypeVar("ValueT")
 
 
+@dataclass(slots=True)
+class _UserQueue:
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    call_count: int = 0
+    body_bytes: int = 0
+
+
 class AdmissionQueue:
-    """Runs calls in arrival order, and delays the next one in proportion to the CPU time of the last."""
+    """Runs users' calls round-robin, and delays the next one in proportion to the CPU time of the last."""
 
     def __init__(self) -> None:
-        self._lock = asyncio.Lock()
-        self._waiting_count = 0
+        self._lock = asyncio.Lock()  # At most one call of each user waits for it.
+        self._user_queues: dict[str, _UserQueue] = {}
         self._next_start_s = 0.0
 
-    async def run_call(
-        self, call: Callable[[], Awaitable[ValueT]], is_abandoned: Callable[[], bool]
-    ) -> ValueT:
-        """A call that suspends, such as a long poll, is charged only `FIXED_COST_S`."""
-        await self._wait_for_admission(is_abandoned)
+    async def wait_for_admission(
+        self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]]
+    ) -> None:
+        """The body is received first, so that the call does not suspend before it is decoded."""
+        queue = self._user_queues.setdefault(user, _UserQueue())
+        queue.call_count += 1
+        queue.body_bytes += body_bytes
+        try:
+            if queue.call_count > MAX_WAITING_CALL_COUNT or queue.body_bytes > MAX_WAITING_BODY_BYTES:
+                raise UnavailableError(
+                    f"the scheduler is overloaded by {user=}, whose waiting calls exceed "
+                    f"{MAX_WAITING_CALL_COUNT=} or {MAX_WAITING_BODY_BYTES=}; retry later"
+                )
+            await receive_body()
+            async with queue.lock, self._lock:
+                if (delay_s := self._next_start_s - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_s)
+        finally:
+            queue.call_count -= 1
+            queue.body_bytes -= body_bytes
+            if not queue.call_count:
+                del self._user_queues[user]
+
+    async def run_call(self, call: Awaitable[ValueT]) -> ValueT:
+        """Run an admitted call. One that suspends, such as a long poll, is charged only `FIXED_COST_S`."""
+        self._charge_cost(FIXED_COST_S)
         is_suspended = asyncio.Event()
         callback = asyncio.get_running_loop().call_soon(is_suspended.set)
         started_at_s = time.thread_time()
         try:
-            return await call()
+            return await call
         finally:
             callback.cancel()
             if not is_suspended.is_set():
                 self._charge_cost(time.thread_time() - started_at_s)
-
-    async def _wait_for_admission(self, is_abandoned: Callable[[], bool]) -> None:
-        if self._waiting_count >= MAX_WAITING_CALL_COUNT:
-            raise UnavailableError(f"the scheduler is overloaded ({MAX_WAITING_CALL_COUNT=}); retry later")
-        self._waiting_count += 1
-        try:
-            async with self._lock:
-                if (delay_s := self._next_start_s - time.monotonic()) > 0:
-                    await asyncio.sleep(delay_s)
-        finally:
-            self._waiting_count -= 1
-        if is_abandoned():
-            raise UnavailableError("the client disconnected while its call was waiting")
-        self._charge_cost(FIXED_COST_S)
 
     def _charge_cost(self, cost_s: float) -> None:
         start_s = max(self._next_start_s, time.monotonic() - BURST_S)

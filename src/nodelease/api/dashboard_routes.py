@@ -10,8 +10,9 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from nodelease.api.endpoints import get_principal
 from nodelease.api.metrics import METRICS_CONTENT_TYPE, render_metrics
-from nodelease.api.server import PUBLIC_ROUTE_PREFIX, get_principal
+from nodelease.api.server import PUBLIC_ROUTE_PREFIX
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ForbiddenError, UnavailableError
 from nodelease.scheduler.leader import Leader

@@ -1,37 +1,31 @@
 """The HTTPS server of schedulers and pilots: TLS, bearer tokens, JSON bodies and error responses."""
 
-import codecs
+import functools
 import logging
-import math
 import ssl
 from collections.abc import Iterable
-from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from nodelease.api.authentication import Authenticator, require_role
+from nodelease.api.authentication import Authenticator
+from nodelease.api.endpoints import MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
+from nodelease.api.openapi import build_document
 from nodelease.protocol.errors import (
     InvalidInputError,
     NodeleaseError,
     NotFoundError,
-    RefusedError,
+    TooLargeError,
     UnauthenticatedError,
 )
 from nodelease.protocol.identifiers import split_address
-from nodelease.protocol.resources import ErrorBody, Principal
-from nodelease.protocol.tokens import TokenSpec
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.resources import ErrorBody
+from nodelease.protocol.tokens import Token, TokenSpec
 from nodelease.transport.tls import Identity, create_context
 
-MAX_BODY_BYTES = 256 * 2**20
 PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
 
-ValueT = TypeVar("ValueT")
-DefaultT = TypeVar("DefaultT")
-
-_PRINCIPAL = web.RequestKey("principal", Principal)
 _AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
 _logger = logging.getLogger(__name__)
 
@@ -43,13 +37,14 @@ async def start_api(
     identity: Identity,
     authenticator: Authenticator,
 ) -> web.AppRunner:
-    """Serve `routes` and the token routes. With port 0, `runner.addresses[0][1]` is the bound port.
+    """Serve a pilot's `routes` and the token routes.
 
+    With port 0, `runner.addresses[0][1]` is the bound port.
     A handler runs to its end even if the client disconnects.
     """
     host, port = split_address(address)
     context = create_api_context(tls_directory, identity)
-    runner = await create_runner(routes, authenticator)
+    runner = await create_runner(routes, authenticator, "/v1/pilots/{name}/tasks/openapi.json")
     try:
         await web.TCPSite(runner, host, port, ssl_context=context, backlog=4096).start()
     except OSError as error:
@@ -65,63 +60,32 @@ def create_api_context(tls_directory: str, identity: Identity) -> ssl.SSLContext
 
 
 async def create_runner(
-    routes: Iterable[web.AbstractRouteDef], authenticator: Authenticator
+    routes: Iterable[web.AbstractRouteDef],
+    authenticator: Authenticator,
+    document_path: str = "/v1/openapi.json",
 ) -> web.AppRunner:
     """Return a runner without a listener. `runner.server` creates the protocol of a connection."""
     application = web.Application(middlewares=[_report_errors, _authenticate], client_max_size=MAX_BODY_BYTES)
     application[_AUTHENTICATOR] = authenticator
+    routes = [
+        *routes,
+        Endpoint("POST", "/v1/tokens", "admin", _create_token),
+        Endpoint("GET", "/v1/tokens", "admin", _list_tokens),
+        Endpoint("POST", "/v1/tokens/{id}/revoke", "admin", _revoke_token),
+    ]
+
+    @functools.cache
+    def encode_document() -> bytes:
+        return msgspec.json.encode(build_document([route for route in routes if isinstance(route, Endpoint)]))
+
+    async def get_document(_: web.Request) -> web.Response:
+        return web.Response(body=encode_document(), content_type="application/json")
+
+    application.router.add_get(document_path, get_document, name=f"{PUBLIC_ROUTE_PREFIX}-openapi")
     application.add_routes(routes)
-    application.add_routes(
-        [
-            web.post("/v1/tokens", _create_token),
-            web.get("/v1/tokens", _list_tokens),
-            web.post("/v1/tokens/{id}/revoke", _revoke_token),
-        ]
-    )
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
     await runner.setup()
     return runner
-
-
-def get_principal(request: web.Request) -> Principal:
-    return request[_PRINCIPAL]
-
-
-async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
-    """Decode the JSON body. An empty body is an empty object."""
-    try:
-        body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
-        try:
-            return msgspec.json.decode(body, type=body_type)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(describe_validation_error(error, msgspec.json.decode(body))) from None
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidInputError(f"request body: {error}") from None
-    except web.HTTPRequestEntityTooLarge:
-        raise RefusedError(f"the request body exceeds {MAX_BODY_BYTES} bytes; split the request") from None
-
-
-def get_query(
-    request: web.Request, name: str, value_type: type[ValueT] | Any, default: DefaultT
-) -> ValueT | DefaultT:
-    """Return a query parameter as `value_type`, which may be a Literal. Numbers are finite and >= 0."""
-    text = request.query.get(name)
-    if not text:
-        return default
-    try:
-        value: ValueT = msgspec.convert(text, value_type, strict=False)
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"query parameter {name}={text!r}: {error}") from None
-    if isinstance(value, int | float) and not 0 <= value < math.inf:
-        raise InvalidInputError(f"query parameter {name}={text!r} is negative or not finite")
-    return value
-
-
-def create_response(value: object, status: int = 200) -> web.Response:
-    """Return `bytes` as they are, and any other value as JSON."""
-    if isinstance(value, bytes):
-        return web.Response(body=value, status=status, content_type="application/octet-stream")
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
 @web.middleware
@@ -130,10 +94,16 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except NodeleaseError as error:
         return create_response(ErrorBody(error.code, str(error)), error.http_status)
+    except web.HTTPRequestEntityTooLarge:
+        message = "the chunked request body exceeds the size limit of this endpoint; split it"
+        return create_response(ErrorBody(TooLargeError.code, message), TooLargeError.http_status)
     except web.HTTPClientError as error:
         code = NotFoundError.code if error.status == NotFoundError.http_status else InvalidInputError.code
         message = f"{request.method} {request.path}: {error.reason}"
-        return create_response(ErrorBody(code, message), error.status)
+        response = create_response(ErrorBody(code, message), error.status)
+        if "Allow" in error.headers:
+            response.headers["Allow"] = error.headers["Allow"]
+        return response
     except (web.HTTPException, ConnectionResetError):
         raise
     except Exception as error:
@@ -149,21 +119,17 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
     scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not secret.strip():
         raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
-    request[_PRINCIPAL] = await request.app[_AUTHENTICATOR].authenticate(secret.strip())
+    request[PRINCIPAL] = await request.app[_AUTHENTICATOR].authenticate(secret.strip())
     return await handler(request)
 
 
-async def _create_token(request: web.Request) -> web.Response:
-    require_role(get_principal(request), "admin")
-    spec = await read_body(request, TokenSpec)
-    return create_response(await request.app[_AUTHENTICATOR].create_token(spec))
+async def _create_token(request: web.Request, body: TokenSpec) -> Token:
+    return await request.app[_AUTHENTICATOR].create_token(body)
 
 
-async def _list_tokens(request: web.Request) -> web.Response:
-    require_role(get_principal(request), "admin")
-    return create_response(await request.app[_AUTHENTICATOR].list_tokens())
+async def _list_tokens(request: web.Request) -> list[Token]:
+    return await request.app[_AUTHENTICATOR].list_tokens()
 
 
-async def _revoke_token(request: web.Request) -> web.Response:
-    require_role(get_principal(request), "admin")
-    return create_response(await request.app[_AUTHENTICATOR].revoke_token(request.match_info["id"]))
+async def _revoke_token(request: web.Request, id: str) -> Token:
+    return await request.app[_AUTHENTICATOR].revoke_token(id)

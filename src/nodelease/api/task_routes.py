@@ -6,23 +6,34 @@ from typing import Annotated, Literal
 from aiohttp import web
 from msgspec import Meta
 
-from nodelease.api.authentication import require_role, require_user
-from nodelease.api.server import create_response, get_principal, get_query, read_body
+from nodelease.api.authentication import require_user
+from nodelease.api.endpoints import Endpoint, Index, Wait, get_principal
 from nodelease.pilot import views
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.tasks import Resubmission, Submission, TaskSelection, TaskState
+from nodelease.protocol.resources import Role
+from nodelease.protocol.tasks import (
+    Receipt,
+    Resubmission,
+    ResultPage,
+    Submission,
+    TaskDetail,
+    TaskPage,
+    TaskSelection,
+    TaskState,
+    TaskSummary,
+)
 
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
-MAX_WAIT_S = 3600.0
+MAX_TASK_BODY_BYTES = 256 * 2**20
 
 
 class TaskRoutes:
     def __init__(self, service: PilotService) -> None:
         self._service = service
 
-    def list_routes(self) -> list[web.RouteDef]:
+    def list_routes(self) -> list[Endpoint]:
         return [
             self._create_route("POST", "", self._submit_tasks),
             self._create_route("GET", "", self._list_tasks),
@@ -30,58 +41,60 @@ class TaskRoutes:
             self._create_route("GET", "/results", self._list_results),
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
-            self._create_route("GET", "/{id:[0-9]{1,18}}", self._explain_task),
-            self._create_route("GET", "/{id:[0-9]{1,18}}/logs", self._read_logs),
+            self._create_route("GET", "/{id}", self._explain_task),
+            self._create_route("GET", "/{id}/logs", self._read_logs),
         ]
 
-    def _create_route(
-        self, method: str, suffix: str, handler: Callable[[web.Request], Awaitable[object]]
-    ) -> web.RouteDef:
-        async def handle_request(request: web.Request) -> web.Response:
-            name = request.match_info["name"]
-            if name != self._service.name:  # The client remembers a port that another pilot now has.
-                raise UnavailableError(f"this endpoint serves pilot {self._service.name}, not {name=}")
-            require_user(get_principal(request), await self._service.wait_for_user())
-            if method == "POST":
-                require_role(get_principal(request), "user")
-            with self._service.track_call():
-                return create_response(await handler(request))
+    def _create_route(self, method: str, suffix: str, function: Callable[..., Awaitable[object]]) -> Endpoint:
+        role: Role = "user" if method == "POST" else "viewer"
+        path = "/v1/pilots/{name}/tasks" + suffix
+        return Endpoint(method, path, role, function, self._serve_request, MAX_TASK_BODY_BYTES)
 
-        return web.route(method, "/v1/pilots/{name}/tasks" + suffix, handle_request)
+    async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+        if name != self._service.name:  # The client remembers a port that another pilot now has.
+            raise UnavailableError(f"this endpoint serves pilot {self._service.name}, not {name=}")
+        require_user(get_principal(request), await self._service.wait_for_user())
+        with self._service.track_call():
+            return await endpoint.call_function(request)
 
-    async def _submit_tasks(self, request: web.Request) -> object:
-        return await self._service.submit_tasks(await read_body(request, Submission))
+    async def _submit_tasks(self, _: web.Request, body: Submission) -> Receipt:
+        return await self._service.submit_tasks(body)
 
-    async def _list_tasks(self, request: web.Request) -> object:
-        after: int = get_query(request, "after", int, 0)
-        limit: int = get_query(request, "limit", Annotated[int, Meta(ge=1)], DEFAULT_PAGE_SIZE)
-        state: TaskState | None = get_query(request, "state", TaskState, None)
+    async def _list_tasks(
+        self,
+        _: web.Request,
+        after: Index = 0,
+        limit: Annotated[int, Meta(ge=1)] = DEFAULT_PAGE_SIZE,
+        state: TaskState | None = None,
+    ) -> TaskPage:
         return await self._service.run_query(
             lambda dispatcher: views.list_tasks(dispatcher.queue, after, min(limit, MAX_PAGE_SIZE), state)
         )
 
-    async def _summarize_tasks(self, request: web.Request) -> object:
-        return await self._service.wait_for_tasks(min(get_query(request, "wait", float, 0.0), MAX_WAIT_S))
+    async def _summarize_tasks(self, _: web.Request, wait: Wait = 0.0) -> TaskSummary:
+        return await self._service.wait_for_tasks(wait)
 
-    async def _list_results(self, request: web.Request) -> object:
-        cursor: int | None = get_query(request, "cursor", Annotated[int, Meta(ge=0)], None)
-        wait_s = min(get_query(request, "wait", float, 0.0), MAX_WAIT_S)
-        return await self._service.wait_for_results(cursor, wait_s)
+    async def _list_results(
+        self, _: web.Request, cursor: Index | None = None, wait: Wait = 0.0
+    ) -> ResultPage:
+        return await self._service.wait_for_results(cursor, wait)
 
-    async def _resubmit_tasks(self, request: web.Request) -> object:
-        return await self._service.resubmit_tasks(await read_body(request, Resubmission))
+    async def _resubmit_tasks(self, _: web.Request, body: Resubmission) -> Receipt:
+        return await self._service.resubmit_tasks(body)
 
-    async def _cancel_tasks(self, request: web.Request) -> object:
-        return await self._service.cancel_tasks(await read_body(request, TaskSelection))
+    async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
+        return await self._service.cancel_tasks(body)
 
-    async def _explain_task(self, request: web.Request) -> object:
-        task_id = int(request.match_info["id"])
-        return await self._service.run_query(lambda dispatcher: views.explain_task(dispatcher, task_id))
+    async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
+        return await self._service.run_query(lambda dispatcher: views.explain_task(dispatcher, id))
 
-    async def _read_logs(self, request: web.Request) -> object:
-        return await self._service.read_logs(
-            int(request.match_info["id"]),
-            get_query(request, "stream", Literal["stdout", "stderr"], "stdout"),
-            get_query(request, "attempt", int, None),
-            get_query(request, "offset", int, 0),
-        )
+    async def _read_logs(
+        self,
+        _: web.Request,
+        id: Index,
+        stream: Literal["stdout", "stderr"] = "stdout",
+        attempt: Index | None = None,
+        offset: Index = 0,
+    ) -> bytes:
+        return await self._service.read_logs(id, stream, attempt, offset)

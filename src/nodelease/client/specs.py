@@ -29,7 +29,7 @@ def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
     try:
         return msgspec.convert(document, spec_type, strict=False)
     except msgspec.ValidationError as error:
-        raise InvalidInputError(describe_validation_error(error, document)) from None
+        raise InvalidInputError(describe_validation_error(error, document, spec_type)) from None
 
 
 def create_command(

@@ -39,6 +39,12 @@ class RefusedError(NodeleaseError):
     exit_code = 3
 
 
+class TooLargeError(RefusedError):
+    """It has the code of its base class, so that every client knows it."""
+
+    http_status = 413
+
+
 class UnauthenticatedError(RefusedError):
     code = "unauthenticated"
     http_status = 401

@@ -1,0 +1,110 @@
+"""An endpoint of the HTTP API. Its function's signature declares its parameters, body and response."""
+
+import codecs
+import inspect
+import re
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, TypeVar, get_type_hints
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from nodelease.api.authentication import require_role
+from nodelease.protocol.errors import InvalidInputError, TooLargeError
+from nodelease.protocol.resources import Duration, Principal, Role
+from nodelease.protocol.validation import describe_validation_error
+
+MAX_BODY_BYTES = 8 * 2**20
+MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
+MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
+PRINCIPAL = web.RequestKey("principal", Principal)
+
+Index = Annotated[int, Meta(ge=0, le=2**62)]
+Wait = Annotated[Duration, Meta(description="Long-poll for at most this many seconds.")]
+ValueT = TypeVar("ValueT")
+
+
+class Endpoint(web.AbstractRouteDef):
+    """The first parameter of `function` is its context, and `body` is the JSON body. Any other parameter
+    comes from the path if the path names it, and otherwise from the query.
+
+    `serve` answers a request whose token has `role`. By default, the context is the request.
+    """
+
+    def __init__(
+        self,
+        method: str,
+        path: str,
+        role: Role,
+        function: Callable[..., Awaitable[object]],
+        serve: Callable[["Endpoint", web.Request], Awaitable[web.Response]] | None = None,
+        max_body_bytes: int = MAX_BODY_BYTES,
+    ) -> None:
+        self.method, self.path, self.role, self.function = method, path, role, function
+        self.max_body_bytes = max_body_bytes
+        self._serve = serve or Endpoint.call_function
+        self.types = get_type_hints(function, include_extras=True)
+        self.path_names = re.findall(r"\{(\w+)\}", path)
+        parameters = list(inspect.signature(function).parameters.values())[1:]
+        self.parameters = [parameter for parameter in parameters if parameter.name != "body"]
+
+    def register(self, router: web.UrlDispatcher) -> list[web.AbstractRoute]:
+        return web.route(self.method, self.path, self._handle_request).register(router)
+
+    async def _handle_request(self, request: web.Request) -> web.Response:
+        require_role(get_principal(request), self.role)
+        if (byte_count := request.content_length or 0) > self.max_body_bytes:
+            raise TooLargeError(
+                f"the request body has {byte_count} bytes, above the limit of {self.max_body_bytes}; split it"
+            )
+        if self.max_body_bytes != MAX_BODY_BYTES:
+            request = request.clone(client_max_size=self.max_body_bytes)
+        return await self._serve(self, request)
+
+    async def call_function(self, request: web.Request, context: object = None) -> web.Response:
+        arguments = {}
+        for parameter in self.parameters:
+            name = parameter.name
+            if text := request.match_info.get(name) or request.query.get(name):
+                arguments[name] = _convert_parameter(name, text, self.types[name])
+            elif parameter.default is inspect.Parameter.empty:
+                raise InvalidInputError(f"the query parameter {name} is required")
+        if "wait" in arguments:
+            arguments["wait"] = min(arguments["wait"], MAX_WAIT_S)
+        if "body" in self.types:
+            arguments["body"] = await read_body(request, self.types["body"])
+        return create_response(await self.function(request if context is None else context, **arguments))
+
+
+def get_principal(request: web.Request) -> Principal:
+    return request[PRINCIPAL]
+
+
+async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
+    """Decode the JSON body. An empty body is an empty object."""
+    body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+    try:
+        try:
+            return msgspec.json.decode(body, type=body_type)
+        except msgspec.ValidationError as error:
+            document = msgspec.json.decode(body) if len(body) <= MAX_QUOTED_BODY_BYTES else msgspec.UNSET
+            raise InvalidInputError(describe_validation_error(error, document, body_type)) from None
+    except RecursionError:
+        raise InvalidInputError("the request body is nested deeper than any field's type") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"the request body is not valid JSON: {error}") from None
+
+
+def _convert_parameter(name: str, text: str, value_type: Any) -> Any:
+    try:
+        return msgspec.convert(text, value_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(describe_validation_error(error, text, value_type, name)) from None
+
+
+def create_response(value: object, status: int = 200) -> web.Response:
+    """Return `bytes` as they are, and any other value as JSON."""
+    if isinstance(value, bytes):
+        return web.Response(body=value, status=status, content_type="application/octet-stream")
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

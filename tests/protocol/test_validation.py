@@ -1,0 +1,44 @@
+import msgspec
+import pytest
+
+from nodelease.protocol.tasks import Submission
+from nodelease.protocol.tokens import TokenSpec
+from nodelease.protocol.validation import describe_validation_error
+
+TOKEN = {"sha256": "0" * 64, "user": "alice", "role": "user"}
+
+
+def describe_error(document, document_type):
+    with pytest.raises(msgspec.ValidationError) as error:
+        msgspec.json.decode(msgspec.json.encode(document), type=document_type)
+    return describe_validation_error(error.value, document, document_type)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"estimate_s": 0}, "tasks[0].estimate_s=0 must be greater than 0"),
+        ({"slots": 2**21}, "tasks[0].slots=2097152 must be at most 1048576"),
+        ({"slots": "2"}, "tasks[0].slots='2' must be an integer"),
+        ({"key": 1}, "tasks[0].key=1 must be a string or null"),
+        ({"array": [[1, 2]]}, "tasks[0].array[0]=[1, 2] must have exactly 3 items"),
+        ({"environment": {"A": 1}}, "each value of tasks[0].environment={'A': 1} must be a string"),
+        ({"worker_request": "?"}, "tasks[0].worker_request='?' must be a base64 string"),
+        ({"slot": "secret"}, "'tasks[0].slot' is not a known key; did you mean slots?"),
+    ],
+)
+def test_error_of_a_task_names_the_field_and_value(fields, expected):
+    assert describe_error({"key": "a", "tasks": [{"command": ["true"]} | fields]}, Submission) == expected
+
+
+@pytest.mark.parametrize(
+    ("document", "expected"),
+    [
+        ({}, "sha256 is required"),
+        ([], "the document=[] must be a mapping"),
+        (TOKEN | {"sha256": "a"}, "sha256='a' must match [0-9a-f]{64}"),
+        (TOKEN | {"role": "root"}, "role='root' must be one of admin, urgent, user, viewer"),
+    ],
+)
+def test_error_of_a_token_names_the_field_and_value(document, expected):
+    assert describe_error(document, TokenSpec) == expected
