@@ -34,7 +34,7 @@ def test_only_unconfirmed_outcomes_survive_and_cells_are_reused(tmp_path, restar
     spool, records = restart_spool()
     assert records == [("q", create_outcome(7)), ("q", create_outcome(500))]
     spool.add_outcome("other", create_outcome(7, epoch=6))
-    assert spool.read_outcomes(6) == [create_outcome(7, epoch=6)]
+    assert spool.read_outcomes(6, lambda _: True) == [create_outcome(7, epoch=6)]
     assert restart_spool()[1] == [*records, ("other", create_outcome(7, epoch=6))]
     assert (tmp_path / "spool" / "outcomes").stat().st_size <= 3 * CELL_BYTES
 

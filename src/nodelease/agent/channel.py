@@ -64,9 +64,10 @@ class Channel:
     def receive(self) -> list[Any]:
         """Return every complete message that has arrived."""
         try:
-            while data := self.socket.recv(_RECEIVE_BYTES):
+            while len(data := self.socket.recv(_RECEIVE_BYTES)) == _RECEIVE_BYTES:
                 self._received += data
-            self.is_at_end = True
+            self._received += data
+            self.is_at_end = not data
         except BlockingIOError:
             pass
         except ConnectionError:

@@ -28,6 +28,7 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.output import OutputCapture, OutputDirectory, create_log_file
+from nodelease.agent.process_table import ProcessTable, send_signal
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags, set_attempt_tag
 from nodelease.agent.spool import Spool, write_outcome
 from nodelease.agent.workers import Worker, WorkerPool
@@ -35,6 +36,8 @@ from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputC
 from nodelease.protocol.clock import read_clock_s
 
 EXEC_FAILURE_EXIT_CODE = 127
+# The outcomes of a close are sent together, unless a process takes longer than this to die.
+CLOSE_BATCH_S = 0.25
 
 _logger = logging.getLogger(__name__)
 
@@ -48,7 +51,8 @@ class _Attempt:
     pid: int = 0
     worker: Worker | None = None  # Set while its answer is awaited.
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
-    pipes: list[int] = field(default_factory=list)
+    # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
+    pipes: list[tuple[int, int]] = field(default_factory=list)
     signal_kind: OutcomeKind | None = None  # Set by a signal that it can handle.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
@@ -82,7 +86,7 @@ def run_init(
     # A container runtime that masks parts of /proc forbids the mount. The host's /proc then stays visible.
     with contextlib.suppress(PermissionError):
         linux.mount_private_proc()
-    _list_children()  # Fails now, and not after a launch, on a kernel without CONFIG_PROC_CHILDREN.
+    process_table = ProcessTable()
     keeper_socket.send(b"\0")  # Ready.
     if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
         return
@@ -93,58 +97,23 @@ def run_init(
         if channel.is_at_end:
             return
         poller.poll()
-    init = _Init(channel, commands[0], spool, output_directory)
+    init = _Init(channel, commands[0], process_table, spool, output_directory)
     bind_to_keeper(keeper_socket)
     init.run(commands[1:])
 
 
-def _list_children() -> list[int]:
-    """Return pids as /proc numbers them."""
-    with open("/proc/thread-self/children", "rb") as file:
-        return [int(pid) for pid in file.read().split()]
-
-
-def _is_proc_private() -> bool:
-    return os.readlink("/proc/self") == "1"
-
-
-def _list_other_pids() -> set[int]:
-    return {int(name) for name in os.listdir("/proc") if name.isdecimal()} - {1}
-
-
-def _read_local_pid(proc_pid: int) -> int:
-    """Return the pid in this namespace of a child that /proc numbers `proc_pid`."""
-    if _is_proc_private():
-        return proc_pid
-    with open(f"/proc/{proc_pid}/status", "rb") as file:
-        return int(file.read().partition(b"\nNSpid:")[2].partition(b"\n")[0].split()[-1])
-
-
-def _send_signal(pid: int, signal_number: int) -> None:
-    with contextlib.suppress(OSError):
-        os.kill(pid, signal_number)
-
-
-def _kill_all_processes() -> None:
-    """Send SIGKILL to every other process of this namespace.
-
-    kill(-1) scans all processes of the machine under a lock that blocks each fork and exit, so it is used
-    only when processes fork during the listing. See journal/handoff-latency.md.
-    """
-    with contextlib.suppress(OSError):
-        if _is_proc_private():
-            pids = _list_other_pids()
-            for pid in pids:
-                _send_signal(pid, signal.SIGKILL)
-            if _list_other_pids() <= pids:
-                return
-    _send_signal(-1, signal.SIGKILL)
-
-
 class _Init:
-    def __init__(self, channel: Channel, grant: OpenContainment, spool: Spool, output_directory: str) -> None:
+    def __init__(
+        self,
+        channel: Channel,
+        grant: OpenContainment,
+        process_table: ProcessTable,
+        spool: Spool,
+        output_directory: str,
+    ) -> None:
         self._channel = channel
         self._grant = grant
+        self._process_table = process_table
         self._account = Account(grant.user)
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
         self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
@@ -152,8 +121,9 @@ class _Init:
         self._captures: dict[int, OutputCapture] = {}  # By pipe.
         self._workers = WorkerPool(self._account)
         self._worker_attempts: dict[int, _Attempt] = {}  # By the descriptor of the worker's socket.
-        self._is_closing = False
+        self._closed_at_s: float | None = None
         self._poller = select.poll()
+        self._channel_events = 0
         self._spool_descriptor: int | None = None
         self._rank_output_descriptor: int | None = None
         self._output_directory = OutputDirectory(
@@ -171,24 +141,32 @@ class _Init:
             for command in commands:
                 self._apply_command(command)
             commands = []
-            self._reap_children()
             self._finish_attempts()
-            is_flushed = self._channel.flush()
-            if self._is_closing and not self._running and not self._ending:
+            if self._closed_at_s is not None and not self._running and not self._ending:
+                self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
-            self._poller.register(self._channel.socket, select.POLLIN | (0 if is_flushed else select.POLLOUT))
-            answered_attempts = []
-            for descriptor, events in self._poller.poll():
+            answered_attempts, has_child_signal = [], False
+            for descriptor, _ in self._flush_and_poll():
                 if descriptor == wakeup_reader:
-                    os.read(wakeup_reader, 4096)
+                    has_child_signal = bool(os.read(wakeup_reader, 4096))
                 elif descriptor in self._worker_attempts:
                     answered_attempts.append(self._worker_attempts[descriptor])
                 elif descriptor not in self._captures:
                     commands = self._channel.receive()
-                elif not self._captures[descriptor].read_pipe(descriptor) and events & select.POLLHUP:
-                    self._poller.unregister(descriptor)
+                else:
+                    self._captures[descriptor].read_pipe(descriptor)
             for attempt in answered_attempts:
                 self._receive_answer(attempt)
+            if has_child_signal:
+                self._reap_children()
+
+    def _flush_and_poll(self) -> list[tuple[int, int]]:
+        hold_s = 0.0 if self._closed_at_s is None else self._closed_at_s + CLOSE_BATCH_S - read_clock_s()
+        events = select.POLLIN if hold_s > 0 or self._channel.flush() else select.POLLIN | select.POLLOUT
+        if events != self._channel_events:
+            self._channel_events = events
+            self._poller.register(self._channel.socket, events)
+        return self._poller.poll(1000 * hold_s if hold_s > 0 else None)
 
     def _open_files(self, spool: Spool) -> None:
         """Open, while still privileged, what the owner's account could not create. No failure is fatal."""
@@ -221,12 +199,12 @@ class _Init:
                 self._reap_children()
                 for attempt in self._running.values():
                     attempt.signal_kind = attempt.kill_kind or "reclaimed"
-                _send_signal(-1, command.signal_number)
+                send_signal(-1, command.signal_number)
             case CloseContainment():
-                self._is_closing = True
+                self._closed_at_s = self._closed_at_s or read_clock_s()
                 for attempt in self._running.values():
                     self._kill_main_process(attempt, command.kind)
-                _kill_all_processes()
+                self._process_table.kill_all_processes()
             case ReadAttemptOutput():
                 self._channel.enqueue(OutputChunk(command.request_id, self._read_output(command)))
             case OpenContainment():
@@ -259,8 +237,6 @@ class _Init:
                     os.write(writers[-1], notice.encode(errors="replace"))
             attempt.exit_code = EXEC_FAILURE_EXIT_CODE
             self._ending.append(attempt)
-        for writer in writers:
-            os.close(writer)
         if start.start_by_s is not None:
             self._channel.enqueue(RankStarted(True))
 
@@ -292,12 +268,12 @@ class _Init:
                     self._rank_output_descriptor = create_log_file(self._grant.rank_output_path)
                 except OSError:
                     self._rank_output_descriptor = os.open(os.devnull, os.O_WRONLY)
-            return os.dup(self._rank_output_descriptor)
+            return self._rank_output_descriptor
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
         file_name = f"{attempt.attempt_id.task_id}.{attempt.attempt_id.attempt}.{stream}"
         self._captures[reader] = attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
-        attempt.pipes.append(reader)
+        attempt.pipes.append((reader, writer))
         self._poller.register(reader, select.POLLIN)
         return writer
 
@@ -309,7 +285,7 @@ class _Init:
 
     def _kill_main_process(self, attempt: _Attempt, kind: OutcomeKind) -> None:
         attempt.kill_kind = attempt.kill_kind or kind
-        _send_signal(attempt.pid, signal.SIGKILL)
+        send_signal(attempt.pid, signal.SIGKILL)
 
     def _reap_children(self) -> None:
         with contextlib.suppress(ChildProcessError):
@@ -321,7 +297,7 @@ class _Init:
                     attempt.exit_code = os.waitstatus_to_exitcode(child[1])
                     attempt.duration_s = read_clock_s() - attempt.started_at_s
                     self._ending.append(attempt)
-                    _send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
+                    send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
 
     def _kill_orphans(self) -> set[int | None]:
         """Kill each adopted process that belongs to no running attempt, and return their attempt tags.
@@ -330,16 +306,13 @@ class _Init:
         children ours, and its SIGCHLD brings the next pass.
         """
         orphan_tags: set[int | None] = set()
-        children = _list_children()
-        if len(children) > len(self._running):
-            running_tags = {attempt.tag for attempt in self._running.values()}
-            for proc_pid in children:
-                pid = _read_local_pid(proc_pid)
-                if pid not in self._running and pid not in self._workers.idle_workers:
-                    tag = tags[0] if (tags := read_tags(proc_pid)) is not None else None
-                    if tag not in running_tags:
-                        orphan_tags.add(tag)
-                        _send_signal(pid, signal.SIGKILL)
+        running_tags = {attempt.tag for attempt in self._running.values()}
+        known_pids = self._running.keys() | self._workers.idle_workers.keys()
+        for pid, proc_pid in self._process_table.list_unknown_children(known_pids):
+            tag = tags[0] if (tags := read_tags(proc_pid)) is not None else None
+            if tag not in running_tags:
+                orphan_tags.add(tag)
+                send_signal(pid, signal.SIGKILL)
         return orphan_tags
 
     def _finish_attempts(self) -> None:
@@ -354,13 +327,13 @@ class _Init:
             self._publish_outcome(attempt)
 
     def _publish_outcome(self, attempt: _Attempt) -> None:
-        for pipe in attempt.pipes:
-            capture = self._captures.pop(pipe)
-            while capture.read_pipe(pipe):
+        for reader, writer in attempt.pipes:
+            os.close(writer)
+            capture = self._captures.pop(reader)
+            while capture.read_pipe(reader):
                 pass
-            with contextlib.suppress(KeyError):
-                self._poller.unregister(pipe)
-            os.close(pipe)
+            self._poller.unregister(reader)
+            os.close(reader)
         outputs = {stream: capture.finish() for stream, capture in attempt.captures.items()}
         outcome = Outcome(
             attempt.attempt_id,

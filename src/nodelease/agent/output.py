@@ -37,7 +37,8 @@ class OutputCapture:
             data = os.read(pipe_descriptor, _PIPE_READ_BYTES)
         except BlockingIOError:
             return False
-        self.append(data)
+        if data:
+            self.append(data)
         return bool(data)
 
     def append(self, data: bytes) -> None:
@@ -63,6 +64,8 @@ class OutputCapture:
 
     def finish(self) -> Output | None:
         """Return the output. If its file could not be written, return its beginning and the cause."""
+        if self._file_descriptor is None and self._error is None:
+            return Output(inline=self._inline) if self._inline else None
         path = os.path.join(self._directory.path, self._file_name)
         if self._file_descriptor is not None:
             try:
@@ -75,9 +78,7 @@ class OutputCapture:
         if self._error is not None:
             notice = f"\nnodelease: output truncated; cannot write {path}: {self._error.strerror}\n"
             return Output(inline=self._inline + notice.encode())
-        if self._file_descriptor is not None:
-            return Output(path=path)
-        return Output(inline=self._inline) if self._inline else None
+        return Output(path=path)
 
     def _create_file(self) -> int:
         flags = os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW

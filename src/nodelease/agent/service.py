@@ -6,6 +6,7 @@ import logging
 import math
 import random
 import uuid
+from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
@@ -176,7 +177,8 @@ class AgentService:
         self._containment = self._grant = None
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
-        self._apply_outcomes(self._spool.read_outcomes(grant.epoch))
+        is_running = partial(self._fence.is_running, grant.queue_id)
+        self._apply_outcomes(self._spool.read_outcomes(grant.epoch, is_running))
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
 
     def _apply_effects(self, effects: list[Effect]) -> None:

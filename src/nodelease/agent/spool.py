@@ -10,7 +10,7 @@ import logging
 import os
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -100,9 +100,10 @@ class Spool:
         offset = self.reserve_cell(outcome.epoch, outcome.attempt_id)
         return write_outcome(self._descriptor, offset, queue_id, outcome)
 
-    def read_outcomes(self, epoch: int) -> list[Outcome]:
-        """Return the unconfirmed outcomes of `epoch`, whose init must have exited."""
-        records = (self._read_cell(offset) for key, offset in self._offsets.items() if key[0] == epoch)
+    def read_outcomes(self, epoch: int, is_selected: Callable[[AttemptId], bool]) -> list[Outcome]:
+        """Return the outcomes of the selected attempts of `epoch`, whose init must have exited."""
+        offsets = (offset for key, offset in self._offsets.items() if key[0] == epoch and is_selected(key[1]))
+        records = map(self._read_cell, offsets)
         return [record[1] for record in records if record is not None and record[1].epoch == epoch]
 
     def delete_outcome(self, outcome: Outcome) -> None:
