@@ -69,6 +69,7 @@ LOAN = create_grant(is_loan=True, lease_until_s=1000.0)
 RANK_GRANT = create_grant(lease_until_s=None, queue_id="", rank_command=RankCommand(COMMAND, 10.0, "/log"))
 REVOKE = Revoke(6, 0.0, 0.0)
 GRACEFUL_REVOKE = Revoke(6, 5.0, 10.0)
+LONG_REVOKE = Revoke(6, 0.0, 60.0)
 EXITED = Outcome(TASK, 5, "exited", 0, 1.0)
 
 
@@ -228,6 +229,22 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
     "signal_once": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER, GRACEFUL_REVOKE], []),
     "kill": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 10.0, TIMER], [CloseContainment("reclaimed")]),
     "revoke_never_postpones": ([GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(7, 20.0, 25.0)], []),
+    "renewal_during_notice": (
+        [GRANT, LAUNCH, LONG_REVOKE, RenewLease(create_authority(2), 50.0)],
+        [LeaseExtended(5, 0.0), SetKillTimer(50.0)],
+    ),
+    "renewal_never_postpones_kill": (
+        [GRANT, LAUNCH, LONG_REVOKE, TIMER, RenewLease(create_authority(2), 90.0), 60.0, TIMER],
+        [CloseContainment("reclaimed")],
+    ),
+    "renewal_after_kill": (
+        [GRANT, LAUNCH, REVOKE, RenewLease(create_authority(2), 50.0)],
+        [Rejected(5, 2, "epoch")],
+    ),
+    "renewal_during_notice_by_replaced_incarnation": (
+        [GRANT, LAUNCH, LONG_REVOKE, create_attach(incarnation=3), RenewLease(create_authority(2), 50.0)],
+        [Rejected(5, 2, "incarnation")],
+    ),
     "revoke_advances": (
         [GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(6, 0.0, 1.0, 10)],
         [SignalProcesses(10), SetKillTimer(3.0)],

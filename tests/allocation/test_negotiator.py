@@ -3,7 +3,7 @@ from dataclasses import dataclass, field
 import pytest
 
 from nodelease.allocation.negotiator import Negotiator
-from nodelease.allocation.workload import Progress, compute_loss_slot_s
+from nodelease.allocation.workload import Progress
 from nodelease.config import Policy, Timeouts
 from nodelease.protocol.allocation import (
     Accept,
@@ -152,9 +152,21 @@ def test_new_leader_gets_every_cost():
     assert [cost.node for cost in advance(negotiator, 1.1, Renew)[0].costs] == ["a", "b"]
 
 
+WASTE_CASES = {  # Test ID: (now_s, kill_time_s, notice_s, refill_s, expected_slot_s)
+    "both_killed": (10, 11, 0, 0, 10 + 6),
+    "one_ends_and_its_slot_idles": (10, 19, 0, 0, 7 + 14),
+    "end_after_the_signal": (10, 13, 2, 0, 12 + 8),
+    "overdue_attempt_is_killed": (13, 19, 0, 0, 18 + 14),
+    "slot_is_refilled_twice": (10, 19, 0, 3, 1 + 14),
+    "refill_ends_before_the_signal": (10, 19, 2, 3, 4 + 14),
+}
+
+
 @pytest.mark.parametrize(
-    ("now_s", "kill_time_s", "expected_slot_s"), [(10, 11, 19), (10, 13, 11), (13, 13, 23)]
+    ("now_s", "kill_time_s", "notice_s", "refill_s", "expected_slot_s"), WASTE_CASES.values(), ids=WASTE_CASES
 )
-def test_loss_excludes_attempts_that_end_before_the_kill(now_s, kill_time_s, expected_slot_s):
-    cost = NodeCost("a", 2, start_time_sum_s=1 + 5, penalty_s=3, expected_ends=[(1, 12, 1)])
-    assert compute_loss_slot_s(cost, now_s, kill_time_s) == expected_slot_s
+def test_waste_is_killed_and_idle_slot_time(now_s, kill_time_s, notice_s, refill_s, expected_slot_s):
+    cost = NodeCost(
+        "a", 2, start_time_sum_s=1 + 5, penalty_s=3, expected_ends=[(1, 12, 1)], refill_s=refill_s
+    )
+    assert cost.estimate_waste(now_s, kill_time_s, notice_s) == expected_slot_s

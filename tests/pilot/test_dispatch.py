@@ -193,7 +193,7 @@ def test_node_leases_are_renewed_until_the_outage_limit():
 
 def test_reclaimed_node_is_released_when_it_has_drained():
     world = start_world(create_task(2, 100), node_count=1)
-    world.reclaim("n0", 30)
+    world.reclaim("n0", 30, is_drained=True)
     world.run_for(2)
     assert [release.reason for release in world.list_messages(Release)] == ["drained"]
     assert (len(world.starts), world.queue.killed_slot_s) == (2, 0)

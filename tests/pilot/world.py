@@ -183,8 +183,10 @@ class World:
             node.send(Grant(epoch, 1, node.boot_id, "p", "u", end_s, is_loan, lease_until_s, "queue", b"key"))
         self.publish_allocation()
 
-    def reclaim(self, name, grace_s):
-        self.grants[name] = msgspec.structs.replace(self.grants[name], reclaim_time_s=self.now_s + grace_s)
+    def reclaim(self, name, grace_s, *, is_drained=False):
+        self.grants[name] = msgspec.structs.replace(
+            self.grants[name], reclaim_time_s=self.now_s + grace_s, is_drained=is_drained
+        )
         self.publish_allocation()
 
     def revoke(self, name):

@@ -124,8 +124,8 @@ class Fence:
     def handle_scheduler_message(self, message: SchedulerToAgent, now_s: float) -> list[Effect]:
         self._apply_deadlines(now_s)
         if isinstance(message, RenewNode):
-            if message.epoch == self.epoch:
-                self._renew_lease(message.lease_until_s)
+            if (ownership := self._get_current_ownership(message.epoch)) and ownership.is_active:
+                ownership.lease_until_s = max(ownership.lease_until_s, message.lease_until_s)
             return self._finish_step(now_s)
         if isinstance(message, Grant):
             self._apply_grant(message, now_s)
@@ -220,6 +220,13 @@ class Fence:
         ownership = self._ownership
         return ownership if ownership is not None and epoch == ownership.grant.epoch == self.epoch else None
 
+    def _get_pilot_ownership(self, epoch: int) -> Ownership | None:
+        """Return the ownership of `epoch` if it is current, or revoked and within its notice period."""
+        ownership = self._get_occupant()
+        if ownership is not None and ownership.grant.epoch == epoch and ownership.close_kind is None:
+            return ownership
+        return self._get_current_ownership(epoch)
+
     def _apply_grant(self, grant: Grant, now_s: float) -> None:
         if grant.boot_id != self._boot_id:
             return
@@ -260,16 +267,12 @@ class Fence:
             if revoke.signal_at_s < min(revoke.kill_at_s, ownership.signal_at_s):
                 ownership.signal_at_s, ownership.signal_number = revoke.signal_at_s, revoke.signal_number
 
-    def _renew_lease(self, lease_until_s: float) -> None:
-        if self._ownership is not None and self._ownership.is_active:
-            self._ownership.lease_until_s = max(self._ownership.lease_until_s, lease_until_s)
-
     def _attach(self, peer: Hashable, attach: Attach, now_s: float) -> None:
         epoch = attach.authority.epoch
         if epoch > self.epoch:
             self._early_attaches[peer, epoch] = attach
             return
-        if (ownership := self._get_current_ownership(epoch)) is not None:
+        if (ownership := self._get_pilot_ownership(epoch)) is not None:
             is_other_queue = attach.queue_id != ownership.grant.queue_id
             reason = "credential" if is_other_queue else ownership.accept_authority(attach.authority)
             if reason is not None:
@@ -287,16 +290,18 @@ class Fence:
     def _apply_command(
         self, peer: Hashable, command: Launch | Cancel | RenewLease, now_s: float
     ) -> RejectReason | None:
-        ownership = self._get_current_ownership(command.authority.epoch)
+        is_renewal = isinstance(command, RenewLease)
+        get_ownership = self._get_pilot_ownership if is_renewal else self._get_current_ownership
+        ownership = get_ownership(command.authority.epoch)
         if ownership is None:
             return "epoch"
         if (reason := ownership.accept_authority(command.authority)) is not None:
             return reason
-        if not ownership.is_active:
+        if ownership.end_reason is not None:
             return "ended"
         if isinstance(command, RenewLease):
-            self._renew_lease(command.lease_until_s)
-            self._send(peer, LeaseExtended(self.epoch, now_s))
+            ownership.lease_until_s = max(ownership.lease_until_s, command.lease_until_s)
+            self._send(peer, LeaseExtended(command.authority.epoch, now_s))
         elif isinstance(command, Cancel):
             self._kill_attempt(ownership, command.attempt_id, "cancelled")
         elif command.attempt_id not in ownership.running and command.attempt_id not in self._outcomes.get(

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from typing import Literal, assert_never
 
-from nodelease.allocation.workload import Progress, Workload, compute_loss_slot_s
+from nodelease.allocation.workload import Progress, Workload
 from nodelease.config import Policy, Timeouts
 from nodelease.protocol.allocation import (
     Accept,
@@ -191,8 +191,7 @@ class Negotiator:
         for node in sorted(self._reclaimed_nodes - self._evaluated_reclaims):
             reclaim_time_s = self.grants[node].reclaim_time_s
             if reclaim_time_s is not None and reclaim_time_s > cluster_time_s:
-                # An attempt that ends after the signal has not completed.
-                nodes_by_time[max(cluster_time_s, reclaim_time_s - notice_s)].append(node)
+                nodes_by_time[reclaim_time_s].append(node)
         self._evaluated_reclaims |= self._reclaimed_nodes
         if not nodes_by_time:
             return
@@ -205,8 +204,8 @@ class Negotiator:
         replacements: dict[str, str] = {}
         for kill_time_s, nodes in nodes_by_time.items():
             losses = {
-                node: (compute_loss_slot_s(costs[node], cluster_time_s, kill_time_s), node)
-                for node in (*nodes, *candidates)
+                node: (cost.estimate_waste(cluster_time_s, kill_time_s, notice_s) + cost.penalty_s, node)
+                for node, cost in costs.items()
             }
             for (loss, node), (candidate_loss, candidate) in zip(
                 sorted((losses[node] for node in nodes), reverse=True),

@@ -30,13 +30,3 @@ class Workload(Protocol):
     def list_unreachable_nodes(self) -> list[str]: ...
 
     def get_progress(self) -> Progress: ...
-
-
-def compute_loss_slot_s(cost: NodeCost, now_s: float, kill_time_s: float) -> float:
-    """Return the slot-seconds lost by a kill at `kill_time_s`. Both times are cluster time."""
-    saved_slot_s = sum(
-        slots * (kill_time_s - start_time_s)
-        for start_time_s, end_time_s, slots in cost.expected_ends
-        if now_s <= end_time_s <= kill_time_s
-    )
-    return cost.busy_slots * kill_time_s - cost.start_time_sum_s + cost.penalty_s - saved_slot_s

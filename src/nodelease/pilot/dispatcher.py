@@ -266,11 +266,15 @@ class Dispatcher:
 
     def _probe_agent(self, session: Session, now_s: float) -> None:
         """Renew the node lease if that is allowed, and otherwise ask for the state of the session."""
-        timeouts = self._timeouts
-        session.next_probe_s = now_s + timeouts.heartbeat_interval_s
+        session.next_probe_s = now_s + self._timeouts.heartbeat_interval_s
         if session.grant is None or not session.is_accepting:
             self._attach(session)
-        elif now_s < self._lease_renewed_at_s + timeouts.outage_limit_s:
+        else:
+            self._renew_lease(session, now_s)
+
+    def _renew_lease(self, session: Session, now_s: float) -> None:
+        timeouts = self._timeouts
+        if now_s < self._lease_renewed_at_s + timeouts.outage_limit_s:
             self._expect_answer(session)
             lease_until_s = session.agent_clock.convert_time(now_s + timeouts.node_lease_s)
             renewal = RenewLease(self._create_authority(session), lease_until_s)
@@ -291,6 +295,9 @@ class Dispatcher:
         session.is_accepting = message.state == "active"
         if session.is_accepting and session.grant is not None:
             self._probe_agent(session, now_s)  # The node lease may be about to expire, so renew it first.
+        elif message.state == "draining" and message.running:
+            # A notice period can outlast the node lease. `pilot_stop_active_s` covers this one renewal.
+            self._renew_lease(session, now_s)
         missing_ids = set(session.attempts)
         for attempt_id, started_at_s in message.running:
             task = self._locate_attempt(session, attempt_id, now_s)

@@ -48,12 +48,10 @@ class Placement:
             return False
         if grant.reclaim_time_s is None:
             return True
-        # On a reclaimed node, a launch only fills a slot that would idle until the node is empty anyway.
-        return (
-            is_reliable
-            and end_s + clock_offset_s <= grant.reclaim_time_s - self.notice_s
-            and end_s <= self._predict_empty_time_s(session)
-        )
+        if end_s + clock_offset_s > grant.reclaim_time_s - self.notice_s:
+            return False
+        # A handoff waits for its last node, so a slot would idle until the signal. A drain ends earlier.
+        return not grant.is_drained or (is_reliable and end_s <= self._predict_empty_time_s(session))
 
     def _predict_empty_time_s(self, session: Session) -> float:
         empty_time_s = -math.inf

@@ -14,6 +14,7 @@ class TaskWorkload:
         self._dispatcher = dispatcher
         self._queue = dispatcher.queue
         self._read_clock_s = read_clock_s
+        self._refill_s = 0.0
 
     def get_node_demand(self, max_duration_s: float) -> int:
         queue = self._queue
@@ -52,11 +53,18 @@ class TaskWorkload:
             duration_s, is_reliable = self._queue.predict_duration(task.id)
             if is_reliable:
                 expected_ends.append((start_time_s, start_time_s + duration_s, slots))
-        return NodeCost(node, session.used_slots, start_time_sum_s, penalty_s, expected_ends)
+        return NodeCost(node, session.used_slots, start_time_sum_s, penalty_s, expected_ends, self._refill_s)
 
     def take_changed_nodes(self) -> set[str]:
+        self._refill_s = self._predict_refill_s()
         nodes, self._dispatcher.changed_nodes = self._dispatcher.changed_nodes, set()
         return nodes
+
+    def _predict_refill_s(self) -> float:
+        predictions = (
+            self._queue.predict_duration(r[2]) for r, _ in self._dispatcher.window.list_candidates()
+        )
+        return min((duration_s for duration_s, is_reliable in predictions if is_reliable), default=0.0)
 
     def list_unreachable_nodes(self) -> list[str]:
         return self._dispatcher.list_unreachable_nodes()

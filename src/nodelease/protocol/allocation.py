@@ -4,6 +4,7 @@ A pilot repeats `Accept` until its `OfferOutcome` arrives, and `Release` until t
 `Allocation`. All of them are idempotent.
 """
 
+import math
 from typing import Literal
 
 from nodelease.protocol.message import LeaderAnnouncement, Message, Part
@@ -35,6 +36,21 @@ class NodeCost(Part, frozen=True):
     penalty_s: float = 0.0  # Slot-seconds added for work that these tasks lost to earlier reclaims.
     # (start time, expected end time, slots) of each attempt whose end can be estimated.
     expected_ends: list[tuple[float, float, int]] = []
+    refill_s: float = 0.0  # The duration of the shortest task that could fill a draining slot; 0 if none.
+
+    def estimate_waste(self, now_s: float, kill_time_s: float, notice_s: float) -> float:
+        """Return the slot-seconds that are killed or idle if the node drains from now until `kill_time_s`.
+
+        It excludes `penalty_s`, which only ranks nodes.
+        """
+        waste_slot_s = self.busy_slots * kill_time_s - self.start_time_sum_s
+        signal_time_s = kill_time_s - notice_s  # An attempt that ends after the signal has not completed.
+        if signal_time_s > now_s:
+            for start_time_s, end_time_s, slots in self.expected_ends:
+                if now_s < end_time_s <= signal_time_s:
+                    idle_s = (signal_time_s - end_time_s) % (self.refill_s or math.inf)
+                    waste_slot_s -= slots * (signal_time_s - idle_s - start_time_s)
+        return max(waste_slot_s, 0.0)
 
 
 class Renew(Message):
@@ -82,6 +98,7 @@ class NodeGrant(Part, frozen=True):
     # The scheduler takes a `Propose` until then.
     reclaim_time_s: float | None = None
     is_reachable: bool = True  # From the scheduler.
+    is_drained: bool = False  # Reclaimed by an administrator, who waits for this node alone.
 
 
 class Offer(Part, frozen=True):

@@ -31,9 +31,9 @@ class AttemptId(Part, frozen=True):
 class Attach(Message):
     """Opens a session for one epoch, current or past, and is answered by `Attached`.
 
-    For the current epoch it raises the node's incarnation and sequence number, so that no earlier command
-    applies after it. For a future epoch, the answer waits until the node has reached that epoch. For a
-    past epoch, the credential is not checked, and the session only delivers outcomes.
+    Until the epoch's SIGKILL it raises the node's incarnation and sequence number, so that no earlier
+    command applies after it. For a future epoch, the answer waits until the node has reached that epoch. For
+    a past epoch, the credential is not checked, and the session only delivers outcomes.
     """
 
     queue_id: str
@@ -57,7 +57,7 @@ class Cancel(Message):
 
 
 class RenewLease(Message):
-    """Answered by `LeaseExtended` or `Rejected`."""
+    """Answered by `LeaseExtended` or `Rejected`. A revoked epoch takes it until its SIGKILL, which stays."""
 
     authority: Authority
     lease_until_s: float

@@ -178,7 +178,7 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
     for node in selection.nodes:
         if node not in selection.ending_nodes and (pilot := ledger.get_pilot_of(node)):
             counts[pilot.name] = counts.get(pilot.name, 0) + 1
-    ready_time_s = max([selection.kill_time_s, *(node.record.end_time_s for node in selection.ending_nodes)])
+    ready_time_s = max([selection.ready_time_s, *(node.record.end_time_s for node in selection.ending_nodes)])
     is_feasible = len(selection.nodes) >= claim.min_node_count
     return UrgentEstimate(
         is_feasible,

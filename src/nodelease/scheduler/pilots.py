@@ -21,7 +21,7 @@ from nodelease.scheduler.incarnations import end_incarnation, set_lease_timer, s
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import PilotRecord
 from nodelease.scheduler.runs import validate_node_count
-from nodelease.scheduler.victims import select_victims
+from nodelease.scheduler.victims import compute_kill_time, select_victims
 
 ACTIVE_STATES = ("queued", "starting", "running")
 MIN_OPEN_DURATION_S = 30.0  # An ended pilot's process stays at least this long after a client asks for it.
@@ -176,10 +176,10 @@ def reclaim_nodes(
         if node.record.loan_id is None and (pilot := ledger.get_pilot_of(node)):
             victims.setdefault(pilot, []).append(node)
     for pilot, pilot_nodes in victims.items():
-        notice_end_s = min(ledger.now_s + pilot.record.spec.notice_s, latest_kill_time_s)
+        time_s = compute_kill_time(ledger.now_s, kill_time_s, latest_kill_time_s, pilot.record.spec.notice_s)
         ledger.record_event("reclaimed", pilot.owner, pilot_nodes, detail=reason)
         for node in pilot_nodes:
-            ledger.reclaim_node(node, pilot, max(kill_time_s, notice_end_s))
+            ledger.reclaim_node(node, pilot, time_s)
     return victims
 
 
@@ -245,6 +245,7 @@ def build_allocation(ledger: Ledger, pilot: Pilot) -> Allocation:
             node.record.loan_id is not None,
             node.record.reclaim_time_s,
             node.problem is None,
+            node.record.drain_reason is not None,
         )
         for node in pilot.nodes.values()
     ]

@@ -1,5 +1,6 @@
 """Which nodes a handoff takes, and when, so that the least work is lost."""
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from operator import itemgetter
@@ -8,33 +9,23 @@ from nodelease.scheduler.entities import Claim, Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 
 GRACE_FRACTIONS = (0.125, 0.25, 0.5, 1.0)  # Of the remaining grace: the kill times that are compared.
+MIN_WAITING_GAIN = 0.1  # A later kill time must save this fraction of the cost.
+SAMPLE_NODE_COUNT = 400  # Kill times are compared on about this many nodes.
+
+Group = tuple[list[Node], int]  # One pilot's candidates, and how many of them it can lose.
 
 
 @dataclass(slots=True)
 class Selection:
     nodes: list[Node]
     kill_time_s: float
+    ready_time_s: float  # The latest SIGKILL: a pilot's notice period can end after `kill_time_s`.
     waste_slot_s: float = 0.0
+    cost_slot_s: float = 0.0  # The waste and the nodes' penalties.
     ending_nodes: set[Node] = field(default_factory=set)  # Not reclaimed: their ownership ends in time.
 
 
-def estimate_waste(node: Node, now_s: float, kill_time_s: float) -> float:
-    """Return the slot-seconds that are killed or idle if `node` drains from now until `kill_time_s`."""
-    cost = node.cost
-    if cost is None:
-        return 0.0
-    waste_slot_s = cost.busy_slots * kill_time_s - cost.start_time_sum_s + cost.penalty_s
-    signal_time_s = kill_time_s - node.notice_s  # An attempt that ends after the signal has not completed.
-    if signal_time_s > now_s:
-        for start_time_s, end_time_s, slots in cost.expected_ends:
-            if now_s < end_time_s <= signal_time_s:
-                waste_slot_s -= slots * (end_time_s - start_time_s)
-    return max(waste_slot_s, 0.0)
-
-
-def list_reclaimable_nodes(
-    ledger: Ledger, *, is_urgent: bool, promised: Collection[str] = ()
-) -> list[tuple[list[Node], int]]:
+def list_reclaimable_nodes(ledger: Ledger, *, is_urgent: bool, promised: Collection[str] = ()) -> list[Group]:
     """Return each pilot's reclaimable nodes, and how many of them it can lose.
 
     An urgent request shrinks a pilot to its `min_nodes`, and anything else to its `nodes`. Nodes in
@@ -52,22 +43,59 @@ def list_reclaimable_nodes(
 
 
 def select_victims(
-    groups: list[tuple[list[Node], int]], count: int, now_s: float, earliest_s: float, latest_s: float
+    groups: list[Group], count: int, now_s: float, earliest_s: float, latest_s: float
 ) -> Selection:
-    """Choose at most `count` nodes of `groups`, and the kill time with the least waste."""
+    """Choose at most `count` nodes of `groups`, and a kill time from `earliest_s` to `latest_s`.
 
-    def select_at(kill_time_s: float) -> Selection:
-        candidates: list[tuple[float, Node]] = []
-        for nodes, allowance in groups:
-            costs = [(estimate_waste(node, now_s, kill_time_s), node) for node in nodes]
-            candidates += costs if allowance >= len(costs) else sorted(costs, key=itemgetter(0))[:allowance]
-        chosen = sorted(candidates, key=itemgetter(0))[:count]
-        return Selection([node for _, node in chosen], kill_time_s, sum(waste for waste, _ in chosen))
+    It makes at most two passes over all nodes, because an urgent request waits for it.
+    """
+    selection = _select_at(groups, count, now_s, earliest_s, latest_s)
+    if latest_s <= earliest_s or not selection.cost_slot_s:
+        return selection
+    stride = math.ceil(sum(len(nodes) for nodes, _ in groups) / SAMPLE_NODE_COUNT)
+    sample = [(nodes[::stride], math.ceil(allowance / stride)) for nodes, allowance in groups]
+    sample_count = math.ceil(count / stride)
+    best = _select_at(sample, sample_count, now_s, earliest_s, latest_s)
+    for fraction in GRACE_FRACTIONS:
+        kill_time_s = earliest_s + fraction * (latest_s - earliest_s)
+        best = _prefer_earlier(best, _select_at(sample, sample_count, now_s, kill_time_s, latest_s))
+    if best.kill_time_s == earliest_s:
+        return selection
+    return _prefer_earlier(selection, _select_at(groups, count, now_s, best.kill_time_s, latest_s))
 
-    kill_times_s = [earliest_s]
-    if latest_s > earliest_s and any(n.cost and n.cost.expected_ends for nodes, _ in groups for n in nodes):
-        kill_times_s += [earliest_s + fraction * (latest_s - earliest_s) for fraction in GRACE_FRACTIONS]
-    return min(map(select_at, kill_times_s), key=lambda selection: selection.waste_slot_s)
+
+def _prefer_earlier(earlier: Selection, later: Selection) -> Selection:
+    return later if later.cost_slot_s < (1 - MIN_WAITING_GAIN) * earlier.cost_slot_s else earlier
+
+
+def compute_kill_time(now_s: float, kill_time_s: float, latest_s: float, notice_s: float) -> float:
+    """Return `kill_time_s`, postponed by a pilot's notice period up to `latest_s`."""
+    return max(kill_time_s, min(now_s + notice_s, latest_s))
+
+
+def _select_at(
+    groups: list[Group], count: int, now_s: float, kill_time_s: float, latest_s: float
+) -> Selection:
+    candidates: list[tuple[float, Node, float]] = []  # (cost, node, time of its SIGKILL)
+    for nodes, allowance in groups:
+        notice_s = next((node.notice_s for node in nodes if node.cost), 0.0)
+        time_s = compute_kill_time(now_s, kill_time_s, latest_s, notice_s)
+        costs = [
+            (cost.estimate_waste(now_s, time_s, notice_s) + cost.penalty_s, node, time_s)
+            if (cost := node.cost)
+            else (0.0, node, kill_time_s)
+            for node in nodes
+        ]
+        candidates += costs if allowance >= len(costs) else sorted(costs, key=itemgetter(0))[:allowance]
+    chosen = sorted(candidates, key=itemgetter(0))[:count]
+    ready_time_s = max((time_s for _, _, time_s in chosen), default=kill_time_s)
+    selection = Selection([node for _, node, _ in chosen], kill_time_s, ready_time_s)
+    for cost_slot_s, node, time_s in chosen:
+        if node.cost:
+            cost_slot_s += node.cost.busy_slots * (ready_time_s - time_s)  # It idles until the last kill.
+            selection.cost_slot_s += cost_slot_s
+            selection.waste_slot_s += max(cost_slot_s - node.cost.penalty_s, 0.0)
+    return selection
 
 
 def select_nodes(
@@ -106,7 +134,7 @@ def select_nodes(
             and (claim.is_urgent or node.record.home is None)
         ]
     if len(nodes) >= count:
-        return Selection(nodes[:count], earliest_s)
+        return Selection(nodes[:count], earliest_s, earliest_s)
 
     groups = list_reclaimable_nodes(ledger, is_urgent=claim.is_urgent, promised=promised)
     groups = [(list(filter(is_candidate, members)), allowance) for members, allowance in groups]

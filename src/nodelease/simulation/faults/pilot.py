@@ -22,6 +22,8 @@ from nodelease.simulation.faults.store import Guard, Writer
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 
+SLOW_RECOVERY_PROBABILITY = 0.1  # Of a replay of the log during which only the leader renews node leases.
+
 _DECODER = msgspec.msgpack.Decoder(list[Record])
 
 
@@ -148,6 +150,8 @@ class PilotProcess(Process):
         queue = TaskQueue()
         for batch in batches.values():
             queue.replay(_DECODER.decode(batch))
+        if self.pilot_id.incarnation > 1 and self.loop.is_drawn(SLOW_RECOVERY_PROBABILITY):
+            await self.sleep(site.config.timeouts.node_lease_s)
         dispatcher = self.core.adopt_queue(queue, self._get_allocation(), self.machine.read_clock_s())
         site.checker.counts["pilot_incarnations"] += 1
         for sequence in itertools.count(len(batches)):

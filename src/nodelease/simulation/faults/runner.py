@@ -47,7 +47,7 @@ def _create_config(loop: EventLoop, profile: Profile, seed: int) -> SiteConfig:
     )
     policy = Policy(
         urgent_headroom_nodes=loop.random.choice((0, 0, 1)),
-        reclaim_grace_s=loop.random.choice((0.0, 3.0)),
+        reclaim_grace_s=loop.random.choice((0.0, 3.0, 12.0)),
         idle_release_s=loop.random.choice((2.0, 60.0)),
         min_loan_s=1.0,
     )

@@ -91,7 +91,7 @@ class Workload:
             min_nodes=random.choice((0, 0, 1)),
             max_nodes=random.choice((node_count, self._node_count, self._node_count)),
             walltime_s=random.choice((random.uniform(12, 40), 3600.0)),
-            notice_s=random.choice((0.0, 0.3, 2.0)),
+            notice_s=random.choice((0.0, 0.3, 2.0, 12.0)),  # The last outlasts the node lease.
         )
         self._protected_node_count += spec.min_nodes
         user = PilotUser(self._client, spec, self._end_time_s)
