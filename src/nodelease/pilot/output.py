@@ -24,8 +24,9 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
 
 
 def _read_chunk(path: str, offset: int, output_directory: str) -> bytes:
+    # Only tasks/QUEUE/FILE counts: output_directory may have moved, or have another mount point on the node.
+    real_path = Path(output_directory, *Path(path).parts[-3:]).resolve()
     # The pilot may be more privileged than the user, so the path must not lead to any other file.
-    real_path = Path(output_directory, path).resolve()
     if not real_path.is_relative_to(Path(output_directory).resolve()):
         raise NodeleaseError(f"the output file {path} is outside {output_directory=}")
     descriptor = os.open(real_path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)

@@ -1,0 +1,118 @@
+"""Stores one of everything with the installed release: `python tests/formats/create_fixture.py VERSION`.
+
+The archive holds a store backup, the files of the cluster, and in expected.json what clients were told.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+
+from nodelease import Client, TaskSpec
+from nodelease.local.cluster import LocalCluster
+from nodelease.verify.waiting import wait_until
+
+NODE_COUNT = 4
+SLOTS = 2
+TIMEOUT_S = 120
+MAX_WALLTIME_S = 300 * 86_400
+LOCATION = {"working_directory": "/", "environment": {"PATH": "/usr/bin:/bin"}}
+# The log is sealed and archived at 1 MiB.
+BULK_TASKS = [TaskSpec(command=("echo", f"{index:01000d}")) for index in range(1200)]
+SAMPLE_TASKS = [
+    TaskSpec(command=("sh", "-c", "echo $NODELEASE_ARRAY_INDEX"), array=((1, 3, 1),)),
+    TaskSpec(command=("sh", "-c", "echo failure >&2; exit 3"), retries=1),
+    TaskSpec(command=("seq", "20000"), priority=5, estimate_s=1),
+]
+FILE_NAMES = ["site.toml", "client.toml", "cluster.json", "store.db", "expected.json", "archive", "output"]
+
+
+def read_state(client):
+    """Return what must never change."""
+    task_ids = [task.id for task in client.list_tasks("sample")]
+    return msgspec.to_builtins(
+        {
+            "tasks": [client.get_task("sample", task_id) for task_id in task_ids],
+            "output": [client.read_task_logs("sample", task_id) for task_id in task_ids[:5]],
+            "errors": client.read_task_logs("sample", 4, stream="stderr"),
+            "results": client.read_task_results("sample", 0),
+            "bulk_counts": client.get_task_summary("bulk").counts,
+            "bulk_task": client.get_task("bulk", len(BULK_TASKS)),
+            "pilots": [client.get_pilot(name).spec for name in ("sample", "bulk")],
+            "requests": [client.get_urgent(id) for id in ("granted", "refused")],
+            "request_output": client.read_urgent_logs("granted", rank=1),
+            "job": client.get_job("failed"),
+            "waiting_job_state": client.get_job("waiting").state,
+            "tokens": client.list_tokens(),
+            "drained_nodes": [(n.name, n.reason) for n in client.list_nodes() if n.state == "drained"],
+            "events": client.list_events(after=0, limit=20),
+        }
+    )
+
+
+def store_records(client):
+    client.create_token("nobody", "urgent", urgent_node_quota=7)
+    client.drain_nodes(["node0004"], reason="a fan is broken")
+    for name in ("sample", "bulk"):
+        client.start_pilot(name, 1, signal_number=10, notice_s=1)
+    client.submit_tasks("sample", SAMPLE_TASKS, key="samples", **LOCATION)
+    client.wait_for_tasks("sample", timeout_s=TIMEOUT_S)
+    for id, node_count in (("granted", 3), ("refused", 100)):
+        client.request_urgent(["echo", id], id=id, nodes=node_count, deadline_s=30, walltime_s=60, **LOCATION)
+        client.wait_for_urgent(id, timeout_s=TIMEOUT_S)
+    client.submit_job(["false"], id="failed", nodes=1, walltime_s=60, **LOCATION)
+    client.wait_for_job("failed", timeout_s=TIMEOUT_S)
+    for name in ("sample", "bulk"):
+        client.stop_pilot(name)
+        client.wait_for_pilot_end(name, timeout_s=TIMEOUT_S)
+    client.submit_tasks("sample", [["echo", "cancelled"], ["echo", "queued"]], **LOCATION)
+    client.cancel_tasks("sample", [6])
+    client.submit_tasks("bulk", BULK_TASKS, **LOCATION)
+    client.cancel_tasks("bulk", [(1, len(BULK_TASKS) - 1)])
+    client.submit_job(["true"], id="waiting", nodes=NODE_COUNT, walltime_s=60, **LOCATION)
+
+
+def spool_outcome(cluster, client):
+    """Let one task finish while its pilot is frozen, so that only its node knows the outcome."""
+    client.start_pilot("spooled", 1, walltime_s=MAX_WALLTIME_S, priority=1)
+    client.submit_tasks(
+        "spooled", [["sh", "-c", "sleep 3; echo first attempt $NODELEASE_ATTEMPT"]], **LOCATION
+    )
+    wait_until(lambda: client.get_task("spooled", 1).state == "running", TIMEOUT_S, "the attempt")
+    time.sleep(1)
+    for process in cluster.list_processes():
+        if process.role == "pilot":
+            os.kill(process.pid, signal.SIGSTOP)
+    time.sleep(4)
+
+
+def remove_owner(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
+
+
+def main():
+    with tempfile.TemporaryDirectory(prefix="nodelease-") as name:
+        directory = Path(name)
+        with (
+            LocalCluster.create(directory, NODE_COUNT, SLOTS, replicas=1) as cluster,
+            Client(cluster.client_config_path) as client,
+        ):
+            store_records(client)
+            (directory / "expected.json").write_text(json.dumps(read_state(client)))
+            spool_outcome(cluster, client)
+            backup = ["store", "backup", directory / "store.db", "--config", cluster.site_config_path]
+            subprocess.run([sys.executable, "-m", "nodelease", *backup], check=True)
+        with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}.tar.xz"), "w:xz") as archive:
+            for path in [*(directory / name for name in FILE_NAMES), *directory.glob("data/node*/spool*")]:
+                archive.add(path, path.relative_to(directory), filter=remove_owner)
+
+
+if __name__ == "__main__":
+    main()

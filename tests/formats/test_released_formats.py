@@ -1,0 +1,77 @@
+"""What each release stored opens whole. create_fixture.py makes the archive of a release."""
+
+import json
+import re
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from nodelease import Client, ConflictError
+from nodelease.local.cluster import LocalCluster
+from nodelease.local.configuration import create_cluster_certificates
+from nodelease.local.state_directory import StateDirectory
+from tests.formats.create_fixture import LOCATION, SAMPLE_TASKS, TIMEOUT_S, read_state
+
+
+@pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
+def stored_directory(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path / "stored", filter="data")
+    return tmp_path / "stored"
+
+
+def select_known_fields(actual, expected):
+    """Return `actual` without the fields that were added after `expected` was written."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {key: select_known_fields(actual[key], expected[key]) for key in actual if key in expected}
+    if isinstance(actual, list) and isinstance(expected, list) and len(actual) == len(expected):
+        return list(map(select_known_fields, actual, expected))
+    return actual
+
+
+def remove_times(value):
+    """Wall times are computed from cluster time at each call, and a restore moves them."""
+    if isinstance(value, dict):
+        return {
+            key: item is None if key.endswith("time") else remove_times(item) for key, item in value.items()
+        }
+    return list(map(remove_times, value)) if isinstance(value, list) else value
+
+
+@pytest.fixture
+def client(stored_directory):
+    """Restore the backup and resume the stored cluster, in another directory and with new certificates."""
+    state = StateDirectory(stored_directory)
+    create_cluster_certificates(state, state.read_manifest().topology.list_daemons())
+    client_config = state.client_config_path.read_text()
+    state.client_config_path.write_text(re.sub(r'".*/tls/', '"tls/', client_config))
+    arguments = [
+        "--config",
+        state.site_config_path,
+        "--name",
+        "store1",
+        "--data-dir",
+        state.data_directory / "store1",
+    ]
+    restore = ["store", "restore", stored_directory / "store.db", *arguments]
+    subprocess.run([sys.executable, "-m", "nodelease", *restore], check=True)
+    with LocalCluster.create(stored_directory), Client(state.client_config_path) as client:
+        yield client
+
+
+def test_stored_cluster_resumes(stored_directory, client):
+    expected = remove_times(json.loads((stored_directory / "expected.json").read_text()))
+    actual = remove_times(json.loads(json.dumps(read_state(client))))
+    assert select_known_fields(actual, expected) == expected
+
+    assert client.submit_tasks("sample", SAMPLE_TASKS, key="samples", **LOCATION).is_duplicate
+    with pytest.raises(ConflictError):
+        client.submit_tasks("sample", SAMPLE_TASKS[1:], key="samples", **LOCATION)
+    assert client.wait_for_tasks("spooled", timeout_s=TIMEOUT_S).counts["succeeded"] == 1
+    assert client.read_task_logs("spooled", 1) == b"first attempt 1\n"
+    client.start_pilot("sample", 1, priority=1)
+    client.wait_for_tasks("sample", timeout_s=TIMEOUT_S)
+    assert client.read_task_logs("sample", 7) == b"queued\n"
