@@ -7,6 +7,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from nodelease.client.allocation import Allocation
     from nodelease.client.async_client import AsyncClient
     from nodelease.client.client import Client
     from nodelease.client.task_file import read_task_file
@@ -23,14 +24,17 @@ if TYPE_CHECKING:
         UnavailableError,
     )
     from nodelease.protocol.tasks import TaskSpec
+    from nodelease.protocol.workers import NodeOffer, Work, Worker
 
 __all__ = [
+    "Allocation",
     "AsyncClient",
     "Client",
     "ConflictError",
     "Executor",
     "ForbiddenError",
     "InvalidInputError",
+    "NodeOffer",
     "NodeleaseError",
     "NotFoundError",
     "RefusedError",
@@ -39,16 +43,22 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "WaitTimeoutError",
+    "Work",
+    "Worker",
     "read_task_file",
 ]
 
 _MODULES = {
+    "Allocation": "client.allocation",
     "AsyncClient": "client.async_client",
     "Client": "client.client",
     "Executor": "functions.executor",
+    "NodeOffer": "protocol.workers",
     "TaskFailedError": "functions.executor",
     "TaskSpec": "protocol.tasks",
     "WaitTimeoutError": "client.waiting",
+    "Work": "protocol.workers",
+    "Worker": "protocol.workers",
     "read_task_file": "client.task_file",
 }
 

@@ -3,6 +3,7 @@ import sys
 from pathlib import Path
 
 from nodelease import Client
+from nodelease.verify.waiting import start_thread, wait_until
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -31,3 +32,15 @@ def test_examples(start_cluster, tmp_path, monkeypatch):
 
     pipeline = run_example("tomography.py", "--pilot", "tomo", "--slices", "16")
     assert pipeline.stdout == "densest voxel: (20, 11, 8)\n", pipeline.stderr
+
+
+def test_foreign_pilot_system(start_cluster, monkeypatch):
+    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(2, 1).client_config_path))
+    with Client() as client:
+        client.start_pilot("primes", 2)
+        result = start_thread(lambda: run_example("foreign_pilot.py", "--pilot", "primes", "--chunks", "30"))
+        wait_until(lambda: client.list_tasks("primes", state="running"), 120, "a worker")
+        request = client.request_urgent(["true"], nodes=2, deadline_s=60, grace_s=0, walltime_s=60)
+        assert request.status == "granted"
+        assert result.result().stdout == "primes below 30000: 3245\n", result.result().stderr
+        assert "offer of" in result.result().stderr

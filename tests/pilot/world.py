@@ -115,12 +115,14 @@ class World:
         description = NodeDescription("host:1", slots, **description_fields)
         self.nodes = {f"n{index}": Node(self, f"n{index}", description) for index in range(node_count)}
         self.grants = {}
+        self.offers = []
         self.unfenced_nodes = set()
         self.phase = "active"
         self.is_contended = False
         self.are_predecessors_dead = True
         self.is_store_available = self.is_scheduler_available = True
         self.batches = []
+        self.pool_spec = None
         self.incarnations = []
         self.scheduler_inbox = []
         self.starts = []  # (time, node, attempt id)
@@ -157,7 +159,8 @@ class World:
         self.are_predecessors_dead = is_predecessor_killed
         self.incarnations.append(Incarnation(self.take_number()))
         self.publish_allocation()
-        self.pilot.core.adopt_queue(self.replay_log(), self.pilot.core.negotiator.allocation, self.now_s)
+        core = self.pilot.core
+        core.adopt_queue(self.replay_log(), core.negotiator.allocation, self.now_s, self.pool_spec)
 
     def submit(self, *specs):
         submission = Submission(key=str(self.take_number()), tasks=list(specs))
@@ -213,7 +216,7 @@ class World:
             "u",
             PilotSpec(name="p", nodes=len(self.nodes)),
             list(self.grants.values()),
-            [],
+            self.offers,
             self.is_contended,
             self.are_predecessors_dead,
         )

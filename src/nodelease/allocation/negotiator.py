@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Literal, assert_never
 
 from nodelease.allocation.workload import Progress, Workload
@@ -39,6 +40,8 @@ class Negotiator:
 
     def __init__(self, timeouts: Timeouts, policy: Policy) -> None:
         self.workload: Workload | None = None
+        # Gets an offer and the nodes that the demand fills. Returns those to accept, or None to defer.
+        self.review_offer: Callable[[Offer, list[str]], list[str] | None] = lambda _, nodes: nodes
         self.allocation: Allocation | None = None
         self.grants: dict[str, NodeGrant] = {}  # Without the nodes that are being released.
         self.grants_version = 0  # Rises with each change of `grants`.
@@ -98,7 +101,10 @@ class Negotiator:
             self._propose_replacements(workload, allocation.spec.notice_s, now_s)
         for offer in allocation.offers:
             if offer.id not in self._answered_offer_ids:
-                accept = Accept(offer.id, self._select_offered_nodes(workload, offer, now_s))
+                nodes = self.review_offer(offer, self._select_offered_nodes(workload, offer, now_s))
+                if nodes is None:
+                    continue
+                accept = Accept(offer.id, nodes)
                 self._answered_offer_ids.add(offer.id)
                 self._pending_accepts[offer.id] = accept
                 self._messages.append(accept)

@@ -23,6 +23,14 @@ from nodelease.protocol.tasks import (
     TaskState,
     TaskSummary,
 )
+from nodelease.protocol.workers import (
+    PoolId,
+    WorkerPoolReceipt,
+    WorkerPoolReport,
+    WorkerPoolSelection,
+    WorkerPoolSpec,
+    WorkerPoolStatus,
+)
 
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
@@ -41,6 +49,10 @@ class TaskRoutes:
             self._create_route("GET", "/results", self._list_results),
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
+            self._create_route("POST", "/workers", self._start_workers),
+            self._create_route("GET", "/workers", self._get_workers),
+            self._create_route("POST", "/workers/report", self._report_workers),
+            self._create_route("POST", "/workers/stop", self._stop_workers),
             self._create_route("GET", "/{id}", self._explain_task),
             self._create_route("GET", "/{id}/logs", self._read_logs),
         ]
@@ -85,6 +97,22 @@ class TaskRoutes:
 
     async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
         return await self._service.cancel_tasks(body)
+
+    async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
+        return await self._service.workers.start_pool(body)
+
+    async def _get_workers(
+        self, _: web.Request, id: PoolId, incarnation: Index = 0, counter: Index = 0, wait: Wait = 0.0
+    ) -> WorkerPoolStatus:
+        return await self._service.workers.wait_for_status(id, (incarnation, counter), wait)
+
+    async def _report_workers(self, _: web.Request, body: WorkerPoolReport) -> WorkerPoolReceipt:
+        return self._service.workers.apply_report(body)
+
+    async def _stop_workers(
+        self, _: web.Request, body: WorkerPoolSelection, wait: Wait = 0.0
+    ) -> WorkerPoolReceipt:
+        return await self._service.workers.stop_pool(body.id, wait)
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
         return await self._service.run_query(lambda dispatcher: views.explain_task(dispatcher, id))

@@ -1,5 +1,6 @@
 """`nodelease pilot`."""
 
+import shlex
 import signal
 from typing import Annotated
 
@@ -14,6 +15,8 @@ from nodelease.cli.common import (
     print_table,
 )
 from nodelease.cli.connection import (
+    DirectoryOption,
+    EnvironmentOption,
     PriorityOption,
     TimeoutOption,
     create_duration_option,
@@ -58,12 +61,22 @@ def start_pilot(
     notice: Annotated[
         str | None, create_duration_option("From that signal until SIGKILL. Default: 2s.")
     ] = None,
+    worker_command: Annotated[
+        str | None,
+        typer.Option(metavar="COMMAND", help="Keep this running on each node. Quote it; no shell runs it."),
+    ] = None,
+    environment: EnvironmentOption = None,
+    working_directory: DirectoryOption = None,
     wait: Annotated[bool, typer.Option("--wait", help="Return when the pilot runs.")] = False,
     timeout: TimeoutOption = None,
     config: ConfigOption = None,
 ) -> None:
     """Start a pilot. The unfinished tasks of an ended pilot of this name resume."""
     timeout_s = parse_duration_option("--timeout", timeout)
+    worker_argv = None if worker_command is None else _parse_worker_command(worker_command)
+    worker_environment = parse_assignments("--env", environment)
+    if worker_argv is None and (environment or working_directory):
+        raise InvalidInputError(f"{environment=} and {working_directory=} apply only to --worker-command")
     with open_client(config) as client:
         pilot = client.start_pilot(
             name,
@@ -76,6 +89,10 @@ def start_pilot(
             signal_number=_parse_signal(signal_name),
             notice_s=parse_duration_option("--notice", notice),
         )
+        if worker_argv is not None:
+            client.start_workers(
+                name, worker_argv, working_directory=working_directory, environment=worker_environment
+            )
         if wait or timeout is not None:
             with show_progress() as update:
                 pilot = client.wait_for_pilot(
@@ -147,6 +164,18 @@ def stop_pilot(
         if wait or timeout is not None:
             pilot = client.wait_for_pilot_end(name, timeout_s=timeout_s)
     _print_summary(pilot)
+
+
+def _parse_worker_command(text: str) -> list[str]:
+    try:
+        argv = shlex.split(text)
+    except ValueError as error:
+        raise InvalidInputError(
+            f"--worker-command={text!r} cannot be split into arguments: {error}"
+        ) from None
+    if not argv or not argv[0]:
+        raise InvalidInputError(f"--worker-command={text!r} names no program")
+    return argv
 
 
 def _parse_signal(text: str) -> int:

@@ -99,6 +99,11 @@ class Client:
     cancel_tasks = _create_method(Methods.cancel_tasks)
     read_task_logs = _create_method(Methods.read_task_logs)
 
+    start_workers = _create_method(Methods.start_workers)
+    report_workers = _create_method(Methods.report_workers)
+    get_workers = _create_method(Methods.get_workers)
+    stop_workers = _create_method(Methods.stop_workers)
+
     request_urgent = _create_method(Methods.request_urgent)
     estimate_urgent = _create_method(Methods.estimate_urgent)
     get_urgent = _create_method(Methods.get_urgent)

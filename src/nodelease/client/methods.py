@@ -4,9 +4,10 @@ from nodelease.client.cluster import ClusterMethods
 from nodelease.client.runs import RunMethods
 from nodelease.client.session import Session
 from nodelease.client.tasks import TaskMethods
+from nodelease.client.worker_pools import WorkerPoolMethods
 
 
-class Methods(ClusterMethods, RunMethods, TaskMethods):
+class Methods(ClusterMethods, RunMethods, TaskMethods, WorkerPoolMethods):
     def __init__(self, session: Session) -> None:
         self._session = session
 

@@ -4,8 +4,10 @@ from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatcher import Connect, Dispatcher, Send
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.workload import TaskWorkload
+from nodelease.pilot.worker_advice import AdvisedWorkload
+from nodelease.pilot.worker_pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
+from nodelease.protocol.workers import WorkerPoolSpec
 
 TICK_INTERVAL_S = 0.1
 SESSION_TICK_INTERVAL_S = 0.25
@@ -17,16 +19,22 @@ class PilotCore:
     def __init__(self, incarnation: int, timeouts: Timeouts, policy: Policy) -> None:
         self.negotiator = Negotiator(timeouts, policy)
         self.dispatcher: Dispatcher | None = None  # None until the queue is recovered.
+        self.workload: AdvisedWorkload | None = None
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._now_s = 0.0
         self._next_tick_s = self._next_session_tick_s = 0.0
         self._applied_grants_version = 0
 
-    def adopt_queue(self, queue: TaskQueue, allocation: Allocation, now_s: float) -> Dispatcher:
+    def adopt_queue(
+        self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
+    ) -> Dispatcher:
         dispatcher = Dispatcher(queue, allocation.queue_id, self._incarnation, self._timeouts, now_s)
         self.dispatcher = dispatcher
-        self.negotiator.workload = TaskWorkload(dispatcher, lambda: self._now_s)
+        pool = WorkerPool(dispatcher, self.negotiator, self._timeouts, pool_spec, now_s)
+        workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)
+        self.workload = self.negotiator.workload = workload
+        self.negotiator.review_offer = workload.review_offer
         self._apply_grants(dispatcher, now_s)
         return dispatcher
 
@@ -39,6 +47,8 @@ class PilotCore:
             if now_s >= self._next_session_tick_s:
                 self._next_session_tick_s = now_s + SESSION_TICK_INTERVAL_S
                 dispatcher.handle_tick(now_s, negotiator.lease_renewed_at_s, negotiator.clock_offset_s)
+            if self.workload is not None:
+                self.workload.pool.advance(now_s)
             dispatcher.dispatch(now_s)
         negotiator.negotiate(now_s)
         if now_s >= self._next_tick_s:

@@ -67,7 +67,7 @@ class Dispatcher:
         self._queue_id = queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
-        self._placement = Placement(queue, timeouts.return_margin_s)
+        self.placement = Placement(queue, timeouts.return_margin_s)
         self._sessions: dict[str, dict[int, Session]] = {}  # The open ones, by node and epoch.
         self._connected_nodes: set[str] = set()
         self._free_sessions: dict[Session, None] = {}  # Those with a free slot, in a stable order.
@@ -100,6 +100,9 @@ class Dispatcher:
         effects, self._effects = self._effects, []
         return effects
 
+    def get_session(self, node: str, epoch: int) -> Session:
+        return self._sessions[node][epoch]
+
     def list_unreachable_nodes(self) -> list[str]:
         return [
             node
@@ -113,7 +116,7 @@ class Dispatcher:
     ) -> None:
         """`grants` are the nodes of `allocation` that are not being released."""
         self._clock_offset_s = clock_offset_s
-        self._placement.notice_s = allocation.spec.notice_s
+        self.placement.notice_s = allocation.spec.notice_s
         self.is_active = allocation.phase == "active"
         if not self.is_active:
             grants = {}
@@ -410,7 +413,7 @@ class Dispatcher:
                 self._dirty_sessions[session] = None
                 continue
             while session.is_accepting and session.used_slots < session.capacity.slots:
-                selection = self._placement.select_task(session, candidates, now_s, self._clock_offset_s)
+                selection = self.placement.select_task(session, candidates, now_s, self._clock_offset_s)
                 if selection is None:
                     break
                 self.window.take_task(selection[1])

@@ -93,6 +93,15 @@ class QueueLog:
         if self._unsealed_byte_count >= SEGMENT_BYTES or len(self._unsealed_sequences) >= SEGMENT_BATCH_COUNT:
             self._is_segment_full.set()
 
+    async def read_value(self, name: str) -> bytes | None:
+        """Return a small value that is stored beside the log."""
+        return await _retry(lambda: self._client.get(f"queues/{self._queue_id}/{name}"))
+
+    async def write_value(self, name: str, value: bytes | None) -> None:
+        """Store `value`, or delete it for None. The write is fenced like that of a batch."""
+        key = f"queues/{self._queue_id}/{name}"
+        await self._writer.commit({} if value is None else {key: value}, deletes=[key])
+
     async def seal_segment(self) -> None:
         """Wait for a full segment and seal it. Batches are written meanwhile."""
         await self._is_segment_full.wait()

@@ -1,6 +1,7 @@
 """The choice of the task that a node starts next."""
 
 import math
+from collections.abc import Callable
 
 from nodelease.pilot.entries import Rank, Shape
 from nodelease.pilot.queue import TaskQueue
@@ -13,6 +14,7 @@ LAUNCH_OVERHEAD_S = 0.15
 class Placement:
     def __init__(self, queue: TaskQueue, return_margin_s: float) -> None:
         self.notice_s = 0.0  # A reclaimed node's tasks are signalled this long before its reclaim time.
+        self.is_allowed: Callable[[Session, int], bool] | None = None  # Restricts a task id to some nodes.
         self._queue = queue
         self._return_margin_s = return_margin_s
         # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
@@ -24,6 +26,8 @@ class Placement:
         """Return the id and shape of the best of `candidates` that `session` should start now."""
         for rank, shape in candidates:
             if not session.capacity.count_tasks(shape):
+                continue
+            if self.is_allowed is not None and not self.is_allowed(session, rank[2]):
                 continue
             if not self._ends_in_time(session, rank[2], now_s, clock_offset_s):
                 continue

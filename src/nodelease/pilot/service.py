@@ -16,6 +16,7 @@ from nodelease.pilot.dispatcher import Dispatcher, Send
 from nodelease.pilot.log import QueueLog
 from nodelease.pilot.output import read_output
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
@@ -45,6 +46,9 @@ class PilotService:
         self._incarnation = incarnation
         self._store_client = store_client
         self._core = PilotCore(incarnation, config.timeouts, config.policy)
+        self.workers = WorkerService(
+            self._core, incarnation, self._wait_until, lambda: self.run_query(lambda _: None)
+        )
         self._context = create_context(config.tls_directory, identity, is_server=False)
         self._task_group = asyncio.TaskGroup()
         self._agents = AgentLinks(
@@ -247,7 +251,9 @@ class PilotService:
         """Recover the queue, then commit whatever was appended during the previous commit."""
         await self._wait_until(lambda: self._core.negotiator.allocation is not None)
         log, queue = await self._recover_queue(self._get_allocation().queue_id)
-        dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s())
+        pool_spec = await read_pool_spec(log)
+        dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s(), pool_spec)
+        self._task_group.create_task(self.workers.store_specs(log))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
         self._task_group.create_task(self._seal_segments(log))
         while True:

@@ -1,0 +1,280 @@
+"""Keeps the workers of another pilot system on this pilot's nodes. It does no I/O.
+
+Each start of a worker is one task, so it has a task's fencing, logs and adoption after a failover. A worker
+is never restarted under its id: its task is cancelled, and another is submitted.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+from nodelease.allocation.negotiator import Negotiator
+from nodelease.config import Timeouts
+from nodelease.pilot.dispatcher import MAX_TICK_GAP_S, Dispatcher
+from nodelease.pilot.entries import Shape, TaskStatus, compute_shape
+from nodelease.pilot.placement import LAUNCH_OVERHEAD_S
+from nodelease.pilot.records import Admitted, Cancelled, Withdrawn
+from nodelease.pilot.session import Capacity, Session
+from nodelease.pilot.submissions import validate_submission
+from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
+
+POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
+WORKER_PRIORITY = 1_000_000
+RECONCILE_INTERVAL_S = 0.1
+MIN_RESTART_DELAY_S = 1.0  # After a worker exits. It doubles for each further exit on that node.
+MAX_RESTART_DELAY_S = 60.0  # A worker that ran this long resets the delay.
+
+
+@dataclass(slots=True, eq=False)
+class _WorkerTask:
+    status: TaskStatus
+    shape: Shape
+    session: Session | None = None  # Set while it runs.
+
+
+class WorkerPool:
+    """Every `now_s` is the local clock. Call `advance` before each `Dispatcher.dispatch`.
+
+    The caller stores `spec` whenever it differs from `stored_spec`, after a commit of the queue, and then
+    sets `stored_spec`. No worker starts before that, so recovery can rely on the stored spec.
+    """
+
+    def __init__(
+        self,
+        dispatcher: Dispatcher,
+        negotiator: Negotiator,
+        timeouts: Timeouts,
+        stored_spec: WorkerPoolSpec | None,
+        now_s: float,
+    ) -> None:
+        self.spec = self.stored_spec = stored_spec
+        self.tasks: dict[int, _WorkerTask] = {}  # The unfinished ones, by id.
+        self.worker_count: int | None = None
+        self.silence_s = 0.0  # Since the last report, without pauses of this process.
+        self.version = 0  # Rises when `list_workers` changes, apart from the times.
+        self._dispatcher = dispatcher
+        self._negotiator = negotiator
+        self._timeouts = timeouts
+        self._restarts: dict[str, tuple[float, float]] = {}  # By node: (earliest time, last delay).
+        self._reclaim_flags: dict[int, bool] = {}
+        self._ended_pool = ("", "")  # (id, reason)
+        self._now_s = self._reconciled_at_s = now_s
+        self._grants_version = -1
+        if stored_spec is not None:
+            self._adopt_tasks(stored_spec)
+
+    @property
+    def is_pilot_active(self) -> bool:
+        return self._dispatcher.is_active
+
+    def start(self, spec: WorkerPoolSpec) -> None:
+        """Start a pool. It replaces one whose program has stopped reporting."""
+        if spec == self.spec:
+            return
+        if spec.slots is None and (spec.memory_mb or spec.gpus):
+            raise InvalidInputError(
+                f"memory_mb={spec.memory_mb} and gpus={spec.gpus} need slots; without it a worker gets the "
+                "whole node"
+            )
+        validate_submission(_create_submission(spec, "validation", [Capacity(1, 0, 0)]))
+        if self.spec is not None:
+            if self.spec.lease_s is None or self.silence_s < REPORT_TIMEOUT_S:
+                raise ConflictError(
+                    f"the pilot already runs the workers {list(self.spec.command)}; stop their program or "
+                    "the pilot, or use another pilot"
+                )
+            self.end("another program has replaced it")
+        self.spec, self.worker_count, self.silence_s = spec, spec.worker_count, 0.0
+        self._restarts.clear()
+        self._dispatcher.placement.is_allowed = self._may_start
+
+    def end(self, reason: str) -> None:
+        if self.spec is not None:
+            self._ended_pool, self.spec = (self.spec.id, reason), None
+            self.version += 1
+            self._cancel_tasks(list(self.tasks))
+
+    def require_pool(self, pool_id: str) -> WorkerPoolSpec:
+        if self.spec is None or self.spec.id != pool_id:
+            reason = (
+                self._ended_pool[1] if self._ended_pool[0] == pool_id else "it was stopped or has expired"
+            )
+            raise ConflictError(f"the worker pool with id={pool_id!r} has ended: {reason}")
+        return self.spec
+
+    def advance(self, now_s: float) -> None:
+        elapsed_s, self._now_s = now_s - self._now_s, now_s
+        if self.spec is None and not self.tasks:
+            return
+        self.silence_s += min(elapsed_s, MAX_TICK_GAP_S)
+        grants_version = self._negotiator.grants_version
+        if now_s < self._reconciled_at_s + RECONCILE_INTERVAL_S and grants_version == self._grants_version:
+            return
+        self._reconciled_at_s, self._grants_version = now_s, grants_version
+        if (spec := self.spec) is not None:
+            if spec.lease_s is None and not self._dispatcher.is_active:
+                self.end("the pilot has ended")
+            elif spec.lease_s is not None and self.silence_s > spec.lease_s:
+                self.end(f"its program sent no report for lease_s={spec.lease_s:g}")
+        self._track_tasks()
+        if self.spec is not None and self.spec == self.stored_spec:
+            self._match_nodes(self.spec)
+        flags = {id: self._is_reclaimed(task.session) for id, task in self.tasks.items() if task.session}
+        if flags != self._reclaim_flags:
+            self._reclaim_flags = flags
+            self.version += 1
+
+    def list_workers(self) -> list[Worker]:
+        return [
+            Worker(
+                task_id,
+                session.record.node,
+                session.record.epoch,
+                task.shape.slots,
+                self._reclaim_flags[task_id],
+                self._compute_remaining_s(session),
+            )
+            for task_id, task in self.tasks.items()
+            if (session := task.session) is not None and task_id in self._reclaim_flags
+        ]
+
+    def _adopt_tasks(self, spec: WorkerPoolSpec) -> None:
+        for status in list(self._dispatcher.queue.unfinished_tasks.values()):
+            if (pool_id := status.entry.spec.environment.get(POOL_VARIABLE)) is not None:
+                self.tasks[status.id] = _WorkerTask(status, compute_shape(status.entry.spec))
+                if pool_id != spec.id:
+                    self._cancel_tasks([status.id])
+        # The program's latest count was not stored, and its next report restates it.
+        self.worker_count = spec.worker_count if spec.lease_s is None else len(self.tasks)
+        self._dispatcher.placement.is_allowed = self._may_start
+
+    def _track_tasks(self) -> None:
+        requeued_ids = []
+        for task_id, task in list(self.tasks.items()):
+            status = task.status
+            task.session = status.placement and self._dispatcher.get_session(*status.placement)
+            if task_id not in self._dispatcher.queue.unfinished_tasks:
+                del self.tasks[task_id]
+                if status.phase != "cancelled":
+                    self._delay_restart(status.history[-1].node, status.history[-1].outcome.duration_s)
+            elif task.session is None and status.history:
+                requeued_ids.append(task_id)
+        self._cancel_tasks(requeued_ids)
+
+    def _delay_restart(self, node: str, run_time_s: float) -> None:
+        delay_s = 2 * self._restarts.get(node, (0.0, 0.0))[1] if run_time_s < MAX_RESTART_DELAY_S else 0.0
+        delay_s = min(max(delay_s, MIN_RESTART_DELAY_S), MAX_RESTART_DELAY_S)
+        self._restarts[node] = (self._now_s + delay_s, delay_s)
+
+    def _match_nodes(self, spec: WorkerPoolSpec) -> None:
+        """Make the waiting tasks equal the workers that the nodes lack."""
+        vacancies: list[Capacity] = []
+        for session in self._dispatcher.granted_sessions.values():
+            if vacancy_count := self._count_vacancies(spec, session):
+                vacancies += [_get_resources(spec, session.capacity)] * vacancy_count
+        if self.worker_count is not None:
+            kept_count = sum(
+                task.session is not None and not self._is_reclaimed(task.session)
+                for task in self.tasks.values()
+            )
+            del vacancies[max(0, self.worker_count - kept_count) :]
+        missing_counts, surplus_ids = Counter(vacancies), []
+        for task_id, task in self.tasks.items():
+            if task.session is None and not task.status.is_cancel_requested:
+                resources = Capacity(*task.shape[:3])
+                missing_counts[resources] -= 1
+                # A held task may be running under an earlier incarnation.
+                if missing_counts[resources] < 0 and task_id not in self._dispatcher.held_task_ids:
+                    surplus_ids.append(task_id)
+        self._cancel_tasks(surplus_ids)
+        if missing := list(missing_counts.elements()):
+            self._submit_tasks(spec, missing)
+
+    def _submit_tasks(self, spec: WorkerPoolSpec, resources: list[Capacity]) -> None:
+        queue = self._dispatcher.queue
+        first_id = queue.next_id
+        submission = _create_submission(spec, f"workers-{spec.id}-{first_id}", resources)
+        queue.append(validate_submission(submission).record)
+        for task_id, task_spec in enumerate(submission.tasks, start=first_id):
+            # These two records put the task in `unfinished_tasks`, where the next incarnation looks for it.
+            queue.append(Admitted(task_id))
+            queue.append(Withdrawn(task_id))
+            self.tasks[task_id] = _WorkerTask(queue.unfinished_tasks[task_id], compute_shape(task_spec))
+
+    def _count_vacancies(self, spec: WorkerPoolSpec, session: Session) -> int:
+        if (
+            self._is_reclaimed(session)
+            or self._now_s < self._restarts.get(session.record.node, (-math.inf,))[0]
+            or (
+                session.grant is not None
+                and session.grant.is_loan
+                and self._compute_remaining_s(session) < spec.min_loan_s + LAUNCH_OVERHEAD_S
+            )
+        ):
+            return 0
+        running_count = sum(task_id in self.tasks for task_id in session.attempts)
+        return max(0, count_workers(spec, session.capacity) - running_count)
+
+    def _may_start(self, session: Session, task_id: int) -> bool:
+        if (task := self.tasks.get(task_id)) is None:
+            return True
+        return (
+            self.spec is not None
+            and not task.status.history
+            and task.shape[:3] == _get_resources(self.spec, session.capacity)
+            and self._count_vacancies(self.spec, session) > 0
+        )
+
+    def _cancel_tasks(self, task_ids: list[int]) -> None:
+        if id_ranges := [
+            (id, id) for id in sorted(task_ids) if not self.tasks[id].status.is_cancel_requested
+        ]:
+            self._dispatcher.cancel_tasks(Cancelled(id_ranges))
+
+    def _get_notice_s(self) -> float:
+        allocation = self._negotiator.allocation
+        return 0.0 if allocation is None else allocation.spec.notice_s
+
+    def _is_reclaimed(self, session: Session) -> bool:
+        """The end of a loan has no signal, so it counts as a reclaim from the notice period before it."""
+        grant = session.grant
+        if grant is None or grant.reclaim_time_s is not None:
+            return True
+        return grant.is_loan and self._compute_remaining_s(session) <= self._get_notice_s()
+
+    def _compute_remaining_s(self, session: Session) -> float:
+        if (grant := session.grant) is None:
+            return 0.0
+        end_time_s = grant.end_time_s - (self._timeouts.return_margin_s if grant.is_loan else 0.0)
+        if grant.reclaim_time_s is not None:
+            end_time_s = min(end_time_s, grant.reclaim_time_s - self._get_notice_s())
+        return max(0.0, end_time_s - self._now_s - self._negotiator.clock_offset_s)
+
+
+def count_workers(spec: WorkerPoolSpec, capacity: Capacity) -> int:
+    """Return how many workers an empty node runs."""
+    return capacity.count_tasks(Shape(*_get_resources(spec, capacity), None)) if capacity.slots else 0
+
+
+def _get_resources(spec: WorkerPoolSpec, capacity: Capacity) -> Capacity:
+    return capacity if spec.slots is None else Capacity(spec.slots, spec.memory_mb, spec.gpus)
+
+
+def _create_submission(spec: WorkerPoolSpec, key: str, resources: list[Capacity]) -> Submission:
+    tasks = [
+        TaskSpec(
+            command=spec.command,
+            environment={POOL_VARIABLE: spec.id, "NODELEASE_SLOTS": str(slots)},
+            estimate_s=spec.min_loan_s,  # It also keeps workers out of the learned durations.
+            priority=WORKER_PRIORITY,
+            slots=slots,
+            memory_mb=memory_mb,
+            gpus=gpus,
+        )
+        for slots, memory_mb, gpus in resources
+    ]
+    return Submission(
+        key=key, tasks=tasks, working_directory=spec.working_directory, environment=spec.environment
+    )

@@ -1,0 +1,104 @@
+"""The I/O of the allocation API: a program's calls, and the stored spec of its worker pool.
+
+Reports and status reads need no commit, so a program gets its reclaims during an outage of the store too.
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from nodelease.pilot.core import PilotCore
+from nodelease.pilot.log import QueueLog
+from nodelease.pilot.worker_advice import AdvisedWorkload
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import ConflictError, NodeleaseError, UnavailableError
+from nodelease.protocol.workers import (
+    Version,
+    WorkerPoolReceipt,
+    WorkerPoolReport,
+    WorkerPoolSpec,
+    WorkerPoolStatus,
+)
+
+SPEC_NAME = "workers"  # Its value is `SPEC_FORMAT_VERSION` in one byte, then the spec as MessagePack.
+SPEC_FORMAT_VERSION = 1
+STORE_TIMEOUT_S = 10.0
+RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started again.
+
+
+async def read_pool_spec(log: QueueLog) -> WorkerPoolSpec | None:
+    if (value := await log.read_value(SPEC_NAME)) is None:
+        return None
+    if value[0] != SPEC_FORMAT_VERSION:
+        raise NodeleaseError(
+            f"the worker pool has format version {value[0]}; this release reads {SPEC_FORMAT_VERSION}"
+        )
+    return msgspec.msgpack.decode(value[1:], type=WorkerPoolSpec)
+
+
+class WorkerService:
+    def __init__(
+        self,
+        core: PilotCore,
+        incarnation: int,
+        wait_until: Callable[[Callable[[], bool], float | None], Awaitable[bool]],
+        wait_for_commit: Callable[[], Awaitable[object]],
+    ) -> None:
+        self._core = core
+        self._incarnation = incarnation
+        self._wait_until = wait_until
+        self._wait_for_commit = wait_for_commit
+        self._is_storing = False
+
+    async def store_specs(self, log: QueueLog) -> None:
+        pool = self._get_workload().pool
+        while True:
+            await self._wait_until(lambda: pool.spec is not pool.stored_spec, None)
+            with contextlib.suppress(UnavailableError):
+                spec = pool.spec
+                await self._wait_for_commit()  # Of the cancellation of an ended pool's workers.
+                self._is_storing = True
+            if self._is_storing:
+                value = None if spec is None else bytes([SPEC_FORMAT_VERSION]) + msgspec.msgpack.encode(spec)
+                await log.write_value(SPEC_NAME, value)
+                pool.stored_spec, self._is_storing = spec, False
+
+    async def start_pool(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
+        pool = self._get_workload().pool
+        if spec.lease_s is None and not await self._wait_until(lambda: pool.is_pilot_active, RESTART_WAIT_S):
+            raise ConflictError("the pilot is not running, and lease_s=None ends the workers with it")
+        pool.start(spec)
+        await self._wait_until_stored()
+        return WorkerPoolReceipt(self._incarnation)
+
+    async def stop_pool(self, pool_id: str, wait_s: float) -> WorkerPoolReceipt:
+        """End the pool if it has not ended, and wait up to `wait_s` for its workers' processes to die."""
+        pool = self._get_workload().pool
+        if pool.spec is not None and pool.spec.id == pool_id:
+            pool.end("it was stopped")
+        await self._wait_until_stored()
+        await self._wait_until(lambda: pool.spec is not None or not pool.tasks, wait_s)
+        return WorkerPoolReceipt(self._incarnation)
+
+    def apply_report(self, report: WorkerPoolReport) -> WorkerPoolReceipt:
+        self._get_workload().apply_report(report, read_clock_s())
+        return WorkerPoolReceipt(self._incarnation)
+
+    async def wait_for_status(self, pool_id: str, version: Version, wait_s: float) -> WorkerPoolStatus:
+        workload = self._get_workload()
+        await self._wait_until(lambda: (self._incarnation, workload.version) != version, wait_s)
+        return workload.get_status(pool_id, self._incarnation)
+
+    async def _wait_until_stored(self) -> None:
+        pool = self._get_workload().pool
+        await self._wait_for_commit()  # It proves that no later incarnation has the queue.
+        if not await self._wait_until(
+            lambda: pool.spec is pool.stored_spec and not self._is_storing, STORE_TIMEOUT_S
+        ):
+            raise UnavailableError(f"the store has not committed the worker pool in {STORE_TIMEOUT_S} s")
+
+    def _get_workload(self) -> AdvisedWorkload:
+        if self._core.workload is None:
+            raise UnavailableError("the pilot is recovering its queue")
+        return self._core.workload
