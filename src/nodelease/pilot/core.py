@@ -4,6 +4,7 @@ from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatcher import Connect, Dispatcher, Send
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Record
 from nodelease.pilot.worker_advice import AdvisedWorkload
 from nodelease.pilot.worker_pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
@@ -11,6 +12,8 @@ from nodelease.protocol.workers import WorkerPoolSpec
 
 TICK_INTERVAL_S = 0.1
 SESSION_TICK_INTERVAL_S = 0.25
+# Between two commits for which nothing waits. Outcomes stay in the nodes' spools meanwhile.
+COMMIT_INTERVAL_S = 0.1
 
 
 class PilotCore:
@@ -25,6 +28,8 @@ class PilotCore:
         self._now_s = 0.0
         self._next_tick_s = self._next_session_tick_s = 0.0
         self._applied_grants_version = 0
+        self._next_commit_s = 0.0
+        self._awaited_position = 0  # A client or a new session waits for the commit of this log position.
 
     def adopt_queue(
         self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
@@ -59,6 +64,26 @@ class PilotCore:
         self._apply_grants(dispatcher, now_s)
         return negotiator.take_messages(), dispatcher.take_effects()
 
+    def request_commit(self, queue: TaskQueue) -> int:
+        """Return a log position whose commit covers the present state, and starts without delay."""
+        queue.append_barrier()
+        self._awaited_position = queue.position
+        return queue.position
+
+    def is_commit_due(self, dispatcher: Dispatcher) -> bool:
+        queue = dispatcher.queue
+        return queue.position > queue.committed_position and (
+            self._now_s >= self._next_commit_s
+            or self._awaited_position > queue.committed_position
+            or not dispatcher.is_active
+            or dispatcher.window.needs_commit
+        )
+
+    def start_commit(self, queue: TaskQueue) -> tuple[list[Record], int]:
+        """Return the records to write, and the position for `Dispatcher.handle_commit`."""
+        self._next_commit_s = self._now_s + COMMIT_INTERVAL_S
+        return queue.take_records(), queue.position
+
     def _apply_grants(self, dispatcher: Dispatcher, now_s: float) -> None:
         negotiator = self.negotiator
         if negotiator.allocation is not None and negotiator.grants_version != self._applied_grants_version:
@@ -66,3 +91,5 @@ class PilotCore:
             dispatcher.update_allocation(
                 negotiator.allocation, negotiator.grants, negotiator.clock_offset_s, now_s
             )
+            positions = [session.position for session in dispatcher.granted_sessions.values()]
+            self._awaited_position = max([self._awaited_position, *positions])

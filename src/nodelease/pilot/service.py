@@ -166,8 +166,7 @@ class PilotService:
         return await read_output(output, offset, self._config.output_directory)
 
     async def _wait_for_commit(self, queue: TaskQueue) -> None:
-        queue.append_barrier()
-        position = queue.position
+        position = self._core.request_commit(queue)
         self._schedule_advance()
         if not await self._wait_until(lambda: queue.committed_position >= position, RESPONSE_TIMEOUT_S):
             raise UnavailableError(
@@ -248,7 +247,7 @@ class PilotService:
         self._advanced.clear()
 
     async def _write_log(self) -> None:
-        """Recover the queue, then commit whatever was appended during the previous commit."""
+        """Recover the queue, then commit its records in batches, one at a time."""
         await self._wait_until(lambda: self._core.negotiator.allocation is not None)
         log, queue = await self._recover_queue(self._get_allocation().queue_id)
         pool_spec = await read_pool_spec(log)
@@ -258,9 +257,9 @@ class PilotService:
         self._task_group.create_task(self._seal_segments(log))
         while True:
             self._advance()
-            await self._wait_until(lambda: queue.position > queue.committed_position)
-            position = queue.position
-            await log.write_batch(queue.take_records())
+            await self._wait_until(lambda: self._core.is_commit_due(dispatcher))
+            records, position = self._core.start_commit(queue)
+            await log.write_batch(records)
             dispatcher.handle_commit(position)
 
     async def _seal_segments(self, log: QueueLog) -> None:

@@ -23,6 +23,15 @@ class LaunchWindow:
     def __init__(self, queue: TaskQueue) -> None:
         self._queue = queue
         self._windows: dict[Shape, _ShapeWindow] = {}
+        self._overtaking_position = 0  # Of the latest admission that outranks a launchable task.
+
+    @property
+    def needs_commit(self) -> bool:
+        """Whether a later commit could leave a slot idle, or start tasks out of order."""
+        return self._overtaking_position > self._queue.committed_position or any(
+            window.uncommitted and len(window.uncommitted) >= len(window.launchable)
+            for window in self._windows.values()
+        )
 
     def refill(self, slot_count: int) -> None:
         """Admit about one task for each slot. A better-ranked task displaces the worst launchable one."""
@@ -73,3 +82,5 @@ class LaunchWindow:
                 self._queue.append(Withdrawn(window.launchable.pop()[2]))
             self._queue.append(Admitted(rank[2]))
             window.uncommitted.append((self._queue.position, rank))
+            if window.launchable and rank < window.launchable[-1]:
+                self._overtaking_position = self._queue.position

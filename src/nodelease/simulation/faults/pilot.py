@@ -46,8 +46,7 @@ class PilotProcess(Process):
 
     def call_after_commit(self, dispatcher: Dispatcher, callback: Callable[[], None]) -> None:
         """Call `callback` once the present state of the queue is committed."""
-        dispatcher.queue.append_barrier()
-        queue, position = dispatcher.queue, dispatcher.queue.position
+        queue, position = dispatcher.queue, self.core.request_commit(dispatcher.queue)
         self._waiters.append((lambda: queue.committed_position >= position, callback))
         self._schedule_advance()
 
@@ -155,8 +154,8 @@ class PilotProcess(Process):
         dispatcher = self.core.adopt_queue(queue, self._get_allocation(), self.machine.read_clock_s())
         site.checker.counts["pilot_incarnations"] += 1
         for sequence in itertools.count(len(batches)):
-            await self._wait_until(lambda: queue.position > queue.committed_position)
-            position, records = queue.position, queue.take_records()
+            await self._wait_until(lambda: self.core.is_commit_due(dispatcher))
+            records, position = self.core.start_commit(queue)
             site.on_step(self)
             await writer.commit(
                 {f"{prefix}{sequence:08d}": msgspec.msgpack.encode(records)},
