@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 import resource
 import signal
 from collections.abc import Awaitable, Callable
@@ -11,6 +12,7 @@ import msgspec
 import uvloop
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message"}
+_REQUEST_PATTERN = re.compile(r"\b(?:urgent|job):([\w.-]+)")  # The owner of a request, wherever it is named.
 
 
 class JsonFormatter(logging.Formatter):
@@ -19,6 +21,8 @@ class JsonFormatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
         fields = {"time": record.created, "level": record.levelname, "message": record.getMessage()}
         fields.update((key, value) for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES)
+        if match := _REQUEST_PATTERN.search(f"{fields.get('owner')} {fields['message']}"):
+            fields["request_id"] = match[1]
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)
         return msgspec.json.encode(fields, enc_hook=str).decode()

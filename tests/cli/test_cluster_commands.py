@@ -98,6 +98,15 @@ def test_urgent_request_is_granted_or_refused(cluster, run_json, run_text):
     assert run_json("urgent", "wait", "long", exit_code=1)["state"] == "cancelled"
     assert len(run_text("urgent", "list").splitlines()) == 4
     assert "urgent:long" in run_text("events")
+    assert run_json("events", "--node=unknown", exit_code=2)["error"] == "not_found"
+    [grant] = [e for e in run_json("events") if (e["kind"], e["owner"]) == ("granted", "urgent:long")]
+    assert (
+        run_json("node", "history", grant["nodes"][0], f"--at={grant['time'] + 0.005}")["owner"]
+        == "urgent:long"
+    )
+    assert "cancelled: released" in run_text("node", "history", grant["nodes"][0])
+    assert "does not cover" in run_json("node", "history", "node0001", "--at=1h ago", exit_code=2)["message"]
+    assert "urgent requests" in run_text("usage", "--since=1h ago")
 
 
 def test_jobs_and_node_administration(cluster, run_json, run_text):

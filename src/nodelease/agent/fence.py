@@ -99,6 +99,10 @@ class Fence:
             return "faulty" if ownership.is_faulty else "draining"
         return "owned" if ownership.is_active else "ended"
 
+    @property
+    def latest_owner(self) -> str | None:
+        return None if self._ownership is None else self._ownership.grant.owner
+
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
         ownership = self._get_occupant()
         return (

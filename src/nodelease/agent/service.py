@@ -230,7 +230,7 @@ class AgentService:
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)
             fields = {"epoch": report.epoch, "end_reason": report.end_reason, "detail": report.detail}
-            _logger.info("the node is %s", report.state, extra=fields)
+            _logger.info("the node is %s", report.state, extra=fields | {"owner": self._fence.latest_owner})
 
     def _create_spare(self) -> None:
         if self._spare is None and not self._is_stopping:

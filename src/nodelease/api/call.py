@@ -45,9 +45,12 @@ class Call:
     def kind(self) -> OwnerKind:
         return "urgent" if self.request.path.startswith("/v1/urgent") else "job"
 
+    @property
+    def sees_all_users(self) -> bool:
+        return self.principal.role in ("viewer", "admin")
+
     def is_visible(self, user: str) -> bool:
-        """Viewers and administrators see every user's allocations, and other users their own."""
-        return self.principal.role in ("viewer", "admin") or self.principal.user == user
+        return self.sees_all_users or self.principal.user == user
 
     def get_pilot(self, *, is_read: bool = False) -> Pilot:
         pilot = self.scheduler.get_pilot(self.request.match_info["name"])

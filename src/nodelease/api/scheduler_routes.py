@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from nodelease.api.admission import AdmissionQueue
 from nodelease.api.call import Call
 from nodelease.api.endpoints import MAX_BODY_BYTES, MAX_WAIT_S, Endpoint, Index, Wait, get_principal
+from nodelease.api.history_routes import HistoryRoutes
 from nodelease.protocol import resources
 from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.identifiers import format_owner
@@ -29,12 +30,10 @@ from nodelease.protocol.resources import (
 )
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.leader import Leader
-from nodelease.scheduler.ledger import EVENTS_TOPIC
 from nodelease.scheduler.replica import Replica
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
-DEFAULT_EVENT_COUNT = 100
 MAX_LOG_CHUNK_BYTES = 2**20
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 
@@ -49,13 +48,16 @@ class SchedulerRoutes:
         self._admission = AdmissionQueue()
 
     def list_routes(self) -> list[web.AbstractRouteDef]:
+        history = HistoryRoutes()
         table: list[tuple[str, str, Role, Operation]] = [
             ("GET", "status", "viewer", _get_status),
             ("GET", "nodes", "viewer", _list_nodes),
             ("POST", "nodes/drain", "admin", _drain_nodes),
             ("POST", "nodes/resume", "admin", _resume_nodes),
             ("GET", "loans", "viewer", _list_loans),
-            ("GET", "events", "viewer", _list_events),
+            ("GET", "events", "viewer", history.list_events),
+            ("GET", "nodes/{name}/history", "viewer", history.get_node_history),
+            ("GET", "usage", "viewer", history.get_usage),
             ("GET", "pilots", "viewer", _list_pilots),
             ("POST", "pilots", "user", _submit_pilot),
             ("GET", "pilots/{name}", "viewer", _get_pilot),
@@ -149,17 +151,6 @@ async def _resume_nodes(call: Call, body: NodeSelection) -> list[resources.Node]
 
 async def _list_loans(call: Call) -> list[resources.Loan]:
     return call.view.list_loans()
-
-
-async def _list_events(
-    call: Call,
-    after: Index | None = None,
-    limit: Index = DEFAULT_EVENT_COUNT,
-    node: str | None = None,
-    wait: Wait = 0.0,
-) -> list[resources.Event]:
-    await call.leader.wait_until(EVENTS_TOPIC, lambda: bool(call.view.list_events(after, 1, node)), wait)
-    return call.view.list_events(after, limit, node)
 
 
 async def _list_pilots(call: Call) -> list[resources.Pilot]:

@@ -22,6 +22,7 @@ NOUNS = {
     "loan": "List the nodes that are lent to pilots.",
     "status": "Show the state of the cluster.",
     "events": "Show the history of node ownership.",
+    "usage": "Show the node-hours and the lost work of each user and pilot.",
     "token": "Create and revoke users' tokens.",
     "simulate": "Replay a workload trace on virtual time.",
     "site": "Create a site's certificates, enrol machines and rotate certificates.",
@@ -30,7 +31,7 @@ NOUNS = {
     "scheduler": "Run a scheduler replica.",
     "agent": "Run the agent of a node or of a service host.",
 }
-_NOUNS_WITHOUT_VERBS = {"doctor", "demo", "status", "events", "simulate"}
+_NOUNS_WITHOUT_VERBS = {"doctor", "demo", "status", "events", "usage", "simulate"}
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 

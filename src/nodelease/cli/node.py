@@ -7,7 +7,9 @@ import typer
 from nodelease.cli.common import ConfigOption, print_result, print_table
 from nodelease.cli.connection import create_duration_option, open_client, parse_duration_option
 from nodelease.cli.display import format_assignments, format_time
+from nodelease.client.times import parse_time
 from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.history import NodeHistory
 from nodelease.protocol.resources import Node, NodeState
 
 app = typer.Typer()
@@ -57,6 +59,37 @@ def resume_nodes(host_lists: NodesArgument, config: ConfigOption = None) -> None
     """Return drained nodes to service."""
     with open_client(config) as client:
         _print_nodes(client.resume_nodes(_expand_host_lists(host_lists)))
+
+
+@app.command("history")
+def show_history(
+    name: Annotated[str, typer.Argument(metavar="NODE")],
+    at: Annotated[
+        str | None, typer.Option(metavar="TIME", help="Such as '2027-01-08 14:30' or '10m ago'.")
+    ] = None,
+    config: ConfigOption = None,
+) -> None:
+    """Show who owned a node, and why that changed."""
+    with open_client(config) as client:
+        history = client.get_node_history(name, at=parse_time("--at", at))
+    print_result(history, lambda: _print_history(history))
+
+
+def _print_history(history: NodeHistory) -> None:
+    print(f"Owner of {history.node} at {format_time(history.time)}: {history.owner or 'none'}")
+    rows = (
+        (
+            ownership.owner,
+            ownership.user,
+            ownership.epoch,
+            format_time(ownership.start_time),
+            ownership.start_reason,
+            format_time(ownership.end_time),
+            ownership.end_reason,
+        )
+        for ownership in history.ownerships
+    )
+    print_table(("OWNER", "USER", "EPOCH", "START", "START REASON", "END", "END REASON"), rows)
 
 
 def _expand_host_lists(host_lists: list[str]) -> list[str]:

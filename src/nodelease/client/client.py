@@ -75,6 +75,8 @@ class Client:
     resume_nodes = _create_method(Methods.resume_nodes)
     list_loans = _create_method(Methods.list_loans)
     list_events = _create_method(Methods.list_events)
+    get_node_history = _create_method(Methods.get_node_history)
+    get_usage = _create_method(Methods.get_usage)
     create_token = _create_method(Methods.create_token)
     list_tokens = _create_method(Methods.list_tokens)
     revoke_token = _create_method(Methods.revoke_token)

@@ -5,9 +5,13 @@ from collections.abc import Iterable
 
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, create_spec
+from nodelease.client.times import TimeLike, parse_time
+from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Role, Status
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
+
+REPLAY_TIMEOUT_S = 10.0  # The leader replays the event log in the gaps between its other work.
 
 
 class ClusterMethods:
@@ -47,6 +51,20 @@ class ClusterMethods:
         """
         query = {"after": after, "limit": limit, "node": node}
         return await self._session.request("GET", "/v1/events", list[Event], query=query, wait_s=wait_s)
+
+    async def get_node_history(self, node: str, *, at: TimeLike | None = None) -> NodeHistory:
+        """Return the node's recent ownerships, or the last that started by `at` and the next."""
+        path, query = f"/v1/nodes/{validate_name('node', node)}/history", {"at": parse_time("at", at)}
+        return await self._session.request(
+            "GET", path, NodeHistory, query=query, response_timeout_s=REPLAY_TIMEOUT_S
+        )
+
+    async def get_usage(self, *, since: TimeLike | None = None, until: TimeLike | None = None) -> UsageReport:
+        """Return node-seconds, completed work and lost work. The default is the whole history."""
+        query = {"since": parse_time("since", since), "until": parse_time("until", until)}
+        return await self._session.request(
+            "GET", "/v1/usage", UsageReport, query=query, response_timeout_s=REPLAY_TIMEOUT_S
+        )
 
     async def create_token(
         self, user: str, role: Role = "user", *, urgent_node_quota: int | None = None

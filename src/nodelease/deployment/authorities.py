@@ -7,7 +7,6 @@ bundles/NAME/     the files that the daemon NAME needs in its machine's `tls_dir
 """
 
 import json
-import os
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,6 +17,7 @@ from cryptography import x509
 
 from nodelease.certificates import STORE_ROLE, Authority, get_hosts, write_private_file
 from nodelease.config import SiteConfig, load_site_config
+from nodelease.files import replace_synced_file
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.tokens import hash_token
@@ -137,9 +137,7 @@ class SiteDirectory:
             self._write_trust_files(self.bundles_directory / name)
 
     def save_state(self) -> None:
-        write_private_file(self._directory / _STATE_FILE_NAME, msgspec.json.encode(self._state))
-        with (self._directory / _STATE_FILE_NAME).open("rb") as file:
-            os.fsync(file.fileno())
+        replace_synced_file(self._directory / _STATE_FILE_NAME, msgspec.json.encode(self._state))
         self._write_trust_files(self._directory)
 
     def _load_authorities(self) -> None:

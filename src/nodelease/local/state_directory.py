@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from nodelease.files import replace_synced_file
 from nodelease.local.processes import ProcessId
 from nodelease.local.topology import Topology
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
@@ -81,17 +82,7 @@ class StateDirectory:
             raise InvalidInputError(f"cannot read {self.manifest_path}: {error}") from None
 
     def write_manifest(self, manifest: Manifest) -> None:
-        temporary_path = self.manifest_path.with_suffix(".json.new")
-        with temporary_path.open("wb") as file:
-            file.write(msgspec.json.encode(manifest))
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self.manifest_path)
-        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        replace_synced_file(self.manifest_path, msgspec.json.encode(manifest))
 
     def get_log_path(self, name: str) -> Path:
         return self.log_directory / f"{name}.log"

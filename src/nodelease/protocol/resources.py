@@ -180,6 +180,13 @@ class Loan(Struct):
     waiting_owner: str | None
 
 
+class Work(Struct, frozen=True, order=True):
+    """The totals of a pilot's queue."""
+
+    completed_slot_s: float = 0.0
+    killed_slot_s: float = 0.0
+
+
 class Event(Struct):
     sequence: int
     time: float
@@ -188,6 +195,8 @@ class Event(Struct):
     nodes: list[str]
     epoch: int | None
     detail: str
+    user: str | None = None  # Of `owner`.
+    work: Work | None = None  # Of the kind "work".
 
 
 class Status(Struct, kw_only=True):

@@ -77,6 +77,7 @@ class Scheduler:
         for name in ledger.changed_service_hosts:
             if host := ledger.service_hosts.get(name):
                 ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
+        ledger.record_revocations()
         output = Output(
             list(ledger.changed_records),
             ledger.deleted_keys,

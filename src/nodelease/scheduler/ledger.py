@@ -18,9 +18,11 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
+from nodelease.protocol.resources import Work
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.entities import Claim, Node, OpenOffer, Pilot, Reservation, Run, ServiceHost
 from nodelease.scheduler.records import (
+    OWNERSHIP_END_KINDS,
     CounterRecord,
     EventRecord,
     NodeRecord,
@@ -51,6 +53,8 @@ class Ledger:
         self.runs: dict[str, Run] = {}  # By owner.
         self.offer_outcomes: OrderedDict[str, OfferRecord] = OrderedDict()
         self.events: deque[EventRecord] = deque()
+        self.max_event_count: float = config.policy.history_event_count  # An `EventLog` lifts this limit.
+        self._revoked_nodes: dict[str, str] = {}  # Former owners by node, while no event names the end.
         self.service_hosts: dict[str, ServiceHost] = {}  # Connected ones.
         self.claims: dict[str, Claim] = {}  # By owner.
         self.reservation: Reservation | None = None
@@ -136,14 +140,27 @@ class Ledger:
         nodes: Iterable[Node] = (),
         epoch: int | None = None,
         detail: str = "",
+        work: Work | None = None,
     ) -> None:
         names = [node.name for node in nodes]
-        event = EventRecord(self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail)
+        if kind in OWNERSHIP_END_KINDS:
+            for name in names:
+                self._revoked_nodes.pop(name, None)
+        user = holder.record.user if (holder := self.owners.get(owner or "")) else None
+        event = EventRecord(self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work)
         self.events.append(event)
         self.save(event)
         self.changed_topics[EVENTS_TOPIC] = None
-        if len(self.events) > self.policy.history_event_count:
+        if len(self.events) > self.max_event_count:
             self.delete(self.events.popleft())
+
+    def record_revocations(self) -> None:
+        """Record the ends of ownership that no other event names. A step has one event for all owners."""
+        if self._revoked_nodes:
+            owners = set(self._revoked_nodes.values())
+            nodes = [self.nodes[name] for name in self._revoked_nodes if name in self.nodes]
+            self._revoked_nodes = {}
+            self.record_event("revoked", owners.pop() if len(owners) == 1 else None, nodes)
 
     def set_timer(self, key: str, time_s: float, callback: Callable[[], None]) -> None:
         """Call `callback` at `time_s`, in place of an earlier timer with the same `key`."""
@@ -294,6 +311,7 @@ class Ledger:
         self.cancel_timer(f"node/{node.name}")
         if record.owner is not None:
             del self.owners[record.owner].nodes[node.name]
+            self._revoked_nodes[node.name] = record.owner
             kill_time_s = min(kill_time_s, record.end_time_s)
         record.former_owner, record.owner = record.owner, None
         record.epoch, record.version = self.issue_epoch(), 0

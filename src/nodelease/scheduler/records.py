@@ -8,10 +8,15 @@ from msgspec import Struct
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.node import NodeDescription
-from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec
+from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec, Work
 
 LEDGER_PREFIX = "ledger/"
+CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 FORMAT_VERSION = 1
+# An event of these kinds names nodes whose ownership has ended.
+OWNERSHIP_END_KINDS = frozenset(
+    ("revoked", "released", "lost", "stopped", "succeeded", "failed", "cancelled")
+)
 
 
 class StoredRecord(Struct, tag=True, omit_defaults=True, eq=False):
@@ -141,13 +146,23 @@ class EventRecord(StoredRecord):
     nodes: list[str] = []
     epoch: int | None = None
     detail: str = ""
+    user: str | None = None
+    work: Work | None = None
 
     @property
     def key(self) -> str:
         return f"{LEDGER_PREFIX}events/{self.sequence:016d}"
 
 
-Record = CounterRecord | NodeRecord | PilotRecord | RunRecord | OfferRecord | EventRecord
+class CheckpointRecord(StoredRecord):
+    data: bytes  # The encoded `History` before the oldest `EventRecord`.
+
+    @property
+    def key(self) -> str:
+        return CHECKPOINT_KEY
+
+
+Record = CheckpointRecord | CounterRecord | NodeRecord | PilotRecord | RunRecord | OfferRecord | EventRecord
 
 _VERSION_BYTE = bytes([FORMAT_VERSION])
 _ENCODER = msgspec.msgpack.Encoder()

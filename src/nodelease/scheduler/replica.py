@@ -6,6 +6,7 @@ import logging
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.cluster_time import ClusterClock
+from nodelease.scheduler.event_log import EventLog
 from nodelease.scheduler.leader import CutOffError, Leader
 from nodelease.scheduler.peers import Peers
 from nodelease.store.client import StoreClient
@@ -16,6 +17,8 @@ _logger = logging.getLogger(__name__)
 
 
 class Replica:
+    event_log: EventLog  # Of `leader`.
+
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
         self.peers = Peers()
@@ -47,8 +50,10 @@ class Replica:
         leader = Leader(self.config, leadership.writer, self._clock)
         await leader.recover(self.store_client)
         _logger.info("term %d started", leadership.writer.term)
+        self.event_log = EventLog(leader.scheduler.ledger, self._clock.read_time_s, leader.wait_for_commit)
         self.leader = leader
         self.peers.set_leader(leader)
         async with asyncio.TaskGroup() as group:
             group.create_task(run_maintenance(self.store_client, self.config))
+            group.create_task(self.event_log.run(self.store_client.get))
             await leader.run(self.peers.deliver)

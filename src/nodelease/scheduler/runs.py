@@ -236,6 +236,7 @@ def end_silent_runs(ledger: Ledger) -> None:
                 # No outage kills a command: the node returns when the command or its walltime ends.
                 ledger.fence_node(node, node.record.end_time_s)
                 node.record.signal_time_s = node.record.kill_time_s
+                ledger.record_event("lost", run.owner, [node], detail="silent for outage_limit_s")
                 end_rank(ledger, run, node, "lost")
 
 

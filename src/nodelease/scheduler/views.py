@@ -9,6 +9,7 @@ from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.victims import count_urgent_available_nodes
 
 OVERVIEW_RUN_COUNT = 20
@@ -144,12 +145,20 @@ class LedgerView:
         newer = itertools.takewhile(lambda e: e.sequence > (after or 0), reversed(self._ledger.events))
         matching = (event for event in newer if node is None or node in event.nodes)
         events = list(itertools.islice(matching, limit if after is None else None))[::-1][:limit]
-        return [
-            resources.Event(
-                e.sequence, self._convert_time(e.time_s), e.kind, e.owner, e.nodes, e.epoch, e.detail
-            )
-            for e in events
-        ]
+        return list(map(self.build_event, events))
+
+    def build_event(self, record: EventRecord) -> resources.Event:
+        return resources.Event(
+            record.sequence,
+            self._convert_time(record.time_s),
+            record.kind,
+            record.owner,
+            record.nodes,
+            record.epoch,
+            record.detail,
+            record.user,
+            record.work,
+        )
 
     def build_overview(self, leader_name: str) -> resources.Overview:
         ledger = self._ledger

@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import os
 import socket
 import subprocess
 import tempfile
@@ -15,6 +14,7 @@ from aetcd import rpc
 from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
+from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.store.binary import find_restore_program
@@ -106,9 +106,9 @@ async def restore_backup(
         with _write_atomically(_get_generation_path(config, name)) as record_file:
             record_file.write(f"{generation}\n".encode())
         for path in restored_directory.rglob("*"):
-            _sync_path(path)
+            sync_path(path)
         (restored_directory / "member").rename(data_directory / "member")
-        _sync_path(data_directory)
+        sync_path(data_directory)
     return generation
 
 
@@ -160,16 +160,8 @@ def _write_atomically(path: Path) -> Iterator[IO[bytes]]:
             partial_path.touch(0o600)
             with partial_path.open("wb") as file:
                 yield file
-            _sync_path(partial_path)
+            sync_path(partial_path)
             partial_path.replace(path)
-        _sync_path(path.parent)
+        sync_path(path.parent)
     except OSError as error:
         raise InvalidInputError(f"cannot write path={path}: {error}") from None
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,0 +1,79 @@
+"""The scheduler's endpoints for events, the history of a node, and usage."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import AsyncIterator
+from typing import Annotated
+
+from msgspec import Meta
+
+from nodelease.api.call import Call
+from nodelease.api.endpoints import Index, Wait
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
+from nodelease.protocol.history import NodeHistory, UsageReport
+from nodelease.protocol.resources import Event
+from nodelease.scheduler.event_log import EventLog
+from nodelease.scheduler.ledger import EVENTS_TOPIC
+
+DEFAULT_EVENT_COUNT = 100
+MAX_EVENT_COUNT = 20_000  # A higher `limit` is lowered to it.
+MAX_USER_REPLAY_COUNT = 4  # Replays of the event log run one at a time; one user may have this many waiting.
+
+UnixTime = Annotated[float, Meta(ge=0, le=2**37)]
+
+
+class HistoryRoutes:
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._replay_counts: Counter[str] = Counter()
+
+    @contextlib.asynccontextmanager
+    async def _lock_event_log(self, call: Call) -> AsyncIterator[EventLog]:
+        user, event_log = call.principal.user, call.replica.event_log
+        if self._replay_counts[user] >= MAX_USER_REPLAY_COUNT:
+            raise UnavailableError(f"{user=} already has {MAX_USER_REPLAY_COUNT=} open queries; retry later")
+        self._replay_counts[user] += 1
+        try:
+            async with self._lock:
+                yield event_log
+        finally:
+            self._replay_counts[user] -= 1
+
+    async def list_events(
+        self,
+        call: Call,
+        after: Index | None = None,
+        limit: Index = DEFAULT_EVENT_COUNT,
+        node: str | None = None,
+        wait: Wait = 0.0,
+    ) -> list[Event]:
+        """The first events after sequence number `after`, or the newest without it."""
+        limit = min(limit, MAX_EVENT_COUNT)
+        if after is not None and call.replica.event_log.is_sealed(after):
+            async with self._lock_event_log(call) as event_log:
+                events = await event_log.list_events(after, limit, node)
+        else:
+            events = call.view.list_events(after, limit, node)
+        if events:
+            return events
+        if node is not None and node not in call.scheduler.ledger.nodes:
+            raise NotFoundError(f"{node=} is not in the cluster")
+        await call.leader.wait_until(EVENTS_TOPIC, lambda: bool(call.view.list_events(after, 1, node)), wait)
+        return call.view.list_events(after, limit, node)
+
+    async def get_node_history(self, call: Call, name: str, at: UnixTime | None = None) -> NodeHistory:
+        """The node's recent ownerships, or the last that started by `at` and the next."""
+        async with self._lock_event_log(call) as event_log:
+            return await event_log.get_node_history(name, at)
+
+    async def get_usage(
+        self, call: Call, since: UnixTime | None = None, until: UnixTime | None = None
+    ) -> UsageReport:
+        """Node-seconds, completed work and lost work. The roles `user` and `urgent` get only their own."""
+        if since is not None and until is not None and since > until:
+            raise InvalidInputError(f"{since=} is after {until=}")
+        async with self._lock_event_log(call) as event_log:
+            return await event_log.get_usage(
+                since, until, None if call.sees_all_users else call.principal.user
+            )

@@ -1,0 +1,44 @@
+"""`nodelease usage`."""
+
+from typing import Annotated
+
+import typer
+
+from nodelease.cli.common import ConfigOption, print_result, print_table
+from nodelease.cli.connection import open_client
+from nodelease.cli.display import format_time
+from nodelease.client.times import parse_time
+from nodelease.protocol.history import Usage, UsageReport
+
+app = typer.Typer()
+
+_HEADERS = ("USER", "ALLOCATION", "NODE-HOURS", "COMPLETED SLOT-HOURS", "LOST SLOT-HOURS", "LOST")
+_KIND_NAMES = {None: "total", "urgent": "urgent requests", "job": "jobs"}
+
+
+@app.command()
+def show_usage(
+    since: Annotated[str | None, typer.Option(metavar="TIME", help="Such as 2027-01-01 or '7d ago'.")] = None,
+    until: Annotated[str | None, typer.Option(metavar="TIME", help="Default: now.")] = None,
+    config: ConfigOption = None,
+) -> None:
+    """Show the node-hours, completed work and lost work of each user and pilot."""
+    with open_client(config) as client:
+        report = client.get_usage(since=parse_time("--since", since), until=parse_time("--until", until))
+    print_result(report, lambda: _print_report(report))
+
+
+def _print_report(report: UsageReport) -> None:
+    print(f"From {format_time(report.start_time)} to {format_time(report.end_time)}")
+    rows = sorted([*report.allocations, *report.users], key=lambda usage: usage.user)
+    print_table(_HEADERS, map(_format_usage, rows))
+
+
+def _format_usage(usage: Usage) -> tuple[object, ...]:
+    work_slot_s = usage.completed_slot_s + usage.killed_slot_s
+    return (
+        usage.user,
+        f"pilot {usage.pilot}" if usage.pilot else _KIND_NAMES[usage.kind],
+        *(f"{value_s / 3600:.3f}" for value_s in (usage.node_s, usage.completed_slot_s, usage.killed_slot_s)),
+        f"{usage.killed_slot_s / work_slot_s:.1%}" if work_slot_s else None,
+    )

@@ -1,0 +1,246 @@
+"""The event log of one term: the ledger's recent events, a checkpoint before them, and the archive."""
+
+import asyncio
+import itertools
+import logging
+import math
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import cast
+
+from msgspec.structs import replace
+
+from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageReport
+from nodelease.protocol.resources import Event, Work
+from nodelease.scheduler.entities import Pilot
+from nodelease.scheduler.event_archive import EventArchive, Segment, SegmentName
+from nodelease.scheduler.history import History, UsageKey, build_usage_report
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.pacing import iterate_paced
+from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, decode_records
+from nodelease.scheduler.views import LedgerView
+
+SEAL_INTERVAL_S = 1.0
+SEGMENT_EVENT_COUNT = 1000  # One commit deletes them, and a handoff may wait behind it.
+WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed slot-seconds.
+MAX_BACKLOG_FACTOR = 10  # While the archive fails, the store keeps this many times `history_event_count`.
+ARCHIVE_TIMEOUT_S = 30.0
+
+_logger = logging.getLogger(__name__)
+
+
+class EventLog:
+    def __init__(
+        self, ledger: Ledger, read_time_s: Callable[[], float], wait_for_commit: Callable[[], Awaitable[None]]
+    ) -> None:
+        """`read_time_s` returns cluster time."""
+        self._ledger, self._read_time_s, self._wait_for_commit = ledger, read_time_s, wait_for_commit
+        directory = ledger.config.archive_directory
+        self._archive = None if directory is None else EventArchive(directory)
+        self._archive_write: asyncio.Future[None] | None = None
+        self._checkpoint = b""  # The encoded `History` before the ledger's first event.
+        ledger.max_event_count = math.inf
+
+    async def load_checkpoint(self, read_key: Callable[[str], Awaitable[bytes | None]]) -> None:
+        """Without a stored checkpoint, the history starts now, with the present owners."""
+        if (value := await read_key(CHECKPOINT_KEY)) is not None:
+            self._checkpoint = cast(CheckpointRecord, decode_records({CHECKPOINT_KEY: value})[0]).data
+            return
+        ledger = self._ledger
+        history = History(ledger.counters.sequence, round(time.time(), 3))
+        history.work = {pilot.owner: _get_work(pilot) for pilot in ledger.pilots.values()}
+        for owner, holder in ledger.owners.items():
+            for name, node in holder.nodes.items():
+                reason = f"{'loan' if node.record.loan_id else 'grant'} before the start of the history"
+                user, epoch = holder.record.user, node.record.epoch
+                history.ownerships[name] = Ownership(owner, user, epoch, history.start_time, reason)
+        self._save_checkpoint(history.encode())
+
+    async def run(self, read_key: Callable[[str], Awaitable[bytes | None]]) -> None:
+        while not self._checkpoint:
+            try:
+                await self.load_checkpoint(read_key)
+            except UnavailableError as error:
+                _logger.warning("cannot read the event log's checkpoint yet: %s", error)
+        for tick in itertools.count(1):
+            await asyncio.sleep(SEAL_INTERVAL_S)
+            while await self.seal_segment():
+                pass
+            if tick % round(WORK_INTERVAL_S / SEAL_INTERVAL_S) == 0:
+                await self.record_work()
+
+    async def record_work(self) -> None:
+        history = await self._replay_events(None)
+        for pilot in self._ledger.pilots.values():
+            if history.is_work_new(pilot.owner, work := _get_work(pilot)):
+                detail = (
+                    f"{work.completed_slot_s:.0f} slot-seconds completed, {work.killed_slot_s:.0f} killed"
+                )
+                self._ledger.record_event("work", pilot.owner, detail=detail, work=work)
+        await self._wait_for_commit()
+
+    async def seal_segment(self) -> bool:
+        """Move the oldest events out of the store, if it has too many. Return whether it did."""
+        ledger, kept_count = self._ledger, self._ledger.policy.history_event_count
+        event_count = min(SEGMENT_EVENT_COUNT, kept_count)
+        if len(ledger.events) < kept_count + event_count:
+            return False
+        events = list(map(self._create_view().build_event, itertools.islice(ledger.events, event_count)))
+        await self._wait_for_commit()
+        history = await asyncio.to_thread(History.decode, self._checkpoint)
+        after_sequence = history.sequence
+        async for event in iterate_paced(events):
+            history.apply_event(event)
+        name = SegmentName(after_sequence, ledger.term, history.sequence, round(history.time * 1000))
+        try:
+            await self._write_segment(name, Segment(1, self._checkpoint, events))
+        except OSError as error:
+            if len(ledger.events) < MAX_BACKLOG_FACTOR * kept_count:
+                _logger.warning("cannot write to archive_directory, so events stay in the store: %r", error)
+                return False
+            _logger.error("cannot write to archive_directory, so %d events are lost: %r", event_count, error)
+        self._save_checkpoint(await asyncio.to_thread(history.encode))
+        for _ in events:
+            ledger.delete(ledger.events.popleft())
+        await self._wait_for_commit()
+        return True
+
+    async def _write_segment(self, name: SegmentName, segment: Segment) -> None:
+        """A hung file system raises TimeoutError, and blocks at most one thread."""
+        if self._archive is None:
+            return
+        if self._archive_write is not None and not self._archive_write.done():
+            raise TimeoutError("an earlier write has not returned")
+        self._archive_write = asyncio.ensure_future(
+            asyncio.to_thread(self._archive.write_segment, name, segment)
+        )
+        await asyncio.wait_for(asyncio.shield(self._archive_write), ARCHIVE_TIMEOUT_S)
+
+    def _save_checkpoint(self, data: bytes) -> None:
+        self._checkpoint = data
+        self._ledger.save(CheckpointRecord(data))
+
+    def _create_view(self) -> LedgerView:
+        return LedgerView(self._ledger, time.time() - self._read_time_s())
+
+    async def _open_log(
+        self, is_needed: Callable[[SegmentName], bool] | None, *, skips_gaps: bool = False
+    ) -> tuple[History, AsyncIterator[Event]]:
+        """Return the history before the first needed segment, and the events from there on.
+
+        Without `is_needed`, return only the ledger's events.
+        """
+        if not self._checkpoint:
+            raise UnavailableError("the event log is not loaded yet")
+        archive, view, records = self._archive, self._create_view(), list(self._ledger.events)
+        history = await asyncio.to_thread(History.decode, self._checkpoint)
+        sealed_sequence, names = history.sequence, []
+        if archive is not None and is_needed is not None:
+            names = await asyncio.to_thread(archive.list_segments, sealed_sequence)
+            if names := list(itertools.dropwhile(lambda name: not is_needed(name), names)):
+                segment = await asyncio.to_thread(archive.read_segment, names[0])
+                history = await asyncio.to_thread(History.decode, segment.checkpoint)
+
+        async def iterate_events(sequence: int) -> AsyncIterator[Event]:
+            for name in names:
+                if archive is None or not (skips_gaps or name.after_sequence == sequence):
+                    return
+                async for event in iterate_paced(
+                    (await asyncio.to_thread(archive.read_segment, name)).events
+                ):
+                    yield event
+                sequence = name.last_sequence
+            if skips_gaps or sequence == sealed_sequence:
+                async for event in iterate_paced(map(view.build_event, records)):
+                    yield event
+
+        return history, iterate_events(history.sequence)
+
+    async def _open_log_at(self, unix_time: float | None) -> tuple[History, AsyncIterator[Event]]:
+        if unix_time is None:
+            return await self._open_log(None)
+        history, events = await self._open_log(lambda name: name.end_time_ms > unix_time * 1000)
+        if unix_time < history.time:
+            raise NotFoundError(
+                f"the event log does not cover {_format_time(unix_time)}; "
+                f"the next time that it covers is {_format_time(math.ceil(history.time))}"
+            )
+        return history, events
+
+    async def _replay_events(self, unix_time: float | None) -> History:
+        history, events = await self._open_log_at(unix_time)
+        async for event in events:
+            if unix_time is not None and event.time > unix_time:
+                break
+            history.apply_event(event)
+        return history
+
+    def is_sealed(self, after: int) -> bool:
+        """Return whether events that follow sequence number `after` may be in the archive."""
+        events = self._ledger.events
+        return self._archive is not None and bool(events) and after < events[0].sequence - 1
+
+    async def list_events(self, after: int, limit: int, node: str | None) -> list[Event]:
+        _, events = await self._open_log(lambda name: name.last_sequence > after, skips_gaps=True)
+        matches: list[Event] = []
+        async for event in events:
+            if len(matches) >= limit:
+                break
+            if event.sequence > after and (node is None or node in event.nodes):
+                matches.append(event)
+        return matches
+
+    async def get_node_history(self, node: str, at: float | None) -> NodeHistory:
+        """Return the ownerships of the ledger's events, or the last that started by `at` and the next."""
+        history, events = await self._open_log_at(at)
+        unix_time = time.time() if at is None else at
+        ownerships = [history.ownerships[node]] if node in history.ownerships else []
+        async for event in events:
+            if node not in event.nodes:
+                continue
+            history.apply_event(event)
+            if (latest := history.ownerships.get(node)) is None:
+                continue
+            if ownerships and (ownerships[-1].owner, ownerships[-1].epoch) == (latest.owner, latest.epoch):
+                ownerships.pop()
+            ownerships.append(latest)
+            if at is not None and latest.start_time > at and latest.end_time is not None:
+                break
+        if not ownerships and node not in self._ledger.nodes:
+            raise NotFoundError(f"{node=} is not in the cluster")
+        ownerships = [o if o.end_time is not None else replace(o, end_reason=None) for o in ownerships]
+        started = [ownership for ownership in ownerships if at is None or ownership.start_time <= at]
+        is_owned = started and (
+            started[-1].end_time is None or (at is not None and started[-1].end_time > at)
+        )
+        if at is not None:
+            ownerships = ownerships[max(0, len(started) - 1) : len(started) + 1]
+        return NodeHistory(node, round(unix_time, 3), started[-1].owner if is_owned else None, ownerships)
+
+    async def get_usage(self, since: float | None, until: float | None, user: str | None) -> UsageReport:
+        """Without `user`, report every user's."""
+        now = round(time.time(), 3)
+        if until is not None and until >= now:
+            until = None
+        history = await self._replay_events(until)
+        if until is None:
+            for pilot in self._ledger.pilots.values():
+                history.apply_work(pilot.owner, pilot.record.user, _get_work(pilot))
+        end_time = max(now, history.time) if until is None else until
+        after = {
+            key: usage for key, usage in history.compute_usage(end_time).items() if user in (None, key[0])
+        }
+        before: dict[UsageKey, Usage] = {}
+        start_time = min(max(since or 0.0, history.start_time), end_time)
+        if start_time > history.start_time:
+            before = (await self._replay_events(start_time)).compute_usage(start_time)
+        return build_usage_report(start_time, end_time, before, after if start_time < end_time else {})
+
+
+def _get_work(pilot: Pilot) -> Work:
+    return Work(pilot.record.completed_slot_s, pilot.record.killed_slot_s)
+
+
+def _format_time(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(unix_time))

@@ -1,0 +1,153 @@
+"""The state that the event log implies: each node's latest ownership, and the usage so far."""
+
+import zlib
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Literal, Self, cast
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from nodelease.protocol.history import Ownership, Usage, UsageReport
+from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.resources import Event, Work
+from nodelease.scheduler.records import OWNERSHIP_END_KINDS
+
+UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
+UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
+_GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
+_AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
+
+
+class _Checkpoint(Struct):
+    version: Literal[1]
+    sequence: int
+    time: float
+    start_sequence: int
+    start_time: float
+    ownerships: list[tuple[Ownership, list[str]]]
+    usage: list[Usage]
+    work: dict[str, Work]
+
+
+class History:
+    def __init__(self, start_sequence: int, start_time: float) -> None:
+        """The events up to `start_sequence` are older than this history, and change nothing."""
+        self.start_sequence, self.start_time = start_sequence, start_time
+        self.sequence, self.time = 0, start_time  # Of the latest applied event.
+        self.ownerships: dict[str, Ownership] = {}  # An open one has an `end_reason` once it is reclaimed.
+        self.work: dict[str, Work] = {}  # The latest totals, by owner.
+        self._usage: dict[UsageKey, Usage] = {}  # Without open ownerships.
+
+    def encode(self) -> bytes:
+        names_by_ownership: dict[Ownership, list[str]] = {}
+        for name, ownership in self.ownerships.items():
+            names_by_ownership.setdefault(ownership, []).append(name)
+        checkpoint = _Checkpoint(
+            1,
+            self.sequence,
+            self.time,
+            self.start_sequence,
+            self.start_time,
+            list(names_by_ownership.items()),
+            list(self._usage.values()),
+            self.work,
+        )
+        return zlib.compress(msgspec.msgpack.encode(checkpoint), 1)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        checkpoint = msgspec.msgpack.decode(zlib.decompress(data), type=_Checkpoint)
+        history = cls(checkpoint.start_sequence, checkpoint.start_time)
+        history.sequence, history.time, history.work = checkpoint.sequence, checkpoint.time, checkpoint.work
+        history.ownerships = {name: ownership for ownership, names in checkpoint.ownerships for name in names}
+        history._usage = {(u.user, cast(OwnerKind, u.kind), u.pilot or ""): u for u in checkpoint.usage}
+        return history
+
+    def apply_event(self, event: Event) -> None:
+        self.sequence, self.time = event.sequence, max(self.time, event.time)
+        if event.sequence <= self.start_sequence:
+            return
+        owner, user = event.owner or "", event.user or UNKNOWN_USER
+        reason = f"{event.kind}: {event.detail}" if event.detail else event.kind
+        if event.kind in _GRANT_KINDS:
+            self._end_ownerships(event.nodes, None)  # Release 0.1.0 did not record every end.
+            self.ownerships |= dict.fromkeys(
+                event.nodes, Ownership(owner, user, event.epoch, self.time, reason)
+            )
+        elif event.kind in OWNERSHIP_END_KINDS:
+            self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
+        elif event.kind == "reclaimed":
+            self._note_reclaim(event.nodes, reason)
+        elif event.kind == "swapped" and (original := self.ownerships.get(event.nodes[0])):
+            self._note_reclaim(event.nodes[1:], original.end_reason)
+            self._note_reclaim(event.nodes[:1], None)
+        elif event.work is not None:
+            self.apply_work(owner, user, event.work)
+
+    def apply_work(self, owner: str, user: str, work: Work) -> None:
+        """A new leader may know smaller totals than its predecessor has recorded; they are ignored."""
+        if self.is_work_new(owner, work):
+            previous, usage = self.work.get(owner, Work()), _get_usage(self._usage, owner, user)
+            usage.completed_slot_s += work.completed_slot_s - previous.completed_slot_s
+            usage.killed_slot_s += work.killed_slot_s - previous.killed_slot_s
+            self.work[owner] = work
+
+    def is_work_new(self, owner: str, work: Work) -> bool:
+        return work > self.work.get(owner, Work())
+
+    def compute_usage(self, time: float) -> dict[UsageKey, Usage]:
+        """Return the usage from `start_time` until `time`, which is not before the latest applied event."""
+        usage = {key: replace(value) for key, value in self._usage.items()}
+        for ownership, node_count in Counter(self.ownerships.values()).items():
+            if ownership.end_time is None:
+                duration_s = max(0.0, time - ownership.start_time)
+                _get_usage(usage, ownership.owner, ownership.user).node_s += node_count * duration_s
+        return usage
+
+    def _group_open_nodes(self, names: Iterable[str]) -> dict[Ownership, list[str]]:
+        groups: dict[Ownership, list[str]] = {}
+        for name in names:
+            if (ownership := self.ownerships.get(name)) is not None and ownership.end_time is None:
+                groups.setdefault(ownership, []).append(name)
+        return groups
+
+    def _note_reclaim(self, names: Iterable[str], reason: str | None) -> None:
+        for ownership, group in self._group_open_nodes(names).items():
+            self.ownerships |= dict.fromkeys(group, replace(ownership, end_reason=reason))
+
+    def _end_ownerships(self, names: Iterable[str], reason: str | None) -> None:
+        for ownership, group in self._group_open_nodes(names).items():
+            limit = "loan" if ownership.start_reason.startswith("loan") else "walltime"
+            end_reason = reason or ownership.end_reason or f"the {limit} ended"
+            self.ownerships |= dict.fromkeys(
+                group, replace(ownership, end_time=self.time, end_reason=end_reason)
+            )
+            usage = _get_usage(self._usage, ownership.owner, ownership.user)
+            usage.node_s += len(group) * (self.time - ownership.start_time)
+
+
+def _get_usage(usage: dict[UsageKey, Usage], owner: str, user: str) -> Usage:
+    kind_name, _, name = owner.partition(":")
+    kind, pilot = cast(OwnerKind, kind_name), name if kind_name == "pilot" else ""
+    return usage.setdefault((user, kind, pilot), Usage(user=user, kind=kind, pilot=pilot or None))
+
+
+def build_usage_report(
+    start_time: float, end_time: float, before: Mapping[UsageKey, Usage], after: Mapping[UsageKey, Usage]
+) -> UsageReport:
+    """Return the difference of two results of `compute_usage`."""
+    users: dict[str, Usage] = {}
+    allocations = []
+    for key, usage in sorted(after.items()):
+        amounts = {
+            field: round(getattr(usage, field) - getattr(before.get(key), field, 0.0), 3)
+            for field in _AMOUNT_FIELDS
+        }
+        if any(amounts.values()):
+            allocations.append(replace(usage, **amounts))
+            total = users.setdefault(usage.user, Usage(user=usage.user))
+            for field, amount in amounts.items():
+                setattr(total, field, round(getattr(total, field) + amount, 3))
+    return UsageReport(start_time, end_time, list(users.values()), allocations)

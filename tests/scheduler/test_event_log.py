@@ -1,0 +1,149 @@
+"""The event log on virtual time. The expected owners and usage come from the model agents."""
+
+import asyncio
+import random
+import types
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from nodelease.protocol.allocation import Renew
+from nodelease.protocol.errors import NotFoundError
+from nodelease.scheduler import event_log, pacing
+from nodelease.scheduler.event_log import EventLog
+from tests.scheduler.harness import Cluster
+
+KEPT_EVENT_COUNT = 8
+
+
+class LoggedCluster(Cluster):
+    def __init__(self, monkeypatch, archive_directory):
+        super().__init__(6, history_event_count=KEPT_EVENT_COUNT)
+        self.config = replace(self.config, archive_directory=archive_directory and str(archive_directory))
+        clock = types.SimpleNamespace(**vars(event_log.time) | {"time": lambda: self.now_s})
+        monkeypatch.setattr(event_log, "time", clock)
+        monkeypatch.setattr(pacing, "PAUSE_S", 0)
+        self.samples = []  # (time, owner by node)
+        self.start_term()
+
+    def start_term(self):
+        async def read_key(key):
+            return self.store.get(key)
+
+        async def commit():
+            self.advance_time(0)
+
+        self.elect_leader()
+        self.log = EventLog(self.scheduler.ledger, lambda: self.now_s, commit)
+        asyncio.run(self.log.load_checkpoint(read_key))
+        self.advance_time(0)
+
+    def _run_step(self):
+        self.scheduler.ledger.max_event_count = float("inf")  # A replica attaches the log before any step.
+        return super()._run_step()
+
+    def run_workload(self, step_count):
+        generator = random.Random(1)
+        self.start_pilot("tomo", 6)
+        for _ in range(step_count):
+            if generator.random() < 0.2:
+                self.start_term()
+            run_id = self.request_urgent(generator.randint(1, 4))
+            self.sample_owners()
+            self.finish_run(run_id)
+            self.sample_owners()
+            while asyncio.run(self.log.seal_segment()):
+                pass
+
+    def sample_owners(self):
+        self.advance_time(5)
+        owners = {name: agent.grant and agent.grant.owner for name, agent in self.agents.items()}
+        self.samples.append((self.now_s, owners))
+        self.advance_time(5)
+
+    def count_stored_events(self):
+        return sum(key.startswith("ledger/events/") for key in self.store)
+
+
+def test_archive_answers_for_every_time_while_the_store_stays_flat(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(15)
+    assert cluster.count_stored_events() < 2 * KEPT_EVENT_COUNT
+    for unix_time, owners in cluster.samples:
+        histories = [asyncio.run(cluster.log.get_node_history(name, unix_time)) for name in owners]
+        assert {history.node: history.owner for history in histories} == owners
+        report = asyncio.run(cluster.log.get_usage(unix_time - 1, unix_time + 1, None))
+        expected = Counter(owner.partition(":")[0] for owner in owners.values())
+        assert {usage.kind: usage.node_s / 2 for usage in report.allocations} == expected
+        assert [(usage.user, usage.node_s) for usage in report.users] == [("user", 12)]
+    events = asyncio.run(cluster.log.list_events(0, 10_000, None))
+    assert [event.owner for event in events if event.kind == "succeeded"] == [
+        f"urgent:u{number}" for number in range(1, 16)
+    ]
+
+
+def test_history_names_why_the_owner_changed(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 6, walltime_s=50)
+    cluster.sample_owners()
+    run_id = cluster.request_urgent(6)
+    cluster.sample_owners()
+    cluster.finish_run(run_id, exit_code=1)
+    cluster.advance_time(100)
+    history = asyncio.run(cluster.log.get_node_history("n00", None))
+    assert [(o.owner, o.start_reason.split(":")[0], o.end_reason[:26]) for o in history.ownerships] == [
+        ("pilot:tomo", "granted", "reclaimed: for urgent:u1"),
+        ("urgent:u1", "granted", "failed: 6 of 6 ranks faile"),
+        ("pilot:tomo", "regrow_confirmed", "stopped: the walltime ende"),
+    ]
+    assert history.owner is None
+    earlier = asyncio.run(cluster.log.get_node_history("n00", cluster.samples[0][0]))
+    assert (earlier.owner, earlier.ownerships) == ("pilot:tomo", history.ownerships[:2])
+    with pytest.raises(NotFoundError, match="node='n99'"):
+        asyncio.run(cluster.log.get_node_history("n99", None))
+
+
+def test_work_is_reported_for_its_period_and_its_user(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 1)
+    for completed_slot_s, killed_slot_s in ((100, 10), (300, 15)):
+        renewal = Renew(0.0, 1, task_counts={"queued": 1})
+        renewal.completed_slot_s, renewal.killed_slot_s = completed_slot_s, killed_slot_s
+        cluster.send_as_pilot("tomo", renewal)
+        if not cluster.samples:
+            asyncio.run(cluster.log.record_work())
+        cluster.sample_owners()
+    for since, expected in ((None, (300, 15)), (cluster.samples[0][0], (200, 5))):
+        [usage] = asyncio.run(cluster.log.get_usage(since, None, "user")).allocations
+        assert (usage.pilot, usage.completed_slot_s, usage.killed_slot_s) == ("tomo", *expected)
+    assert asyncio.run(cluster.log.get_usage(None, None, "other")).allocations == []
+
+
+@pytest.mark.parametrize("directory_name", [None, "missing"])
+def test_totals_stay_right_and_old_times_are_an_error_without_an_archive(
+    monkeypatch, tmp_path, directory_name
+):
+    cluster = LoggedCluster(monkeypatch, directory_name and tmp_path / directory_name)
+    cluster.run_workload(30)
+    backlog_factor = event_log.MAX_BACKLOG_FACTOR if directory_name else 2
+    assert (backlog_factor - 1) * KEPT_EVENT_COUNT <= cluster.count_stored_events()
+    assert cluster.count_stored_events() < backlog_factor * KEPT_EVENT_COUNT
+    report = asyncio.run(cluster.log.get_usage(None, None, None))
+    assert report.users[0].node_s == pytest.approx(6 * (report.end_time - report.start_time), rel=0.01)
+    with pytest.raises(NotFoundError, match="does not cover"):
+        asyncio.run(cluster.log.get_node_history("n00", cluster.samples[0][0]))
+
+
+def test_segments_of_a_later_term_replace_those_after_a_restored_backup(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(5)
+    backup = dict(cluster.store)
+    cluster.run_workload(8)
+    cluster.store = backup
+    cluster.start_term()
+    cluster.run_workload(12)
+    events = asyncio.run(cluster.log.list_events(0, 10_000, None))
+    assert [event.owner for event in events if event.kind == "succeeded"] == [
+        f"urgent:u{number}" for number in (*range(1, 6), *range(14, 26))
+    ]
