@@ -9,6 +9,10 @@ from nodelease.pilot.records import Admitted, Withdrawn
 
 MIN_WINDOW_SIZE = 4  # For each shape.
 EXTRA_SLOT_COUNT = 64  # Covers the launches during one commit on a pilot with few slots.
+# The window holds the launches of this period, up to a limit that bounds the tasks held by a failover.
+COVERED_PERIOD_S = 0.3
+MAX_EXTRA_TASK_COUNT = 4096
+MIN_TASK_CYCLE_S = 0.001  # The time for which even an empty task occupies its slot.
 
 
 @dataclass(slots=True)
@@ -36,7 +40,8 @@ class LaunchWindow:
     def refill(self, slot_count: int) -> None:
         """Admit about one task for each slot. A better-ranked task displaces the worst launchable one."""
         for group in list(self._queue.groups.values()):
-            share = (slot_count + EXTRA_SLOT_COUNT) // (group.shape.slots * len(self._queue.groups))
+            size = slot_count + max(EXTRA_SLOT_COUNT, self._predict_launch_count(group, slot_count))
+            share = size // (group.shape.slots * len(self._queue.groups))
             self._refill_group(group, max(MIN_WINDOW_SIZE, share))
 
     def handle_commit(self) -> bool:
@@ -70,6 +75,14 @@ class LaunchWindow:
         for window in self._windows.values():
             window.launchable = [rank for rank in window.launchable if keep_or_withdraw(rank)]
             window.uncommitted = [item for item in window.uncommitted if keep_or_withdraw(item[1])]
+
+    def _predict_launch_count(self, group: TaskGroup, slot_count: int) -> int:
+        """Return how many tasks of `group` follow the first of each slot within `COVERED_PERIOD_S`."""
+        if (rank := self._queue.get_next_rank(group)) is None:
+            return 0
+        duration_s, is_reliable = self._queue.predict_duration(rank[2])
+        cycle_count = COVERED_PERIOD_S / (duration_s + MIN_TASK_CYCLE_S) if is_reliable else 0
+        return min(int(slot_count * (cycle_count - 1)), MAX_EXTRA_TASK_COUNT)
 
     def _refill_group(self, group: TaskGroup, size: int) -> None:
         while (rank := self._queue.get_next_rank(group)) is not None:
