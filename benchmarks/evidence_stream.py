@@ -127,7 +127,7 @@ def run_collector(address: str, directory: Path) -> None:
     encoder = msgspec.json.Encoder()
 
     async def receive_batches(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.CancelledError):
             while True:
                 line = await reader.readuntil()
                 writer.write(encoder.encode(Reply(read_clock_s(), (directory / "finished").exists())) + b"\n")

@@ -2,7 +2,8 @@ import asyncio
 
 import pytest
 
-from nodelease.store.election import Election, FailureDetector
+from nodelease.protocol.clock import read_clock_s
+from nodelease.store.election import COLD_TIMEOUT_FACTOR, Election, FailureDetector
 from nodelease.store.writer import FencedError
 from tests.store.harness import wait_until
 
@@ -69,3 +70,12 @@ async def test_one_follower_replaces_a_silent_leader_but_not_during_a_store_outa
             await first.writer.commit({"key": b"deposed"})
         await second.writer.commit({})
         assert await client.get("key") is None
+
+
+async def test_a_cold_replica_waits_longer_but_still_replaces_a_silent_leader(store):
+    leader_timeout_s = 1.0
+    async with store.create_client() as client:
+        await Election(client, "first", leader_timeout_s).campaign()
+        started_at_s = read_clock_s()
+        await Election(client, "second", leader_timeout_s, is_cold=lambda: True).campaign()
+        assert read_clock_s() - started_at_s >= COLD_TIMEOUT_FACTOR * leader_timeout_s

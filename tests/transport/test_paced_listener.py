@@ -1,6 +1,9 @@
 import asyncio
 import contextlib
 import socket
+import ssl
+import threading
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import pytest
@@ -8,60 +11,163 @@ import uvloop
 
 from nodelease.certificates import create_certificates
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.node import Probe
-from nodelease.transport import paced_listener
+from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.transport.connection import Connection, Handler
-from nodelease.transport.endpoints import maintain_connection
-from nodelease.transport.paced_listener import (
-    MAX_CONCURRENT_HANDSHAKES,
-    accept_connections,
-    create_listening_socket,
-)
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
+from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
+from nodelease.transport.tls_layer import MAX_HANDSHAKE_THREADS, STEPS_PER_THREAD, HandshakePool
 
 SCHEDULER, AGENT = Identity("scheduler", "scheduler1"), Identity("agent", "node1")
+SERVICE = Identity("service", "service1")
+MAX_CONCURRENT_STEPS = STEPS_PER_THREAD * MAX_HANDSHAKE_THREADS
 
 
-async def connect_agents(directory: Path, agent_count: int, silent_count: int, timeout_s: float) -> int:
-    """Return how many agents connect within `timeout_s`, behind `silent_count` peers that send nothing."""
-    create_certificates(directory, {SCHEDULER: [], AGENT: []})
-    server_context = create_context(str(directory), SCHEDULER, is_server=True)
-    client_context = create_context(str(directory), AGENT, is_server=False)
-    opened: list[Connection] = []
-    server_handler = Handler(Probe, opened.append, lambda *_: None, lambda _: None)
-    client_handler = Handler(Probe, lambda _: None, lambda *_: None, lambda _: None)
-    with contextlib.ExitStack() as stack:
-        listening_socket = stack.enter_context(create_listening_socket("127.0.0.1:0"))
-        host, port = listening_socket.getsockname()
-        for _ in range(silent_count):
-            stack.enter_context(socket.create_connection((host, port)))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s) as timeout, asyncio.TaskGroup() as group:
-                group.create_task(
-                    accept_connections(
-                        listening_socket, server_context, lambda: Connection(lambda _: server_handler)
-                    )
-                )
-                for _ in range(agent_count):
-                    group.create_task(
-                        maintain_connection(f"{host}:{port}", client_context, SCHEDULER, client_handler)
-                    )
-                while len(opened) < agent_count:
-                    await asyncio.sleep(0.01)
-                timeout.reschedule(0)
-    for connection in opened:
-        connection.close()
-    return len(opened)
+class RecordingPool(HandshakePool):
+    def __init__(self) -> None:
+        super().__init__()
+        self.priorities: list[int] = []
+
+    async def run_step(self, step: Callable[[], bool], priority: int) -> bool:
+        self.priorities.append(priority)
+        return await super().run_step(step, priority)
+
+
+class Listener:
+    def __init__(self, directory: Path, address: tuple[str, int]) -> None:
+        self.directory, self.address, self.pool = directory, address, RecordingPool()
+        self.opened: list[Connection] = []
+        self.messages: list[AgentHello] = []
+        self.tasks: list[asyncio.Task[None]] = []
+        self.handler = Handler(
+            AgentHello,
+            self.opened.append,
+            lambda _, message: self.messages.append(message),
+            lambda _: None,
+            3,
+        )
+
+    def dial(
+        self, identity: Identity, server_name: str | None = None, boot_ids: tuple[str, ...] = ()
+    ) -> None:
+        def send_hellos(connection: Connection) -> None:
+            for boot_id in boot_ids:
+                connection.send(AgentHello(boot_id, NodeDescription("", 1)))
+                connection.flush()
+
+        context = create_context(str(self.directory), identity, is_server=False)
+        handler = Handler(AgentHello, send_hellos, lambda *_: None, lambda _: None)
+        dialer = maintain_connection(
+            "{}:{}".format(*self.address), context, SCHEDULER, handler, None, server_name
+        )
+        self.tasks.append(asyncio.create_task(dialer))
+
+
+@contextlib.asynccontextmanager
+async def start_listener(directory: Path) -> AsyncIterator[Listener]:
+    create_certificates(directory, {SCHEDULER: [], AGENT: [], SERVICE: []})
+    context = create_context(str(directory), SCHEDULER, is_server=True)
+    with create_listening_socket("127.0.0.1:0") as listening_socket:
+        listener = Listener(directory, listening_socket.getsockname())
+        acceptor = accept_connections(
+            listening_socket,
+            context,
+            lambda: Connection(lambda _: listener.handler),
+            listener.pool,
+            AGENT_PRIORITY,
+        )
+        listener.tasks.append(asyncio.create_task(acceptor))
+        try:
+            yield listener
+        finally:
+            for task in listener.tasks:
+                task.cancel()
+            await asyncio.wait(listener.tasks)
+            for connection in listener.opened:
+                connection.close()
+
+
+async def wait_until(condition: Callable[[], bool]) -> None:
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
 
 
 def test_silent_peers_do_not_block_agents(tmp_path: Path) -> None:
-    count = 2 * MAX_CONCURRENT_HANDSHAKES
-    assert uvloop.run(connect_agents(tmp_path, count, silent_count=count, timeout_s=60)) == count
+    async def run_test() -> None:
+        async with start_listener(tmp_path) as listener:
+            with contextlib.ExitStack() as stack:
+                for _ in range(2 * MAX_CONCURRENT_STEPS):
+                    stack.enter_context(socket.create_connection(listener.address))
+                    listener.dial(AGENT)
+                await wait_until(lambda: len(listener.opened) == 2 * MAX_CONCURRENT_STEPS)
+            assert {connection.peer for connection in listener.opened} == {AGENT}
+
+    uvloop.run(run_test())
 
 
-def test_no_handshake_starts_beyond_the_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(paced_listener, "SLOW_HANDSHAKE_S", 3600.0)
-    assert uvloop.run(connect_agents(tmp_path, 1, MAX_CONCURRENT_HANDSHAKES, timeout_s=0.5)) == 0
+def test_every_step_of_a_pilot_precedes_those_of_an_agent(tmp_path: Path) -> None:
+    async def run_test() -> None:
+        async with start_listener(tmp_path) as listener:
+            listener.dial(AGENT)
+            await wait_until(lambda: len(listener.opened) == 1)
+            agent_priorities, listener.pool.priorities = listener.pool.priorities, []
+            listener.dial(SERVICE, SERVICE_SERVER_NAME)
+            await wait_until(lambda: len(listener.opened) == 2)
+            assert max(listener.pool.priorities) < min(agent_priorities)
+
+    uvloop.run(run_test())
+
+
+def test_messages_survive_record_boundaries_and_paused_reading(tmp_path: Path) -> None:
+    boot_ids = tuple(str(index) * size for index, size in enumerate([1, 20_000, 1, 1, 3_000_000, 1, 1, 1]))
+
+    async def run_test() -> None:
+        async with start_listener(tmp_path) as listener:
+            listener.dial(AGENT, boot_ids=boot_ids)
+            await wait_until(lambda: len(listener.messages) == len(boot_ids))
+            assert tuple(message.boot_id for message in listener.messages) == boot_ids
+
+    uvloop.run(run_test())
+
+
+def test_a_peer_without_a_certificate_gets_an_alert(tmp_path: Path) -> None:
+    async def run_test() -> None:
+        async with start_listener(tmp_path) as listener:
+            context = ssl.create_default_context(cafile=tmp_path / "ca.pem")
+            context.check_hostname = False
+
+            def read_byte() -> bytes:
+                with context.wrap_socket(socket.create_connection(listener.address)) as tls_socket:
+                    return tls_socket.recv(1)
+
+            with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
+                await asyncio.to_thread(read_byte)
+            assert not listener.opened
+
+    uvloop.run(run_test())
+
+
+def test_the_pool_orders_steps_by_priority_and_survives_cancellation(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("nodelease.transport.tls_layer.MAX_HANDSHAKE_THREADS", 1)
+    is_released, order = threading.Event(), []
+
+    async def run_test() -> None:
+        pool = HandshakePool()
+        blockers = [asyncio.create_task(pool.run_step(is_released.wait, 0)) for _ in range(STEPS_PER_THREAD)]
+        steps = {
+            priority: asyncio.create_task(pool.run_step(lambda p=priority: order.append(p), priority))
+            for priority in (4, 2, 3, 1)
+        }
+        await asyncio.sleep(0)
+        is_backlogged = pool.is_backlogged
+        steps[2].cancel()
+        is_released.set()
+        await asyncio.wait([*blockers, *steps.values()])
+        assert is_backlogged and not pool.is_backlogged
+
+    uvloop.run(run_test())
+    assert order == [1, 3, 4]
 
 
 def test_address_in_use_is_named() -> None:

@@ -9,6 +9,7 @@ from nodelease.protocol.attempts import AgentToPilot, PilotToAgent
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import maintain_connection
 from nodelease.transport.tls import Identity
+from nodelease.transport.tls_layer import HandshakePool
 
 # A reclaimed node usually comes back, and an open connection then saves a TLS handshake.
 KEEP_WARM_S = 600.0
@@ -36,6 +37,7 @@ class AgentLinks:
         self._on_connection = on_connection
         self._on_message = on_message
         self._handler = Handler(AgentToPilot, self._handle_open, self._handle_message, self._handle_close)
+        self._handshakes = HandshakePool()
         self._links: dict[str, _Link] = {}
         self._connections: dict[str, Connection] = {}
 
@@ -48,7 +50,8 @@ class AgentLinks:
         if link is not None and (link.address != address or node not in self._connections):
             self._close_link(node)
         if node not in self._links:
-            dialer = maintain_connection(address, self._context, Identity("agent", node), self._handler)
+            peer = Identity("agent", node)
+            dialer = maintain_connection(address, self._context, peer, self._handler, self._handshakes)
             self._links[node] = _Link(address, self._task_group.create_task(dialer))
 
     def close_later(self, node: str) -> None:

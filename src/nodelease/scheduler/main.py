@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from typing import cast
 
 from aiohttp import web
@@ -17,7 +18,12 @@ from nodelease.scheduler.garbage_collection import run_full_collections
 from nodelease.scheduler.replica import Replica
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
-from nodelease.transport.paced_listener import accept_connections, create_listening_socket
+from nodelease.transport.paced_listener import (
+    AGENT_PRIORITY,
+    CLIENT_PRIORITY,
+    accept_connections,
+    create_listening_socket,
+)
 from nodelease.transport.tls import Identity, create_context
 
 
@@ -45,11 +51,17 @@ async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
         runner = await create_runner(routes, authenticator)
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
-            group.create_task(
-                accept_connections(
-                    listening_socket, context, lambda: Connection(replica.peers.select_handler)
-                )
-            )
-            group.create_task(accept_connections(http_socket, http_context, cast(web.Server, runner.server)))
+            create_connection = functools.partial(Connection, replica.peers.select_handler)
+            for listener in (
+                (listening_socket, context, create_connection, replica.handshakes, AGENT_PRIORITY),
+                (
+                    http_socket,
+                    http_context,
+                    cast(web.Server, runner.server),
+                    replica.handshakes,
+                    CLIENT_PRIORITY,
+                ),
+            ):
+                group.create_task(accept_connections(*listener))
             group.create_task(run_full_collections())
             await replica.run()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 
 from nodelease.config import SiteConfig
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.cluster_time import ClusterClock
 from nodelease.scheduler.event_log import EventLog
@@ -12,6 +13,8 @@ from nodelease.scheduler.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership
 from nodelease.store.maintenance import run_maintenance
+from nodelease.transport.endpoints import MAX_BACKOFF_S
+from nodelease.transport.tls_layer import HandshakePool
 
 _logger = logging.getLogger(__name__)
 
@@ -22,10 +25,16 @@ class Replica:
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
         self.peers = Peers()
-        self.election = Election(client, name, config.timeouts.leader_timeout_s)
+        self.handshakes = HandshakePool()
+        self.election = Election(client, name, config.timeouts.leader_timeout_s, self._is_cold)
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self._clock = ClusterClock()
+        self._started_at_s = read_clock_s()
+
+    def _is_cold(self) -> bool:
+        """Return whether agents may still be connecting to this replica."""
+        return self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
 
     async def run(self) -> None:
         while True:

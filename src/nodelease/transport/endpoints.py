@@ -9,14 +9,15 @@ from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
-from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.connection import UNACKNOWLEDGED_TIMEOUT_S, Connection, Handler
 from nodelease.transport.tls import Identity
+from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, HandshakePool, TlsLayer
 
 CONNECT_TIMEOUT_S = 3.0
-HANDSHAKE_TIMEOUT_S = 120.0  # Long, so that a busy listener never repeats the work of a handshake.
 LISTEN_BACKLOG = 65535
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 2.0
+SERVICE_SERVER_NAME = "service.nodelease.invalid"  # Pilots and service hosts ask a scheduler for this name.
 
 _logger = logging.getLogger(__name__)
 
@@ -39,15 +40,21 @@ async def start_listener(
 
 
 async def maintain_connection(
-    address: str, context: ssl.SSLContext, expected_peer: Identity, handler: Handler
+    address: str,
+    context: ssl.SSLContext,
+    expected_peer: Identity,
+    handler: Handler,
+    pool: HandshakePool | None = None,
+    server_name: str | None = None,
 ) -> None:
-    """Keep one connection to `expected_peer` open until cancelled."""
+    """Keep one connection to `expected_peer` open until cancelled. Without `pool` it starts no thread."""
     loop = asyncio.get_running_loop()
     backoff_s = MIN_BACKOFF_S
     while True:
         connection = Connection(lambda peer: handler if peer == expected_peer else None)
         try:
-            await _connect(connection, address, context)
+            tcp_socket = await _connect_socket(address)
+            await TlsLayer(context, server_name).open(tcp_socket, connection, pool)
             opened_at_s = loop.time()
             await connection.closed.wait()
             if loop.time() - opened_at_s > MAX_BACKOFF_S:
@@ -61,22 +68,17 @@ async def maintain_connection(
         backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
 
-async def _connect(connection: Connection, address: str, context: ssl.SSLContext) -> None:
+async def _connect_socket(address: str) -> socket.socket:
     loop = asyncio.get_running_loop()
     host, port = split_address(address)
     tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
     try:
         tcp_socket.setblocking(False)
+        # A listener whose backlog is full drops the first data, and TCP's retries back off to minutes.
+        tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             await loop.sock_connect(tcp_socket, (host, port))
     except BaseException:
         tcp_socket.close()
         raise
-    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
-    await loop.create_connection(
-        lambda: connection,
-        sock=tcp_socket,
-        ssl=context,
-        server_hostname="",
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-    )
+    return tcp_socket

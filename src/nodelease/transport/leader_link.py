@@ -8,8 +8,9 @@ from typing import Any
 from nodelease.config import SchedulerReplica
 from nodelease.protocol.allocation import PilotFenced
 from nodelease.protocol.message import LeaderAnnouncement, Message
+from nodelease.protocol.node import AgentHello
 from nodelease.transport.connection import Connection, Handler
-from nodelease.transport.endpoints import maintain_connection
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
 from nodelease.transport.tls import Identity
 
 
@@ -21,6 +22,7 @@ class LeaderLink:
 
     def __init__(self, hello: Message, message_type: Any, on_message: Callable[[Any], None]) -> None:
         self._on_message = on_message
+        self._server_name = None if isinstance(hello, AgentHello) else SERVICE_SERVER_NAME
         self._handler = Handler(
             message_type, lambda connection: connection.send(hello), self._handle_message, lambda _: None
         )
@@ -31,7 +33,11 @@ class LeaderLink:
         async with asyncio.TaskGroup() as group:
             for replica in replicas:
                 peer = Identity("scheduler", replica.name)
-                group.create_task(maintain_connection(replica.address, context, peer, self._handler))
+                group.create_task(
+                    maintain_connection(
+                        replica.address, context, peer, self._handler, None, self._server_name
+                    )
+                )
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Send `message` to the leader, or drop it if there is none."""

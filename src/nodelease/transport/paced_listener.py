@@ -1,7 +1,6 @@
-"""A listener for thousands of peers, whose TLS handshakes must not stall the event loop.
+"""A listener for thousands of peers, whose TLS handshakes must not stall the event loop or a pilot.
 
-A handshake costs 1 to 5 ms of CPU, and one iteration of the loop serves every readable socket. Without a
-limit, a reconnect storm delays the leader's heartbeat commit past `leader_timeout_s`.
+It accepts every connection at once, and orders the handshakes by the server name that each peer asks for.
 """
 
 import asyncio
@@ -12,10 +11,12 @@ from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
-from nodelease.transport.endpoints import HANDSHAKE_TIMEOUT_S, LISTEN_BACKLOG, MIN_BACKOFF_S
+from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME
+from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, MAX_RECORD_BYTES, HandshakePool, TlsLayer
 
-MAX_CONCURRENT_HANDSHAKES = 16
-SLOW_HANDSHAKE_S = 0.25  # A handshake that takes longer continues, but no longer counts against the limit.
+ACCEPT_BATCH_SIZE = 64  # In one iteration of the event loop.
+# A pilot's lease is short, and pilots are few. A request needs its client, and then only some of the agents.
+SERVICE_PRIORITY, CLIENT_PRIORITY, AGENT_PRIORITY = 0, 10, 20
 
 _logger = logging.getLogger(__name__)
 
@@ -35,34 +36,44 @@ async def accept_connections(
     listening_socket: socket.socket,
     context: ssl.SSLContext,
     create_protocol: Callable[[], asyncio.BaseProtocol],
+    pool: HandshakePool,
+    priority: int,
 ) -> None:
-    """Accept until cancelled. Peers beyond `MAX_CONCURRENT_HANDSHAKES` wait in the kernel's backlog."""
+    """Accept until cancelled. A handshake has `priority`, unless it names `SERVICE_SERVER_NAME`."""
     loop = asyncio.get_running_loop()
-    semaphore = asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
 
-    async def run_handshake(tcp_socket: socket.socket) -> None:
+    async def open_connection(tcp_socket: socket.socket) -> None:
         try:
-            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
-            await loop.connect_accepted_socket(
-                create_protocol,
-                tcp_socket,
-                ssl=context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-            )
+            client_hello = await _receive_client_hello(tcp_socket)
+            # The name is not authenticated, so it decides nothing but the order.
+            peer_priority = SERVICE_PRIORITY if SERVICE_SERVER_NAME.encode() in client_hello else priority
+            await TlsLayer(context).open(tcp_socket, create_protocol(), pool, peer_priority, client_hello)
         except OSError as error:
             _logger.debug("a handshake failed: %r", error)
 
-    async def release_semaphore(handshake: asyncio.Task[None]) -> None:
-        await asyncio.wait([handshake], timeout=SLOW_HANDSHAKE_S)
-        semaphore.release()
-
     async with asyncio.TaskGroup() as group:
         while True:
-            await semaphore.acquire()
             try:
-                tcp_socket, _ = await loop.sock_accept(listening_socket)
+                group.create_task(open_connection((await loop.sock_accept(listening_socket))[0]))
+                for _ in range(ACCEPT_BATCH_SIZE - 1):
+                    tcp_socket, _ = listening_socket.accept()
+                    tcp_socket.setblocking(False)
+                    group.create_task(open_connection(tcp_socket))
+                await asyncio.sleep(0)
+            except BlockingIOError:
+                continue
             except OSError as error:
                 _logger.warning("cannot accept a connection: %s", error)
-                loop.call_later(MIN_BACKOFF_S * MAX_CONCURRENT_HANDSHAKES, semaphore.release)
-            else:
-                group.create_task(release_semaphore(group.create_task(run_handshake(tcp_socket))))
+                await asyncio.sleep(MIN_BACKOFF_S)
+
+
+async def _receive_client_hello(tcp_socket: socket.socket) -> bytes:
+    """Return the first bytes from the peer. A failure closes the socket."""
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            if data := await asyncio.get_running_loop().sock_recv(tcp_socket, MAX_RECORD_BYTES):
+                return data
+        raise ConnectionResetError("the peer closed the connection before the TLS handshake")
+    except BaseException:
+        tcp_socket.close()
+        raise
