@@ -58,7 +58,7 @@ class Account:
         stderr_descriptor: int,
         stdin_descriptor: int | None = None,
     ) -> int:
-        """Start `command` in a new session and return its pid, or raise OSError or ValueError."""
+        """Start `command` in a new process group and return its pid, or raise OSError or ValueError."""
         if self._error:
             raise ValueError(self._error)
         if not command.argv:
@@ -82,7 +82,7 @@ class Account:
                     (os.POSIX_SPAWN_DUP2, stdout_descriptor, 1),
                     (os.POSIX_SPAWN_DUP2, stderr_descriptor, 2),
                 ],
-                setsid=True,
+                setpgroup=0,  # With autogroup scheduling, a session would cost a run queue on every CPU.
                 setsigmask=(),
                 setsigdef=_DEFAULT_SIGNALS,
             )
