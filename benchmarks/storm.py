@@ -12,14 +12,13 @@ import time
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.metrics import (
-    Waste,
     compute_percentile,
-    measure_least_waste,
     measure_regrowth,
     measure_start_latency,
     measure_waste,
 )
 from nodelease.verify.temporary_cluster import start_temporary_cluster
+from nodelease.verify.waste import format_waste
 from nodelease.verify.workload import Workload
 
 MIN_P99_SAMPLE_COUNT = 300
@@ -87,18 +86,6 @@ def format_steps(timelines: list[dict[str, float]]) -> str:
     return ", ".join(f"{step} {compute_percentile(values, 0.5):.3f} s" for step, values in times_s.items())
 
 
-def format_waste(wastes: list[Waste], least_wastes_slot_s: list[float]) -> str:
-    wasted_slot_s = sum(waste.wasted_slot_s for waste in wastes) / len(wastes)
-    random_slot_s = sum(waste.random_slot_s for waste in wastes) / len(wastes)
-    killed_count = sum(waste.killed_task_count for waste in wastes) / len(wastes)
-    least_slot_s = sum(least_wastes_slot_s) / len(wastes)
-    return (
-        f"{wasted_slot_s / random_slot_s:.2f} of random nodes, "
-        f"best choice {least_slot_s / random_slot_s:.2f} "
-        f"({wasted_slot_s:.0f} against {random_slot_s:.0f} slot-s, {killed_count:.0f} tasks killed)"
-    )
-
-
 def run_storm(options: argparse.Namespace) -> bool:
     """Print the summary, and return whether the gate passed and every request was granted."""
     with (
@@ -130,12 +117,11 @@ def run_storm(options: argparse.Namespace) -> bool:
     evidence, calls = workload.evidence, workload.history.urgent_calls
     granted_count = sum(call.status == "granted" for call in calls)
     wastes = measure_waste(evidence, calls, options.slots)
-    least_wastes_slot_s = measure_least_waste(evidence, calls)
     print(f"granted: {granted_count} of {len(calls)} requests in {elapsed_s:.0f} s")
     if len(calls) < MIN_P99_SAMPLE_COUNT:
         print(f"note: a p99 needs --count {MIN_P99_SAMPLE_COUNT}")
-    print(f"waste, first request: {format_waste(wastes[:1], least_wastes_slot_s[:1])}")
-    print(f"waste, mean of all requests: {format_waste(wastes, least_wastes_slot_s)}")
+    print(f"waste, first request: {format_waste(wastes[:1])}")
+    print(f"waste, mean of all requests: {format_waste(wastes)}")
     print(f"steps, p50: {format_steps(timelines)}")
     print(f"regrowth: {format_distribution([measure_regrowth(evidence, call) for call in calls])}")
     print(f"start latency: {format_distribution([measure_start_latency(evidence, call) for call in calls])}")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from nodelease.protocol.allocation import Release
+from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.node import Revoke
 from tests.pilot.world import TIMEOUTS, World, create_task
 
@@ -50,3 +50,26 @@ def test_reclaimed_node_runs_tasks_that_end_before_the_signal():
     world.reclaim("n0", 19)  # The signal comes after 17 s.
     world.run_until(lambda: world.list_messages(Release), timeout_s=18)
     assert (len(world.starts), world.queue.counts["succeeded"], world.queue.killed_slot_s) == (3, 3, 0)
+
+
+def test_reclaimed_node_starts_the_longest_task_that_fits():
+    world = World(node_count=1, slots=1)
+    world.submit(*(create_task(duration_s, estimate_s=duration_s) for duration_s in (3, 1, 100, 10)))
+    world.grant()
+    world.run_for(1)
+    world.reclaim("n0", 20)
+    world.run_for(20)
+    assert world.list_started_ids() == [1, 4, 2]
+
+
+def test_node_that_became_cheaper_is_proposed_just_before_the_signal():
+    world = World(slots=1)
+    world.submit(create_task(1000), create_task(25), create_task(1000))
+    world.grant()
+    world.run_for(1)
+    (_, reclaimed_node, _), (_, other_node, _) = world.starts
+    world.reclaim(reclaimed_node, 30)
+    world.run_for(26)
+    assert not world.list_messages(Propose)
+    world.run_for(1.5)
+    assert world.list_messages(Propose) == [Propose({reclaimed_node: other_node})]

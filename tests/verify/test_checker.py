@@ -9,7 +9,7 @@ from nodelease.protocol.tasks import Task
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence, Record
 from nodelease.verify.history import History, LoanedNode, UrgentCall
-from nodelease.verify.metrics import Waste, measure_regrowth, measure_start_latency, measure_waste
+from nodelease.verify.metrics import measure_regrowth, measure_start_latency, measure_waste
 
 PILOT, URGENT = "pilot:a", "urgent:u"
 
@@ -131,6 +131,7 @@ def test_metrics_of_one_request(tmp_path):
     assert measure_start_latency(evidence, run.call) == pytest.approx(1.0, abs=1e-5)
     assert measure_regrowth(evidence, run.call) == 0.5
     # The victim ran from 8 until the command started at 11. The tasks' ages at the request are 10 and 2.
-    assert measure_waste(evidence, [run.call], slots=1) == [Waste(1, 3.0, 6.0)]
+    [waste] = measure_waste(evidence, [run.call], slots=1)
+    assert (waste.killed_task_count, waste.wasted_slot_s, waste.random_slot_s) == (1, 3.0, 6.0)
     run.call.status = "refused"
     assert measure_start_latency(evidence, run.call) == math.inf

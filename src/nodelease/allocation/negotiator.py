@@ -30,6 +30,7 @@ ReleaseReason = Literal["drained", "idle", "unreachable"]
 # A replacement is proposed if it loses less than this fraction of the reclaimed node's loss.
 PROPOSAL_LOSS_FRACTION = 0.8
 MIN_PROPOSAL_GAIN_SLOT_S = 0.1
+LAST_PROPOSAL_LEAD_S = 1.5  # Before the signal.
 
 
 class Negotiator:
@@ -54,7 +55,7 @@ class Negotiator:
         self._cluster_clock = PeerClock()
         self._messages: list[PilotToScheduler] = []
         self._reclaimed_nodes: set[str] = set()
-        self._evaluated_reclaims: set[str] = set()
+        self._evaluation_times_s: dict[str, float] = {}  # When each reclaim is next compared; cluster time.
         self._releases: dict[str, tuple[int, ReleaseReason]] = {}
         self._pending_accepts: dict[str, Accept] = {}
         self._answered_offer_ids: set[str] = set()
@@ -136,7 +137,9 @@ class Negotiator:
         self._reclaimed_nodes = {
             node for node, grant in self.grants.items() if grant.reclaim_time_s is not None
         }
-        self._evaluated_reclaims &= self._reclaimed_nodes
+        self._evaluation_times_s = {
+            node: self._evaluation_times_s.get(node, -math.inf) for node in sorted(self._reclaimed_nodes)
+        }
         self._answered_offer_ids &= {offer.id for offer in allocation.offers}
 
     def _restate(self, now_s: float) -> None:
@@ -191,14 +194,16 @@ class Negotiator:
         return [node for node in nodes if node not in declined_nodes]
 
     def _propose_replacements(self, workload: Workload, notice_s: float, now_s: float) -> None:
-        """Evaluate each reclaim once, against the costs that are newer than the scheduler's."""
+        """Evaluate each reclaim on arrival, and again before its signal, when no prediction is needed."""
         cluster_time_s = now_s + self.clock_offset_s
         nodes_by_time: dict[float, list[str]] = defaultdict(list)
-        for node in sorted(self._reclaimed_nodes - self._evaluated_reclaims):
-            reclaim_time_s = self.grants[node].reclaim_time_s
-            if reclaim_time_s is not None and reclaim_time_s > cluster_time_s:
-                nodes_by_time[reclaim_time_s].append(node)
-        self._evaluated_reclaims |= self._reclaimed_nodes
+        for node, time_s in self._evaluation_times_s.items():
+            if time_s <= cluster_time_s and node in self._reclaimed_nodes:
+                reclaim_time_s = self.grants[node].reclaim_time_s or 0.0
+                last_time_s = reclaim_time_s - notice_s - LAST_PROPOSAL_LEAD_S
+                self._evaluation_times_s[node] = last_time_s if last_time_s > cluster_time_s else math.inf
+                if reclaim_time_s > cluster_time_s:
+                    nodes_by_time[reclaim_time_s].append(node)
         if not nodes_by_time:
             return
         costs = {node: workload.get_cost(node, self.clock_offset_s) for node in self.grants}

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from nodelease.pilot.duration_affinity import DurationAffinity
 from nodelease.pilot.entries import Rank, Shape
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.session import Session
@@ -17,6 +18,7 @@ class Placement:
         self.is_allowed: Callable[[Session, int], bool] | None = None  # Restricts a task id to some nodes.
         self._queue = queue
         self._return_margin_s = return_margin_s
+        self._affinity = DurationAffinity(queue)
         # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
         self._reservations: dict[Shape, Session] = {}
 
@@ -24,6 +26,8 @@ class Placement:
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
     ) -> tuple[int, Shape] | None:
         """Return the id and shape of the best of `candidates` that `session` should start now."""
+        if len(candidates) > 1:
+            candidates = self._order_candidates(session, candidates, now_s)
         for rank, shape in candidates:
             if not session.capacity.count_tasks(shape):
                 continue
@@ -35,10 +39,20 @@ class Placement:
                 self._reservations.pop(shape, None)
                 return rank[2], shape
             holder = self._reservations.get(shape, session)
-            if holder is session or not _can_hold_reservation(holder):
+            if holder is session or not _is_held_indefinitely(holder):
                 self._reservations[shape] = session
                 return None
         return None
+
+    def _order_candidates(
+        self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float
+    ) -> list[tuple[Rank, Shape]]:
+        if _is_held_indefinitely(session):
+            return [self._affinity.select_candidate(session.record.node, candidates, now_s), *candidates]
+        if session.grant is not None and session.grant.reclaim_time_s is not None:
+            # Within a priority, the longest go first, which leaves the short ones for the last seconds.
+            return sorted(candidates, key=lambda item: (item[0][0], -(item[1].estimate_exponent or 0)))
+        return candidates
 
     def _ends_in_time(self, session: Session, task_id: int, now_s: float, clock_offset_s: float) -> bool:
         grant = session.grant
@@ -66,6 +80,6 @@ class Placement:
         return empty_time_s
 
 
-def _can_hold_reservation(session: Session) -> bool:
+def _is_held_indefinitely(session: Session) -> bool:
     grant = session.grant
     return grant is not None and session.is_accepting and not grant.is_loan and grant.reclaim_time_s is None

@@ -8,6 +8,8 @@ from nodelease.pilot.dispatcher import Dispatcher
 from nodelease.pilot.placement import LAUNCH_OVERHEAD_S
 from nodelease.protocol.allocation import NodeCost
 
+REFILL_QUANTILE = 0.1
+
 
 class TaskWorkload:
     def __init__(self, dispatcher: Dispatcher, read_clock_s: Callable[[], float]) -> None:
@@ -47,10 +49,10 @@ class TaskWorkload:
         for task, started_at_s in session.attempts.values():
             slots, start_time_s = task.entry.spec.slots, started_at_s + clock_offset_s
             start_time_sum_s += slots * start_time_s
-            # The penalty grows quadratically, so even a task that is always killed young stops being chosen.
-            killed_durations = task.list_killed_durations()
-            penalty_s += slots * sum(killed_durations) * len(killed_durations)
             duration_s, is_reliable = self._queue.predict_duration(task.id)
+            # Lost work is a sunk cost, so it only counts beyond one whole attempt, to prevent starvation.
+            lost_s = sum(task.list_killed_durations())
+            penalty_s += slots * max(lost_s - (duration_s if is_reliable else 0.0), 0.0)
             if is_reliable:
                 expected_ends.append((start_time_s, start_time_s + duration_s, slots))
         return NodeCost(node, session.used_slots, start_time_sum_s, penalty_s, expected_ends, self._refill_s)
@@ -61,10 +63,18 @@ class TaskWorkload:
         return nodes
 
     def _predict_refill_s(self) -> float:
-        predictions = (
-            self._queue.predict_duration(r[2]) for r, _ in self._dispatcher.window.list_candidates()
-        )
-        return min((duration_s for duration_s, is_reliable in predictions if is_reliable), default=0.0)
+        """Return a low quantile of the waiting tasks' durations. The very shortest are soon used up."""
+        queue, predictions = self._queue, []
+        for rank, shape in self._dispatcher.window.list_candidates():
+            duration_s, is_reliable = queue.predict_duration(rank[2])
+            if is_reliable:
+                predictions.append((duration_s, queue.groups[shape].waiting_count))
+        remaining_count = REFILL_QUANTILE * sum(task_count for _, task_count in predictions)
+        for duration_s, task_count in sorted(predictions):
+            remaining_count -= task_count
+            if remaining_count <= 0:
+                return duration_s
+        return 0.0
 
     def list_unreachable_nodes(self) -> list[str]:
         return self._dispatcher.list_unreachable_nodes()

@@ -1,6 +1,7 @@
 """Which nodes a handoff takes, and when, so that the least work is lost."""
 
 import math
+from bisect import bisect_right
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from operator import itemgetter
@@ -13,6 +14,7 @@ MIN_WAITING_GAIN = 0.1  # A later kill time must save this fraction of the cost.
 SAMPLE_NODE_COUNT = 400  # Kill times are compared on about this many nodes.
 
 Group = tuple[list[Node], int]  # One pilot's candidates, and how many of them it can lose.
+_get_cost = itemgetter(0)
 
 
 @dataclass(slots=True)
@@ -76,18 +78,28 @@ def compute_kill_time(now_s: float, kill_time_s: float, latest_s: float, notice_
 def _select_at(
     groups: list[Group], count: int, now_s: float, kill_time_s: float, latest_s: float
 ) -> Selection:
+    """While other pilots can give nodes, each keeps half of what a proportional shrink would leave it."""
+    fair_fraction = (1 + count / max(sum(len(nodes) for nodes, _ in groups), 1)) / 2
     candidates: list[tuple[float, Node, float]] = []  # (cost, node, time of its SIGKILL)
+    unfair_candidates: list[tuple[float, Node, float]] = []
     for nodes, allowance in groups:
         notice_s = next((node.notice_s for node in nodes if node.cost), 0.0)
         time_s = compute_kill_time(now_s, kill_time_s, latest_s, notice_s)
         costs = [
             (cost.estimate_waste(now_s, time_s, notice_s) + cost.penalty_s, node, time_s)
-            if (cost := node.cost)
+            if (cost := node.cost) and cost.busy_slots
             else (0.0, node, kill_time_s)
             for node in nodes
         ]
-        candidates += costs if allowance >= len(costs) else sorted(costs, key=itemgetter(0))[:allowance]
-    chosen = sorted(candidates, key=itemgetter(0))[:count]
+        costs.sort(key=_get_cost)
+        del costs[allowance:]
+        idle_count = bisect_right(costs, 0.0, key=_get_cost)
+        fair_count = max(math.ceil(fair_fraction * len(nodes)), idle_count)
+        candidates += costs[:fair_count]
+        unfair_candidates += costs[fair_count:]
+    chosen = sorted(candidates, key=_get_cost)[:count]
+    if len(chosen) < count:
+        chosen += sorted(unfair_candidates, key=_get_cost)[: count - len(chosen)]
     ready_time_s = max((time_s for _, _, time_s in chosen), default=kill_time_s)
     selection = Selection([node for _, node, _ in chosen], kill_time_s, ready_time_s)
     for cost_slot_s, node, time_s in chosen:

@@ -22,14 +22,16 @@ class EventLoop:
     def call_at(self, time_s: float, callback: Callable[[], object]) -> None:
         heapq.heappush(self._heap, (time_s, next(self._event_ids), callback))
 
-    def run_events(self, deliver: Callable[[PeerRole, str, Message], None]) -> None:
-        """Run until only disabled timeouts remain."""
+    def run_events(
+        self, deliver: Callable[[PeerRole, str, Message], None], until_s: float = DISABLED_TIMEOUT_S
+    ) -> None:
+        """Run the events before `until_s`: by default, until only disabled timeouts remain."""
         scheduler, heap = self.scheduler, self._heap
-        while self.now_s < DISABLED_TIMEOUT_S:
+        while self.now_s < until_s:
             while messages := scheduler.run_step(self.now_s).messages:
                 for role, name, message in messages:
                     deliver(role, name, message)
-            step_time_s = scheduler.get_next_step_time()
+            step_time_s = min(scheduler.get_next_step_time(), until_s)
             if heap and heap[0][0] <= step_time_s:
                 time_s, _, callback = heapq.heappop(heap)
                 self.now_s = max(self.now_s, time_s)

@@ -1,0 +1,40 @@
+import pytest
+
+from nodelease.protocol.resources import UrgentSpec
+from tests.scheduler.harness import COMMAND, Cluster
+
+NODES_A = [f"n{index:02d}" for index in range(10)]
+NODES_B = [f"n{index:02d}" for index in range(10, 20)]
+
+
+@pytest.mark.parametrize(
+    ("age_of_a_s", "min_nodes_of_b", "expected_counts"),
+    [(1, 0, {"a": 8, "b": 2}), (1, 9, {"a": 9, "b": 1}), (0, 0, {"a": 10})],
+    ids=["half_of_the_proportional_remainder_is_kept", "a_grant_outranks_fairness", "idle_nodes_all_go"],
+)
+def test_fairness_among_pilots(age_of_a_s, min_nodes_of_b, expected_counts):
+    cluster = Cluster(20)
+    cluster.start_pilot("a", 10)
+    cluster.start_pilot("b", 10, min_nodes=min_nodes_of_b)
+    cluster.publish_costs("a", dict.fromkeys(NODES_A, age_of_a_s))
+    cluster.publish_costs("b", dict.fromkeys(NODES_B, 100))
+    assert cluster.get_run(cluster.request_urgent(10)).reclaimed_node_counts == expected_counts
+
+
+@pytest.mark.parametrize(("grace_s", "expected_delay_s"), [(0, 0), (20, 20), (90, 60)])
+def test_dry_run_includes_the_notice_period_within_the_grace(grace_s, expected_delay_s):
+    cluster = Cluster(1)
+    cluster.start_pilot("a", 1, notice_s=60)
+    cluster.publish_costs("a", {"n00": 100})
+    spec = UrgentSpec(id="u", nodes=1, deadline_s=120, walltime_s=1, grace_s=grace_s, command=COMMAND)
+    estimate = cluster.scheduler.estimate_urgent(spec, "user", cluster.now_s)
+    assert estimate.start_delay_s == pytest.approx(expected_delay_s)
+    assert estimate.estimated_waste_slot_s == pytest.approx(100 + expected_delay_s)
+
+
+@pytest.mark.parametrize(("age_s", "expected_status"), [(20, "pending"), (1000, "granted")])
+def test_request_does_not_wait_for_a_small_gain(age_s, expected_status):
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2, notice_s=0)
+    cluster.publish_costs("a", {"n00": 50, "n01": age_s}, {"n00": 5})
+    assert cluster.get_run(cluster.request_urgent(2, grace_s=40)).status == expected_status
