@@ -1,52 +1,96 @@
-import time
+import signal
+import subprocess
 
 import dask.array
 import dask.dataframe
 import distributed
 import numpy
 import pandas
+import pytest
 
 from nodelease import Executor
 from nodelease.integrations.dask import NodeleaseCluster
+from nodelease.verify.waiting import wait_until
+
+TIMEOUT_S = 120
+VALUES = numpy.random.default_rng(1).integers(100, size=(1600, 200))
+FRAME = pandas.DataFrame({"sample": numpy.arange(50_000) % 17, "count": numpy.arange(50_000)})
 
 
-def test_array_survives_reclaims(reclaim_repeatedly):
-    def double_slowly(block):
-        time.sleep(0.5)
+def create_column_sums(step_command):
+    def double_after_probe(block):
+        subprocess.run(step_command, check=True, stdout=subprocess.DEVNULL)
         return 2 * block
 
-    values = numpy.random.default_rng(1).integers(100, size=(1600, 200))
-    doubled = dask.array.from_array(values, chunks=(20, 100)).map_blocks(double_slowly, meta=values[:0])
-    # Dask would otherwise put six blocks in one call.
-    with Executor("peers") as executor, reclaim_repeatedly():
-        result = doubled.sum(axis=0).compute(scheduler=executor, chunksize=1)
-    numpy.testing.assert_array_equal(result, 2 * values.sum(axis=0))
+    blocks = dask.array.from_array(VALUES, chunks=(20, 100))
+    return blocks.map_blocks(double_after_probe, meta=VALUES[:0]).sum(axis=0)
+
+
+def test_array_survives_reclaims(client, reclaimer):
+    sums = create_column_sums(reclaimer.create_step_command(is_task=True))
+    with Executor("peers") as executor, reclaimer.reclaim_repeatedly():
+        result = sums.compute(scheduler=executor, chunksize=1)  # Dask would put six blocks in one call.
+    numpy.testing.assert_array_equal(result, 2 * VALUES.sum(axis=0))
 
 
 def test_dataframe(client):
-    frame = pandas.DataFrame({"sample": numpy.arange(50_000) % 17, "count": numpy.arange(50_000)})
     with Executor("peers") as executor, dask.config.set(scheduler=executor):
-        result = dask.dataframe.from_pandas(frame, npartitions=12).groupby("sample").mean().compute()
-    pandas.testing.assert_frame_equal(result.sort_index(), frame.groupby("sample").mean())
+        result = dask.dataframe.from_pandas(FRAME, npartitions=12).groupby("sample").mean().compute()
+    pandas.testing.assert_frame_equal(result.sort_index(), FRAME.groupby("sample").mean())
     assert client.get_task_summary("peers").counts["succeeded"] > 1
 
 
-def test_cluster_survives_reclaims(reclaim_repeatedly):
-    def square(value):
-        time.sleep(0.5)
-        return value**2
+def test_cluster_survives_reclaims(client, reclaimer):
+    sums = create_column_sums(reclaimer.create_step_command(is_task=False))
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster):
+        with reclaimer.reclaim_repeatedly():
+            numpy.testing.assert_array_equal(sums.compute(), 2 * VALUES.sum(axis=0))
+        frame = dask.dataframe.from_pandas(FRAME, npartitions=12).shuffle("sample")
+        result = frame.groupby("sample").mean().compute()
+    pandas.testing.assert_frame_equal(result.sort_index(), FRAME.groupby("sample").mean())
 
+
+def test_scale_retires_surplus_workers_and_adapt_follows_the_backlog(client):
     with (
-        NodeleaseCluster("peers", host="127.0.0.1", slots=1, worker_count=8) as cluster,
+        NodeleaseCluster("peers", host="127.0.0.1", slots=1, worker_count=3) as cluster,
         distributed.Client(cluster) as dask_client,
     ):
-        dask_client.wait_for_workers(8, timeout=120)
-        with reclaim_repeatedly(delay_s=3):
-            total = dask_client.submit(sum, dask_client.map(square, range(240))).result()
-    assert total == sum(value**2 for value in range(240))
+        dask_client.wait_for_workers(3, timeout=TIMEOUT_S)
+        futures = dask_client.scatter(list(range(40)))
+        cluster.scale(1)
+        wait_until(lambda: len(cluster.allocation.list_workers()) == 1, TIMEOUT_S, "one worker")
+        assert dask_client.gather(futures) == list(range(40))
+        cluster.adapt(maximum=4)
+        event = distributed.Event()
+        waits = dask_client.map(lambda _: event.wait(), range(200))
+        dask_client.wait_for_workers(4, timeout=TIMEOUT_S)
+        event.set()
+        assert all(dask_client.gather(waits))
+        assert len(cluster.allocation.list_workers()) == 4
 
 
-def test_worker_is_retired_before_its_node_goes(client):
+def test_worker_is_retired_before_its_loan_ends(idle_client):
+    client = idle_client
+    client.start_pilot("peers", 1, max_nodes=4, notice_s=8, walltime_s=600)
+    client.wait_for_pilot("peers", timeout_s=TIMEOUT_S)
+    client.submit_job(["sleep", "1000"], nodes=1, walltime_s=45)
+    job = client.submit_job(["sleep", "1000"], nodes=3, walltime_s=600)
+    with (
+        NodeleaseCluster("peers", host="127.0.0.1", min_loan_s=15) as cluster,
+        distributed.Client(cluster) as dask_client,
+    ):
+        dask_client.wait_for_workers(3, timeout=TIMEOUT_S)
+        assert client.get_pilot("peers").loaned_node_count == 2
+        futures = dask_client.scatter(list(range(40)))
+        assert all(dask_client.has_what().values())
+        wait_until(lambda: client.get_job(job.id).state == "running", TIMEOUT_S, "the end of the loan")
+        assert dask_client.gather(futures) == list(range(40))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGUSR1])
+def test_worker_is_retired_before_its_node_goes(idle_client, signal_number):
+    client = idle_client
+    client.start_pilot("peers", 4, notice_s=20, signal_number=int(signal_number))
     with (
         NodeleaseCluster("peers", host="127.0.0.1", slots=2) as cluster,
         distributed.Client(cluster) as dask_client,
@@ -54,7 +98,7 @@ def test_worker_is_retired_before_its_node_goes(client):
         dask_client.wait_for_workers(4, timeout=120)
         futures = dask_client.scatter(list(range(40)))  # Scattered data cannot be recomputed.
         assert all(dask_client.has_what().values())
-        request = client.request_urgent(["true"], nodes=2, deadline_s=30, grace_s=3, walltime_s=30)
+        request = client.request_urgent(["true"], nodes=2, deadline_s=60, grace_s=20, walltime_s=30)
         assert request.status == "granted"
         assert dask_client.gather(futures) == list(range(40))
     counts = client.get_task_summary("peers").counts

@@ -5,9 +5,11 @@ from pathlib import Path
 
 import parsl
 import pytest
-from parsl.executors.errors import InvalidResourceSpecification
+from parsl.executors.errors import BadStateException, InvalidResourceSpecification
+from parsl.executors.high_throughput.errors import ManagerLost
 
-from nodelease.integrations.parsl import NodeleaseExecutor, NodeleaseProvider, compute_retry_cost
+from nodelease.integrations.parsl import NodeleaseExecutor, NodeleaseProvider
+from nodelease.verify.waiting import wait_until
 
 SUITE_DIRECTORIES = ("test_python_apps", "test_bash_apps", "test_error_handling", "test_docs")
 DESELECTED_MARKERS = {
@@ -21,16 +23,17 @@ def create_executor_config():
     return parsl.Config(executors=[NodeleaseExecutor("peers")], retries=0)
 
 
-def create_provider_config(slots=2):
+def create_provider_config(launch_cmd=None, strategy="none", **options):
     executor = parsl.HighThroughputExecutor(
-        provider=NodeleaseProvider("peers", slots=slots, max_blocks=8 // slots),
+        provider=NodeleaseProvider("peers", **options),
         address="127.0.0.1",
+        launch_cmd=launch_cmd,
         cores_per_worker=0.01,
-        max_workers_per_node=slots,
+        max_workers_per_node=2,
         heartbeat_period=1,
         heartbeat_threshold=8,
     )
-    return parsl.Config(executors=[executor], retries=0, retry_handler=compute_retry_cost, strategy="none")
+    return parsl.Config(executors=[executor], retries=0, strategy=strategy, strategy_period=0.5)
 
 
 @pytest.fixture(autouse=True)
@@ -54,35 +57,62 @@ def test_bundled_suite(client, tmp_path, function_name):
     assert client.list_tasks("peers")
 
 
-def test_reclaims_use_no_retry(reclaim_repeatedly):
-    @parsl.python_app
-    def square(value, parsl_resource_specification=None):
-        import time
+@parsl.python_app
+def square(value, step_command=("true",), parsl_resource_specification=None):
+    import subprocess
 
-        time.sleep(0.5)
-        return value**2
+    subprocess.run(step_command, check=True, stdout=subprocess.DEVNULL)
+    return value**2
 
-    @parsl.python_app
-    def add(*values):
-        return sum(values)
 
-    with parsl.load(create_executor_config()), reclaim_repeatedly():
-        squares = [square(value, parsl_resource_specification={"priority": 1}) for value in range(160)]
+@parsl.python_app
+def add(*values):
+    return sum(values)
+
+
+def test_reclaims_use_no_retry(client, reclaimer):
+    command = reclaimer.create_step_command(is_task=True)
+    with parsl.load(create_executor_config()), reclaimer.reclaim_repeatedly():
+        squares = [square(n, command, parsl_resource_specification={"priority": 1}) for n in range(160)]
         assert add(*squares).result() == sum(value**2 for value in range(160))
         with pytest.raises(InvalidResourceSpecification, match="cores"):
             square(1, parsl_resource_specification={"cores": 1}).result()
 
 
-def test_reclaimed_blocks_use_no_retry(reclaim_repeatedly):
+def test_reclaimed_managers_use_no_retry(client, reclaimer):
+    command = reclaimer.create_step_command(is_task=False)
+    with parsl.load(create_provider_config()), reclaimer.reclaim_repeatedly():
+        squares = [square(value, command) for value in range(160)]
+        assert add(*squares).result() == sum(value**2 for value in range(160))
+        assert sum(future.task_record["fail_count"] for future in squares) >= 8
+
+
+def test_crashed_manager_uses_a_retry(client):
     @parsl.python_app
-    def square(value):
-        import time
+    def kill_manager():
+        import os
 
-        time.sleep(0.5)
-        return value**2
+        os.killpg(0, 9)
 
-    with parsl.load(create_provider_config(slots=1)) as kernel, reclaim_repeatedly(delay_s=5):
-        squares = [square(value) for value in range(240)]
-        records = list(kernel.tasks.values())
-        assert [future.result() for future in squares] == [value**2 for value in range(240)]
-        assert any(record["fail_count"] for record in records)
+    with parsl.load(create_provider_config(max_blocks=1)), pytest.raises(ManagerLost):
+        kill_manager().result()
+
+
+def test_manager_that_cannot_start_fails_the_apps(client):
+    with (
+        parsl.load(create_provider_config("no-such-program --block_id={{block_id}}")),
+        pytest.raises(BadStateException, match="no-such-program"),
+    ):
+        square(1).result()
+
+
+def test_managers_follow_the_backlog(client, tmp_path):
+    command = ("sh", "-c", f"until test -e {tmp_path}/finish; do sleep 0.1; done")
+    with parsl.load(create_provider_config(strategy="simple", slots=2, init_blocks=0, max_blocks=3)):
+        assert square(2).result() == 4
+        assert len(client.list_tasks("peers")) == 1
+        squares = [square(value, command) for value in range(40)]
+        wait_until(lambda: len(client.list_tasks("peers", state="running")) == 3, 120, "three managers")
+        (tmp_path / "finish").touch()
+        assert add(*squares).result() == sum(value**2 for value in range(40))
+        assert len(client.list_tasks("peers")) == 3

@@ -15,7 +15,7 @@ rule total:
 
 rule part:
     output: "parts/{index}.txt"
-    shell: "echo {wildcards.index} >> {output}; sleep 6; echo 100 >> {output}"
+    shell: "echo {wildcards.index} >> {output}; $(cat step); echo 100 >> {output}"
 
 rule fail:
     output: "never.txt"
@@ -35,9 +35,10 @@ class TestBundledWorkflows(snakemake.common.tests.TestWorkflowsLocalStorageBase)
         return ExecutorSettings(pilot="peers")
 
 
-def test_reclaimed_jobs_replace_partial_output(client, reclaim_repeatedly, tmp_path):
+def test_reclaimed_jobs_replace_partial_output(client, reclaimer, tmp_path):
     (tmp_path / "Snakefile").write_text(SNAKEFILE)
-    with reclaim_repeatedly(delay_s=4):
+    (tmp_path / "step").write_text(" ".join(reclaimer.create_step_command(is_task=True)))
+    with reclaimer.reclaim_repeatedly():
         workflow = subprocess.run(COMMAND, capture_output=True, text=True)
         failed_tasks = client.list_tasks("peers", state="failed")
         logs = [client.read_task_logs("peers", task.id, stream="stderr").decode() for task in failed_tasks]

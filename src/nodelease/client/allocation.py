@@ -19,7 +19,6 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.workers import (
     REPORT_INTERVAL_S,
     NodeOffer,
-    Version,
     Work,
     Worker,
     WorkerCost,
@@ -63,6 +62,7 @@ class Allocation:
     ) -> None:
         self.pilot = pilot
         self.error: Exception | None = None  # Set if the allocation ends without `close`.
+        self.status = WorkerPoolStatus((0, 0), [], [], is_pilot_active=True)  # Of the latest poll.
         self._on_start, self._on_reclaim, self._on_resume = on_start, on_reclaim, on_resume
         self._on_exit, self._on_offer, self._on_poll = on_exit, on_offer, on_poll
         self._client = Client(config_path)
@@ -201,15 +201,17 @@ class Allocation:
         )
 
     def _run_callbacks(self) -> None:
-        version: Version = (0, 0)
         while self._is_running():
             try:
                 status = self._client.get_workers(
-                    self.pilot, self._id, version=version, wait_s=REPORT_INTERVAL_S
+                    self.pilot, self._id, version=self.status.version, wait_s=REPORT_INTERVAL_S
                 )
             except UnavailableError:
                 continue
-            version = status.version
+            if status.last_failed_worker_id not in (None, self.status.last_failed_worker_id):
+                command = f"nodelease task logs {status.last_failed_worker_id} --pilot {self.pilot} --stderr"
+                _logger.warning("a worker has failed and is restarted; see `%s`", command)
+            self.status = status
             self._apply_workers(status)
             self._answer_offers(status.offers)
             self._call(self._on_poll, self)

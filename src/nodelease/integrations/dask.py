@@ -1,30 +1,32 @@
-"""A dask.distributed cluster whose workers are tasks of a pilot."""
+"""A dask.distributed cluster whose workers follow the nodes of a pilot."""
 
 import asyncio
-import os
-import signal
+import math
+import sys
+from collections.abc import Mapping
 from typing import Any
 
 import distributed
 
-from nodelease.client.client import Client
+from nodelease import Allocation, Client, Work, Worker
 from nodelease.client.specs import PathLike
-from nodelease.functions.executor import Executor
+from nodelease.functions.executor import add_module_path
+from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
 ALLOWED_WORKER_LOSSES = 20
-WORKER_RESTART_COUNT = 100  # After crashes. A reclaim uses none.
-CONNECT_TIMEOUT_S = 60
+SCHEDULER_TIMEOUT_S = 30.0
 
 
 class NodeleaseCluster(distributed.LocalCluster):
-    """A scheduler in this process, and a worker with `slots` threads wherever `pilot` has that many slots.
+    """A scheduler in this process, and a worker with a thread for each slot on every node of `pilot`.
 
     `host` is an address of this machine that the nodes can reach. Connections use TLS with a temporary key.
-    `worker_count` defaults to the pilot's `max_nodes`. `options` are those of `nodelease.Executor`.
+    `options`, such as `slots` and `worker_count`, are those of `nodelease.Allocation`.
     """
 
-    _executor: Executor | None = None
+    allocation: Allocation | None = None
+    _adaptive_bounds: tuple[float, float] | None = None
 
     def __init__(
         self,
@@ -32,12 +34,11 @@ class NodeleaseCluster(distributed.LocalCluster):
         config_path: PathLike | None = None,
         *,
         host: str,
-        slots: int,
-        worker_count: int | None = None,
+        environment: Mapping[str, str] | None = None,
         **options: Any,
     ) -> None:
         with Client(config_path) as client:
-            node_limit = client.get_pilot(pilot).spec.node_limit
+            signal_number = client.get_pilot(pilot).spec.signal_number
         super().__init__(
             n_workers=0,
             host=host,
@@ -47,34 +48,65 @@ class NodeleaseCluster(distributed.LocalCluster):
             dashboard_address=f"{host}:0",
             scheduler_kwargs={"allowed_failures": ALLOWED_WORKER_LOSSES, "dashboard": False},
         )
-        self._executor = Executor(
-            pilot, config_path, slots=slots, **{"retries": WORKER_RESTART_COUNT, **options}
-        )
-        for _ in range(node_limit if worker_count is None else worker_count):
-            self._executor.submit(_run_worker, self.scheduler_address, self.security, slots)
+        module = "nodelease.integrations.dask_worker"
+        keys = {
+            CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
+            KEY_VARIABLE: self.security.tls_worker_key,
+        }
+        try:
+            self.allocation = Allocation(
+                pilot,
+                [sys.executable, "-P", "-m", module, self.scheduler_address, str(signal_number)],
+                config_path,
+                environment=add_module_path(environment) | keys,
+                on_reclaim=self._retire_worker,
+                on_poll=lambda allocation: self._start_coroutine(self._publish_load(allocation)).result(
+                    SCHEDULER_TIMEOUT_S
+                ),
+                **options,
+            )
+        except BaseException:
+            self.close()
+            raise
 
-    def scale(self, *args: Any, **kwargs: Any) -> None:
-        if self._executor is not None:  # The base class would start workers on this machine.
-            raise NotImplementedError("the workers follow the pilot's nodes; use `nodelease pilot resize`")
+    def scale(self, n: int = 0) -> None:
+        """Keep `n` workers, as far as the pilot has nodes. Surplus workers are retired."""
+        if self.allocation is not None:  # The constructor of the base class calls this with 0.
+            self._adaptive_bounds = None
+            self.allocation.set_worker_count(n)
+            self._start_coroutine(self._retire_surplus(n))
+
+    def adapt(self, *, minimum: int = 0, maximum: float = math.inf) -> None:
+        """Ask for as many workers as the backlog fills. Nodes of idle workers go when others want them."""
+        self._adaptive_bounds = (minimum, maximum)
 
     def close(self, timeout: float | None = None) -> Any:
-        executor, self._executor = self._executor, None
-        if executor is not None:
-            executor.shutdown(cancel_futures=True)
+        allocation, self.allocation = self.allocation, None
+        if allocation is not None:
+            allocation.close()
         return super().close(timeout)
 
+    def _start_coroutine(self, coroutine: Any) -> Any:
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)
 
-def _run_worker(address: str, security: Any, thread_count: int) -> None:
-    async def serve_until_signal() -> None:
-        is_signalled = asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_signalled.set)
-        name = "-".join(os.environ[f"NODELEASE_{key}"] for key in ("NODE", "TASK_ID", "ATTEMPT"))
-        async with distributed.Worker(
-            address, security=security, nthreads=thread_count, name=name, death_timeout=CONNECT_TIMEOUT_S
-        ) as worker:
-            waits = [asyncio.create_task(is_signalled.wait()), asyncio.create_task(worker.finished())]
-            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
-            if is_signalled.is_set():
-                await worker.close_gracefully()  # Copies its results to the other workers.
+    def _retire_worker(self, worker: Worker) -> None:
+        """A worker that has no time left has got the pilot's signal, and retires by itself."""
+        if worker.remaining_s > 0:
+            name = format_worker_name(worker.node, worker.id)
+            self._start_coroutine(self.scheduler.retire_workers(names=[name], close_workers=True))
 
-    asyncio.run(serve_until_signal())
+    async def _retire_surplus(self, worker_count: int) -> None:
+        if (surplus_count := len(self.scheduler.workers) - worker_count) > 0:
+            await self.scheduler.retire_workers(n=surplus_count, close_workers=True)
+
+    async def _publish_load(self, allocation: Allocation) -> None:
+        scheduler = self.scheduler
+        states = {state.name: state for state in scheduler.workers.values()}
+        for worker in allocation.list_workers():
+            if (state := states.get(format_worker_name(worker.node, worker.id))) is not None:
+                work = [Work(elapsed_s=elapsed_s) for elapsed_s in state.executing.values()]
+                # Its results are copied away if the notice suffices, and otherwise computed again.
+                allocation.publish_cost(worker.id, work, penalty_s=state.nbytes / scheduler.bandwidth)
+        if self._adaptive_bounds is not None:
+            minimum, maximum = self._adaptive_bounds
+            allocation.set_worker_count(int(min(max(scheduler.adaptive_target(), minimum), maximum)))

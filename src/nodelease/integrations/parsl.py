@@ -1,29 +1,28 @@
 """A Parsl executor on a pilot's task queue, and a provider for Parsl's own executor."""
 
-import os
+import math
+import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
+import parsl
+from parsl.errors import NoDataFlowKernelError
 from parsl.executors.base import ParslExecutor
 from parsl.executors.errors import InvalidResourceSpecification
 from parsl.executors.high_throughput.errors import ManagerLost
 from parsl.jobs.states import JobState, JobStatus
 from parsl.providers.base import ExecutionProvider
 
-from nodelease.client.client import Client
-from nodelease.client.specs import PathLike, create_spec
-from nodelease.functions.executor import TASK_OPTIONS, Executor, add_module_path, retry_while_unavailable
-from nodelease.protocol.tasks import TaskSpec
+from nodelease import Allocation, Client, Executor, NodeleaseError, UnavailableError, Work
+from nodelease.client.specs import PathLike
+from nodelease.functions.executor import TASK_OPTIONS, add_module_path
 
-_JOB_STATES = {
-    "queued": JobState.PENDING,
-    "running": JobState.RUNNING,
-    "succeeded": JobState.COMPLETED,
-    "failed": JobState.FAILED,
-    "cancelled": JobState.CANCELLED,
-}
+MAX_START_FAILURES = 3  # With no manager connected so far, the block then fails.
+MAX_LOG_EXCERPT_BYTES = 2000
+
+RetryHandler = Callable[[Exception, Any], float]
 
 
 class NodeleaseExecutor(ParslExecutor):
@@ -61,13 +60,14 @@ class NodeleaseExecutor(ParslExecutor):
 
 
 class NodeleaseProvider(ExecutionProvider):
-    """Runs each block of a `HighThroughputExecutor` as one task of `pilot` that reserves `slots` of a node.
+    """Runs the managers of a `HighThroughputExecutor` as the workers of an `Allocation` on `pilot`.
 
-    A reclaimed block is pending again, and it restarts on the next node that the pilot gets.
+    Parsl sees the whole allocation as one block. The `*_blocks` parameters count managers, each with `slots`
+    of a node. Without `slots` a manager has a whole node, and without `max_blocks` every node may get one.
     """
 
     label = "nodelease"
-    status_polling_interval = 5
+    status_polling_interval = 1
     nodes_per_block = 1
     mem_per_node = None
     cores_per_node: int | None = None
@@ -77,8 +77,8 @@ class NodeleaseProvider(ExecutionProvider):
         pilot: str,
         config_path: PathLike | None = None,
         *,
-        slots: int,
-        max_blocks: int,
+        slots: int | None = None,
+        max_blocks: int | None = None,
         init_blocks: int | None = None,
         min_blocks: int = 0,
         parallelism: float = 1.0,
@@ -87,36 +87,117 @@ class NodeleaseProvider(ExecutionProvider):
         super().__init__()
         self.pilot = pilot
         self.cores_per_node = slots
-        self.max_blocks = max_blocks
-        self.init_blocks = max_blocks if init_blocks is None else init_blocks
-        self.min_blocks = min_blocks
+        self.max_blocks, self.min_blocks = 1, min(1, min_blocks)
+        self.init_blocks = int(init_blocks != 0)
         self.parallelism = parallelism
+        self._min_manager_count, self._max_manager_count = min_blocks, max_blocks
+        self._initial_manager_count = max_blocks if init_blocks is None else init_blocks
+        self._config_path = config_path
         self._environment = add_module_path(environment)
         self._client = Client(config_path)
+        self._allocations: dict[str, Allocation] = {}  # By Parsl's job id.
+        self._executor: Any = None
+        self._is_elastic = False
+        self._has_had_manager = self._has_had_apps = False
+        self._start_times_s: dict[int, list[float]] = {}  # Of each worker's apps, oldest first.
 
     def submit(self, command: str, tasks_per_node: int, job_name: str = "parsl") -> str:
-        spec = create_spec(TaskSpec, command=("sh", "-c", command), slots=self.cores_per_node)
-        submit_tasks = partial(
-            self._client.submit_tasks,
+        if self._executor is None:
+            self._attach_to_kernel()
+        script = f"{command.rstrip()} --uid={self.pilot}.$NODELEASE_TASK_ID"
+        self._allocations[job_name] = Allocation(
             self.pilot,
-            [spec],
-            key=os.urandom(16).hex(),
+            ["sh", "-c", script],
+            self._config_path,
             environment=self._environment,
+            slots=self.cores_per_node,
+            worker_count=self._initial_manager_count,
+            on_poll=self._synchronize_managers,
         )
-        return str(retry_while_unavailable(submit_tasks).id_ranges[0][0])
+        return job_name
 
     def status(self, job_ids: list[str]) -> list[Any]:
-        tasks = [
-            retry_while_unavailable(partial(self._client.get_task, self.pilot, int(id))) for id in job_ids
-        ]
-        return [JobStatus(_JOB_STATES[task.state], task.explanation, task.exit_code) for task in tasks]
+        return [self._get_block_status(self._allocations.get(job_id)) for job_id in job_ids]
 
     def cancel(self, job_ids: list[str]) -> list[bool]:
-        if job_ids:
-            retry_while_unavailable(partial(self._client.cancel_tasks, self.pilot, list(map(int, job_ids))))
+        for job_id in job_ids:
+            if (allocation := self._allocations.pop(job_id, None)) is not None:
+                allocation.close()
         return [True] * len(job_ids)
+
+    def _attach_to_kernel(self) -> None:
+        """Find the executor, which Parsl does not pass to a provider, and exempt reclaims from retries."""
+        try:
+            config = parsl.dfk().config
+        except NoDataFlowKernelError:
+            config = None
+        executors = [e for e in config.executors if getattr(e, "provider", None) is self] if config else []
+        if config is None or not executors:
+            raise NodeleaseError("NodeleaseProvider needs a configuration that was loaded with parsl.load()")
+        self._executor, self._is_elastic = executors[0], config.strategy not in (None, "none")
+        config.retry_handler = partial(self._compute_retry_cost, config.retry_handler)
+
+    def _compute_retry_cost(self, handler: RetryHandler | None, error: Exception, task_record: Any) -> float:
+        if isinstance(error, ManagerLost) and (worker_id := self._parse_worker_id(error.manager_id.decode())):
+            try:
+                if self._client.get_task(self.pilot, worker_id).state not in ("succeeded", "failed"):
+                    return 0.0  # The manager did not exit by itself.
+            except UnavailableError:
+                return 0.0
+        return 1.0 if handler is None else handler(error, task_record)
+
+    def _get_block_status(self, allocation: Allocation | None) -> Any:
+        if allocation is None:
+            return JobStatus(JobState.CANCELLED)
+        if allocation.error is not None:
+            return JobStatus(JobState.CANCELLED, str(allocation.error))
+        status = allocation.status
+        if status.failure_count >= MAX_START_FAILURES and not self._has_had_manager:
+            worker_id = status.last_failed_worker_id or 0
+            log = self._client.read_task_logs(self.pilot, worker_id, stream="stderr")[-MAX_LOG_EXCERPT_BYTES:]
+            allocation.close()
+            return JobStatus(
+                JobState.FAILED, f"worker {worker_id} has failed: {log.decode(errors='replace')}"
+            )
+        return JobStatus(JobState.RUNNING if status.workers else JobState.PENDING)
+
+    def _synchronize_managers(self, allocation: Allocation) -> None:
+        """Publish the costs and the demand, and drain the managers of reclaimed workers."""
+        workers = {worker.id: worker for worker in allocation.list_workers()}
+        managers, now_s, start_times_s = self._executor.connected_managers(), time.monotonic(), {}
+        self._has_had_manager |= bool(managers)
+        for manager in managers:
+            worker = workers.get(self._parse_worker_id(manager["manager"]))
+            if manager["active"] and (worker is None or worker.is_reclaimed):
+                # Parsl notices a dead manager only after `heartbeat_threshold`, and sends it apps until then.
+                self._executor._hold_manager(manager["manager"])
+            elif worker is not None and not manager["active"] and not manager["tasks"]:
+                allocation.stop_worker(worker.id)
+            if worker is not None:
+                # Parsl reports only the number of apps, so this assumes that the oldest end first.
+                known_times_s = self._start_times_s.get(worker.id, [])
+                times_s = known_times_s[max(0, len(known_times_s) - manager["tasks"]) :]
+                start_times_s[worker.id] = times_s + [now_s] * (manager["tasks"] - len(times_s))
+                allocation.publish_cost(
+                    worker.id, [Work(elapsed_s=now_s - t) for t in start_times_s[worker.id]]
+                )
+        self._start_times_s = start_times_s
+        app_count = self._executor.outstanding()
+        self._has_had_apps |= app_count > 0
+        if self._is_elastic and self._has_had_apps:
+            apps_per_manager = max(
+                (m["worker_count"] for m in managers), default=self._executor.workers_per_node
+            )
+            count = max(math.ceil(app_count * self.parallelism / apps_per_manager), self._min_manager_count)
+            count = max(count, min(app_count, 1))
+            allocation.set_worker_count(min(count, self._max_manager_count or count))
+
+    def _parse_worker_id(self, manager_id: str) -> int:
+        """Return 0, which no worker has, for a manager that another provider started."""
+        pilot, _, suffix = manager_id.rpartition(".")
+        return int(suffix) if pilot == self.pilot and suffix.isdecimal() else 0
 
 
 def compute_retry_cost(error: Exception, task_record: object) -> float:
-    """A `retry_handler` under which the loss of a block uses no retry."""
+    """A `retry_handler` under which no loss of a manager uses a retry, even if the manager crashed."""
     return 0.0 if isinstance(error, ManagerLost) else 1.0

@@ -79,8 +79,15 @@ class AdvisedWorkload(TaskWorkload):
             for offer, default_nodes, default_at_s in self._open_offers.values()
             if now_s < default_at_s
         ]
-        workers = self.pool.list_workers()
-        return WorkerPoolStatus((incarnation, self.version), workers, offers, self._dispatcher.is_active)
+        pool = self.pool
+        return WorkerPoolStatus(
+            (incarnation, self.version),
+            pool.list_workers(),
+            offers,
+            pool.is_pilot_active,
+            pool.failure_count,
+            pool.last_failed_id,
+        )
 
     def apply_report(self, report: WorkerPoolReport, now_s: float) -> None:
         pool = self.pool

@@ -53,6 +53,8 @@ class WorkerPool:
         self.tasks: dict[int, _WorkerTask] = {}  # The unfinished ones, by id.
         self.worker_count: int | None = None
         self.silence_s = 0.0  # Since the last report, without pauses of this process.
+        self.failure_count = 0
+        self.last_failed_id: int | None = None
         self.version = 0  # Rises when `list_workers` changes, apart from the times.
         self._dispatcher = dispatcher
         self._negotiator = negotiator
@@ -87,6 +89,7 @@ class WorkerPool:
                 )
             self.end("another program has replaced it")
         self.spec, self.worker_count, self.silence_s = spec, spec.worker_count, 0.0
+        self.failure_count, self.last_failed_id = 0, None
         self._restarts.clear()
         self._dispatcher.placement.is_allowed = self._may_start
 
@@ -157,6 +160,8 @@ class WorkerPool:
             task.session = status.placement and self._dispatcher.get_session(*status.placement)
             if task_id not in self._dispatcher.queue.unfinished_tasks:
                 del self.tasks[task_id]
+                if status.phase == "failed":
+                    self.failure_count, self.last_failed_id = self.failure_count + 1, task_id
                 if status.phase != "cancelled":
                     self._delay_restart(status.history[-1].node, status.history[-1].outcome.duration_s)
             elif task.session is None and status.history:

@@ -91,3 +91,5 @@ class WorkerPoolStatus(Struct):
     workers: list[Worker]
     offers: list[NodeOffer]  # Those that wait for the program's answer.
     is_pilot_active: bool
+    failure_count: int = 0  # Workers that exited with a non-zero code under this incarnation.
+    last_failed_worker_id: int | None = None
