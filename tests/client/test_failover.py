@@ -195,6 +195,17 @@ def test_wait_ends_with_pilot_or_at_timeout(mock_api, create_client):
     assert client.wait_for_tasks("tomo") == summary
 
 
+def test_task_wait_ends_when_every_server_is_gone(mock_api):
+    summary = TaskSummary({"queued": 2}, is_pilot_active=True)
+    endpoint = mock_api.start_server(
+        create_route("GET", "/v1/pilots/tomo/tasks/summary", lambda _: summary),
+        create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoint)),
+    )
+    client = mock_api.create_client(endpoint, timeout_s=3)
+    with pytest.raises(UnavailableError, match="Connection refused"):
+        client.wait_for_tasks("tomo", on_progress=lambda _: mock_api.stop_server(endpoint))
+
+
 def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api, create_client):
     specs, clock_request_times_s = [], []
 

@@ -1,4 +1,7 @@
-from nodelease import Client
+import os
+import signal
+
+from nodelease import Client, TaskSpec
 from nodelease.verify.waiting import wait_until
 
 TIMEOUT_S = 120
@@ -17,15 +20,36 @@ def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeyp
         tasks = [["sh", "-c", SCRIPT, "sh", exit_code] for exit_code in ("0", "1")]
         client.submit_tasks("p", tasks, result_directory="my results")
         wait_until((tmp_path / "started").exists, TIMEOUT_S, "the first attempt")
+        dependent = TaskSpec(command=("cat", "my results/1/image"), after=(1,))
+        client.submit_tasks("p", [dependent])
         assert client.publish_results("p", "my results") == []
         request = client.request_urgent(["true"], nodes=1, deadline_s=60, grace_s=0, walltime_s=60)
         assert request.status == "granted"
         client.wait_for_tasks("p", timeout_s=TIMEOUT_S)
-        assert client.publish_results("p", "my results") == [1]
-        assert client.publish_results("p", "my results") == []
         attempt = client.get_task("p", 1).attempts[-1].attempt
+        assert client.read_task_logs("p", 3) == f"part of attempt {attempt}\nrest\n".encode()
     directory = tmp_path / "my results"
     assert attempt > 1
     assert (directory / "1" / "image").read_text() == f"part of attempt {attempt}\nrest\n"
     assert sorted(path.name for path in directory.iterdir()) == [".attempts-p", "1"]
     assert {path.stem for path in (directory / ".attempts-p").iterdir()} == {"2"}
+
+
+def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    cluster = start_cluster(1, 1)
+    with Client(cluster.client_config_path) as client:
+        client.start_pilot("p", 1)
+        client.submit_tasks("p", [["true"]], result_directory="out")
+        client.wait_for_tasks("p", timeout_s=TIMEOUT_S)
+        published_path = tmp_path / "out" / "1"
+        published_path.rename("out/.attempts-p/1.1")  # The state after a crash that follows the commit.
+        os.kill(next(p.pid for p in cluster.list_processes() if p.role == "pilot"), signal.SIGKILL)
+        wait_until(published_path.exists, TIMEOUT_S, "the publication by the next incarnation")
+        published_path.rename("out/.attempts-p/1.1")
+        assert client.publish_results("p", "out") == [1] and published_path.exists()
+
+        (tmp_path / "out" / "2").mkdir()  # The result of another queue.
+        client.submit_tasks("p", [["true"]], result_directory="out")
+        assert client.wait_for_tasks("p", timeout_s=TIMEOUT_S).counts["failed"] == 1
+        assert b"result_directory already has 2" in client.read_task_logs("p", 2, stream="stderr")

@@ -17,13 +17,13 @@ class Account:
 
     def __init__(self, user: str) -> None:
         self._is_root = os.geteuid() == 0
-        self._error = ""
+        self.error = ""  # Why nothing may run for `user`.
         self._entry: pwd.struct_passwd | None = None
         try:
             self._entry = pwd.getpwnam(user) if self._is_root else pwd.getpwuid(os.geteuid())
         except (KeyError, ValueError):
             if self._is_root:
-                self._error = f"{user=} has no account on this node"
+                self.error = f"{user=} has no account on this node"
         self._base_environment = {
             "PATH": os.environ.get("PATH", os.defpath),
             "HOME": self._entry.pw_dir if self._entry else "/",
@@ -46,7 +46,7 @@ class Account:
             os.setgid(self._entry.pw_gid)
             os.setuid(self._entry.pw_uid)
         except OSError as error:
-            self._error = f"cannot become user={self._entry.pw_name!r}: {error}"
+            self.error = f"cannot become user={self._entry.pw_name!r}: {error}"
         set_process_option(
             PR_SET_DUMPABLE, 0
         )  # This process's memory is a copy of the agent's, with its key.
@@ -59,8 +59,8 @@ class Account:
         stdin_descriptor: int | None = None,
     ) -> int:
         """Start `command` in a new process group and return its pid, or raise OSError or ValueError."""
-        if self._error:
-            raise ValueError(self._error)
+        if self.error:
+            raise ValueError(self.error)
         if not command.argv:
             raise ValueError("argv is empty")
         environment = self._base_environment | command.environment

@@ -33,6 +33,7 @@ from nodelease.cli.display import (
     show_progress,
 )
 from nodelease.client.client import Client
+from nodelease.client.result_directories import get_submitted_command
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import read_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
@@ -76,7 +77,7 @@ def submit_tasks(
     environment: EnvironmentOption = None,
     working_directory: DirectoryOption = None,
     result_directory: Annotated[
-        str | None, typer.Option(metavar="DIR", help="Give each attempt a directory; see `task publish`.")
+        str | None, typer.Option(metavar="DIR", help="Publish each task's own directory as DIR/ID.")
     ] = None,
     wait: Annotated[bool, typer.Option("--wait", help="Then wait like `task wait`.")] = False,
     config: ConfigOption = None,
@@ -213,7 +214,7 @@ def publish_results(
     pilot: PilotOption,
     config: ConfigOption = None,
 ) -> None:
-    """Move the result directory of each succeeded task to DIR/ID."""
+    """Publish the result directories that the pilot could not rename to DIR/ID."""
     with open_client(config) as client:
         task_ids = client.publish_results(pilot, result_directory)
     print_result(task_ids, f"published {len(task_ids)} results in {result_directory}")
@@ -359,7 +360,7 @@ def _print_details(task: TaskDetail) -> None:
             "state": task.state,
             "explanation": task.explanation,
             "exit code": task.exit_code,
-            "command": shlex.join(task.spec.command),
+            "command": shlex.join(get_submitted_command(task.spec)),
             "working directory": task.spec.working_directory,
             "estimate": format_duration(task.spec.estimate_s),
             "time limit": format_duration(task.spec.time_limit_s),

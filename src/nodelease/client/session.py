@@ -45,6 +45,7 @@ class _Call:
     wait_s: float
     response_timeout_s: float
     deadline_s: float
+    is_for_pilot: bool
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
@@ -57,6 +58,7 @@ class Session:
         self._leader = self._replicas[0]
         self._pilot_addresses: dict[str, str] = {}
         self._has_reached_server = False
+        self._refused_since_s = math.inf  # Since then, no address has answered or timed out.
 
     async def request(
         self,
@@ -87,6 +89,7 @@ class Session:
             wait_s,
             response_timeout_s + transfer_s,
             started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
+            pilot is not None,
         )
         give_up_at_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
         if pilot is None:
@@ -139,9 +142,10 @@ class Session:
             attempt_index += 1
             backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
             resume_at_s = read_clock_s() + backoff_s
-            if resume_at_s >= call.deadline_s or (
-                resume_at_s >= give_up_at_s and not self._has_reached_server
-            ):
+            # With the pilot and every replica refusing connections, the cluster is stopped, not failing over.
+            is_stopped = call.is_for_pilot and resume_at_s >= self._refused_since_s + self.timeout_s
+            is_absent = resume_at_s >= give_up_at_s and not self._has_reached_server
+            if resume_at_s >= call.deadline_s or is_stopped or is_absent:
                 failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())
                 raise UnavailableError(
                     f"no answer to {call.method} {call.target.partition('?')[0]} ({failures})"
@@ -175,7 +179,10 @@ class Session:
                 address, call.method, call.target, call.body, deadline_s
             )
         except (OSError, http.client.HTTPException) as error:
+            if isinstance(error, ConnectionRefusedError):
+                self._refused_since_s = min(self._refused_since_s, now_s)
             if isinstance(error, TimeoutError):
+                self._refused_since_s = math.inf
                 call.timeouts[address] = (timeout_count + 1, read_clock_s())
                 call.failures.setdefault(address, "timed out")
                 self._has_reached_server = True  # It may only be busy.
@@ -184,7 +191,7 @@ class Session:
             else:
                 call.failures[address] = _describe_failure(error)
             return None
-        self._has_reached_server = True
+        self._has_reached_server, self._refused_since_s = True, math.inf
         return response
 
 

@@ -56,12 +56,13 @@ class TaskMethods(PilotMethods):
         """Accept all of `tasks` durably, or none. Each is a `TaskSpec` or a list of arguments.
 
         The same `key` and content again is the same submission, also from another process. With
-        `result_directory`, each attempt gets a `NODELEASE_RESULT_DIRECTORY`; see `publish_results`.
+        `result_directory`, each attempt gets a `NODELEASE_RESULT_DIRECTORY`, and that of the recorded
+        success becomes `result_directory/ID`.
         """
         base_directory = resolve_directory(working_directory)
         specs = [_resolve_task(task, base_directory) for task in tasks]
         if result_directory is not None:
-            specs = [result_directories.add_result_directory(spec, pilot, result_directory) for spec in specs]
+            specs = result_directories.add_result_directory(specs, pilot, result_directory)
         submission = create_spec(
             Submission,
             key=os.urandom(16).hex() if key is None else key,
@@ -72,7 +73,7 @@ class TaskMethods(PilotMethods):
         return await self._session.request("POST", "", Receipt, submission, pilot=pilot)
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
-        """Move each recorded success to `result_directory/ID`, and return the ids that are new there."""
+        """Repeat the renames to `result_directory/ID` that the pilot could not make, and return the ids."""
         return await result_directories.publish_results(
             pilot, result_directory, partial(self.get_task, pilot)
         )

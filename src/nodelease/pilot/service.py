@@ -15,6 +15,7 @@ from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
 from nodelease.pilot.log import QueueLog
 from nodelease.pilot.output import read_output
+from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
@@ -250,6 +251,8 @@ class PilotService:
         """Recover the queue, then commit its records in batches, one at a time."""
         await self._wait_until(lambda: self._core.negotiator.allocation is not None)
         log, queue = await self._recover_queue(self._get_allocation().queue_id)
+        publisher = Publisher(log, queue, self._get_allocation().user)
+        await publisher.recover()
         pool_spec = await read_pool_spec(log)
         dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s(), pool_spec)
         self._task_group.create_task(self.workers.store_specs(log))
@@ -259,7 +262,7 @@ class PilotService:
             self._advance()
             await self._wait_until(lambda: self._core.is_commit_due(dispatcher))
             records, position = self._core.start_commit(queue)
-            await log.write_batch(records)
+            await publisher.write_batch(records)
             dispatcher.handle_commit(position)
 
     async def _seal_segments(self, log: QueueLog) -> None:

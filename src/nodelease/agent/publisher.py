@@ -1,0 +1,42 @@
+"""Renames result directories for a pilot on a service host. Its argument is the user whom it becomes.
+
+The paths come from that user, so the pilot's own privileges must never apply to them.
+"""
+
+import sys
+
+import msgspec
+
+from nodelease.agent.account import Account
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.publication import PublicationReply, PublicationRequest
+from nodelease.result_directories import list_staged_task_ids, publish_attempt
+
+
+def handle_request(request: PublicationRequest) -> PublicationReply:
+    reply = PublicationReply()
+    for staging_directory, task_id, attempt in request.attempts:
+        try:
+            publish_attempt(staging_directory, task_id, attempt)
+        except NodeleaseError as error:
+            reply.errors.append(str(error))
+    for staging_directory in request.listed_directories:
+        try:
+            reply.staged_task_ids[staging_directory] = list_staged_task_ids(staging_directory)
+        except NodeleaseError as error:
+            reply.errors.append(str(error))
+    return reply
+
+
+def serve_requests(user: str) -> None:
+    account = Account(user)
+    account.drop_privileges()
+    for line in sys.stdin.buffer:
+        request = msgspec.json.decode(line, type=PublicationRequest)
+        reply = PublicationReply(errors=[account.error]) if account.error else handle_request(request)
+        sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    serve_requests(sys.argv[1])

@@ -1,0 +1,113 @@
+"""Publishes the result directory of each recorded success, between its commit and anything that reveals it.
+
+Before a success commits, its staging directory is in a stored list. A new incarnation lists those
+directories, so a crash between the commit and the rename loses nothing.
+"""
+
+import asyncio
+import contextlib
+import logging
+import sys
+
+import msgspec
+
+from nodelease.pilot import views
+from nodelease.pilot.log import QueueLog
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Ended, Record
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.protocol.publication import PublicationReply, PublicationRequest
+from nodelease.result_directories import STAGING_VARIABLE
+
+LIST_NAME = "staging_directories"  # Its value is `LIST_FORMAT_VERSION` in one byte, then a MessagePack array.
+LIST_FORMAT_VERSION = 1
+RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
+MAX_TRY_COUNT = 3  # Of one request, if the process dies.
+MAX_REPLY_BYTES = 2**26
+
+_logger = logging.getLogger(__name__)
+
+
+class Publisher:
+    """Call `recover` before the first batch, and then `write_batch` instead of the log's."""
+
+    def __init__(self, log: QueueLog, queue: TaskQueue, user: str) -> None:
+        self._log = log
+        self._queue = queue
+        self._user = user
+        self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
+        self._process: asyncio.subprocess.Process | None = None
+
+    async def recover(self) -> None:
+        if (value := await self._log.read_value(LIST_NAME)) is None:
+            return
+        if value[0] != LIST_FORMAT_VERSION:
+            raise NodeleaseError(
+                f"{LIST_NAME} has format version {value[0]}; this release reads {LIST_FORMAT_VERSION}"
+            )
+        directories = msgspec.msgpack.decode(value[1:], type=list[str])
+        reply = await self._send_request(PublicationRequest(listed_directories=directories))
+        attempts = []
+        for directory, task_ids in reply.staged_task_ids.items():
+            for task_id in task_ids:
+                with contextlib.suppress(NotFoundError):
+                    task = views.get_task_status(self._queue, task_id)
+                    is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
+                    if is_staged and task.phase == "succeeded":
+                        attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
+        await self._send_request(PublicationRequest(attempts))
+
+    async def write_batch(self, records: list[Record]) -> None:
+        attempts = []
+        for record in records:
+            if type(record) is Ended and record.outcome.exit_code == 0 and record.outcome.kind == "exited":
+                attempt_id = record.outcome.attempt_id
+                environment = self._queue.tasks[attempt_id.task_id].entry.spec.environment
+                if (directory := environment.get(STAGING_VARIABLE)) is not None:
+                    attempts.append((directory, attempt_id.task_id, attempt_id.attempt))
+        if attempts:
+            await self._store_directories({directory for directory, _, _ in attempts})
+        await self._log.write_batch(records)
+        if attempts:
+            await self._send_request(PublicationRequest(attempts))
+
+    async def _store_directories(self, directories: set[str]) -> None:
+        now_s, is_stored = read_clock_s(), directories <= self._used_times_s.keys()
+        self._used_times_s.update(dict.fromkeys(directories, now_s))
+        if not is_stored:
+            self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
+            value = bytes([LIST_FORMAT_VERSION]) + msgspec.msgpack.encode(list(self._used_times_s))
+            await self._log.write_value(LIST_NAME, value)
+
+    async def _send_request(self, request: PublicationRequest) -> PublicationReply:
+        """Errors are only logged: the result is recorded, and `task publish` repeats the rename."""
+        for _ in range(MAX_TRY_COUNT):
+            try:
+                reply = await self._exchange_lines(request)
+                break
+            except (OSError, ValueError, msgspec.DecodeError) as error:
+                reply = PublicationReply(errors=[f"the publisher process has failed: {error!r}"])
+                if (process := self._process) is not None:
+                    self._process = None
+                    with contextlib.suppress(ProcessLookupError):
+                        process.kill()
+        if reply.errors:
+            _logger.warning("%d results are not published: %.1000s", len(reply.errors), reply.errors[0])
+        return reply
+
+    async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:
+        if self._process is None:  # It exits at the end of its input, and so with this process.
+            self._process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", "nodelease.agent.publisher", self._user),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.DEVNULL,
+                cwd="/",
+                limit=MAX_REPLY_BYTES,
+            )
+        stdin, stdout = self._process.stdin, self._process.stdout
+        if stdin is None or stdout is None or stdin.is_closing():
+            raise BrokenPipeError("the publisher process has exited")
+        stdin.write(msgspec.json.encode(request) + b"\n")
+        return msgspec.json.decode(await stdout.readline(), type=PublicationReply)

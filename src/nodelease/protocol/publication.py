@@ -1,0 +1,13 @@
+"""Messages between a pilot and its publisher process. Each is one line of JSON."""
+
+from msgspec import Struct
+
+
+class PublicationRequest(Struct):
+    attempts: list[tuple[str, int, int]] = []  # (staging directory, task id, recorded attempt) to publish.
+    listed_directories: list[str] = []  # Staging directories.
+
+
+class PublicationReply(Struct):
+    staged_task_ids: dict[str, list[int]] = {}  # By listed directory.
+    errors: list[str] = []
