@@ -123,6 +123,7 @@ class Workload:
         *,
         deadline_s: float = 30.0,
         grace_s: float = 0.0,
+        start_after_s: float = 0.0,
         duration_s: float = 0.5,
         labels: Mapping[str, str] | None = None,
     ) -> UrgentCall:
@@ -135,6 +136,7 @@ class Workload:
             deadline_s=deadline_s,
             walltime_s=duration_s + 60,
             grace_s=grace_s,
+            start_after_s=start_after_s,
             id=call.id,
             labels=labels,
         )
