@@ -1,15 +1,13 @@
-"""The agent's handle of one keeper and its init. A containment serves one grant and is never reused."""
+"""The agent's handle of one init. A containment serves one grant; only its keeper is reused."""
 
 import asyncio
-import contextlib
-import os
-import signal
 import socket
 from collections.abc import Callable
 
 from nodelease.agent.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
 from nodelease.agent.effects import CloseContainment
-from nodelease.agent.keeper import DEADLINE_FORMAT, ContainmentSettings, fork_keeper
+from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.keeper_handle import KeeperHandle
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.succession import wait_until_readable
 
@@ -18,7 +16,7 @@ class Containment:
     """Commands may be sent at once; they are held back until the init is ready and its timer is armed.
 
     `on_end` is called once, when every process is proven dead and after the last `on_messages`.
-    The caller must be a child subreaper.
+    The caller must be a child subreaper. `keeper` is one from `take_keeper`.
     """
 
     def __init__(
@@ -26,22 +24,25 @@ class Containment:
         settings: ContainmentSettings,
         on_messages: Callable[[list[InitToAgent]], None],
         on_end: Callable[["Containment"], None],
+        keeper: KeeperHandle | None = None,
     ) -> None:
         self.error = ""  # Why it could not be created.
         self.is_settled = asyncio.Event()  # It is ready, or `error` is set.
         self._on_messages = on_messages
         self._on_end = on_end
         self._loop = asyncio.get_running_loop()
-        self._timer_socket: socket.socket | None = None  # Both are set while the init is ready.
-        self._channel: Channel | None = None
+        self._keeper = keeper
+        self._channel: Channel | None = None  # Set while the init is ready.
         self._early_commands: list[AgentToInit] = []
         self._kill_at_s: float | None = None
-        self._pidfds: list[int] = []  # The keeper's, then the init's.
+        self._is_closing = False
         self._is_killed = False
+        self._is_keeper_released = asyncio.Event()  # It has died, or `take_keeper` has returned it.
         self.task = self._loop.create_task(self._run(settings))
 
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
+            self._is_closing = True
             self._loop.call_later(CLOSE_TIMEOUT_S, self.kill)
         if self._channel is None:
             self._early_commands.append(command)
@@ -51,58 +52,60 @@ class Containment:
 
     def set_kill_timer(self, kill_at_s: float) -> None:
         self._kill_at_s = kill_at_s
-        if self._timer_socket is not None:
-            try:
-                self._timer_socket.send(DEADLINE_FORMAT.pack(kill_at_s), socket.MSG_NOSIGNAL)
-            except BlockingIOError:
-                self.kill()  # The keeper has been stopped for hundreds of updates.
-            except ConnectionError:
-                pass
+        if self._channel is not None and self._keeper is not None:
+            self._keeper.set_deadline(kill_at_s)
 
     def kill(self) -> None:
-        """Destroy the containment without the init's cooperation."""
+        """Destroy the containment and its keeper without the init's cooperation."""
         self._is_killed = True
-        for pidfd in self._pidfds:
-            with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+        if self._keeper is not None:
+            self._keeper.kill()
+
+    def take_keeper(self) -> KeeperHandle | None:
+        """After `on_end`, give up the keeper. Otherwise it dies `CLOSE_TIMEOUT_S` after the close."""
+        keeper, self._keeper = self._keeper, None
+        if keeper is not None:
+            self._loop.remove_reader(keeper.pidfd)
+        self._is_keeper_released.set()
+        return keeper
 
     async def _run(self, settings: ContainmentSettings) -> None:
-        with contextlib.ExitStack() as stack:
-            try:
-                timer_socket, init_socket = await self._start_processes(settings, stack)
-            except OSError as error:
-                self.error = f"cannot create a PID namespace: {error}"
-                self.is_settled.set()
-            else:
-                await self._serve_init(timer_socket, init_socket)
-            self._on_end(self)
+        try:
+            init_socket, init_pidfd = await self._create_init(settings)
+        except OSError as error:
+            self.error = f"cannot create a PID namespace: {error}"
+            self.is_settled.set()
+        else:
+            with init_socket:
+                await self._serve_init(init_socket, init_pidfd)
+        if self.error or not self._is_closing:
             self.kill()
-            while self._pidfds:  # The init becomes our child when the keeper has exited.
-                await wait_until_readable(self._pidfds[0])
-                pidfd = self._pidfds.pop(0)
-                with contextlib.suppress(ChildProcessError):
-                    os.waitid(os.P_PIDFD, pidfd, os.WEXITED)
-                os.close(pidfd)
+        if self._keeper is not None:
+            self._loop.add_reader(self._keeper.pidfd, self._is_keeper_released.set)
+        self._on_end(self)
+        if self._keeper is not None:
+            await self._is_keeper_released.wait()
+        if (keeper := self.take_keeper()) is not None:
+            await keeper.close()
 
-    async def _start_processes(
-        self, settings: ContainmentSettings, stack: contextlib.ExitStack
-    ) -> tuple[socket.socket, socket.socket]:
-        timer_socket, keeper_end = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
-        init_socket, init_end = map(stack.enter_context, socket.socketpair())
-        with keeper_end, init_end:
-            self._pidfds.append(os.pidfd_open(fork_keeper(settings, keeper_end, init_end)))
+    async def _create_init(self, settings: ContainmentSettings) -> tuple[socket.socket, int]:
+        if self._keeper is not None:
+            # A reused keeper fails if its timer has fired or if it is unprivileged, and it may be stopped.
+            timer = self._loop.call_later(CLOSE_TIMEOUT_S, self._keeper.kill)
+            try:
+                return await self._keeper.create_init()
+            except OSError:
+                keeper, self._keeper = self._keeper, None
+            finally:
+                timer.cancel()
+            await keeper.close()
+        self._keeper = KeeperHandle(settings)
         if self._is_killed:
             self.kill()
-        await wait_until_readable(timer_socket.fileno())
-        answer = timer_socket.recv(1024).decode()
-        if not answer.isdecimal():
-            raise OSError(answer or "the keeper was killed")
-        self._pidfds.append(os.pidfd_open(int(answer)))
-        timer_socket.setblocking(False)
-        return timer_socket, init_socket
+        return await self._keeper.create_init()
 
-    async def _serve_init(self, timer_socket: socket.socket, init_socket: socket.socket) -> None:
-        self._timer_socket, self._channel = timer_socket, Channel(init_socket, AGENT_DECODER)
+    async def _serve_init(self, init_socket: socket.socket, init_pidfd: int) -> None:
+        self._channel = Channel(init_socket, AGENT_DECODER)
         self.is_settled.set()
         if self._kill_at_s is not None:
             self.set_kill_timer(self._kill_at_s)
@@ -112,10 +115,10 @@ class Containment:
         self._loop.add_reader(init_socket.fileno(), self.receive_messages)
         try:
             # The proof: the kernel lets an init exit only after every other process of its namespace.
-            await wait_until_readable(self._pidfds[1])
+            await wait_until_readable(init_pidfd)
             self.receive_messages()
         finally:
-            self._timer_socket = self._channel = None
+            self._channel = None
             self._loop.remove_reader(init_socket.fileno())
             self._loop.remove_writer(init_socket.fileno())
 

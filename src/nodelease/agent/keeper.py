@@ -1,12 +1,14 @@
 """The parent of an init. It holds the kernel timer, which the kernel would not deliver to the init itself.
 
 The death of the agent or the expiry of the timer kills the keeper, the death of the keeper kills the init,
-and the death of the init kills every process in its PID namespace.
+and the death of the init kills every process in its PID namespace. A keeper has one init at a time, and
+creates the next on request, which saves a fork and an exit of the agent's address space for each grant.
 """
 
 import contextlib
 import gc
 import logging
+import math
 import os
 import signal
 import socket
@@ -21,7 +23,9 @@ from nodelease.agent.init import run_init
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.spool import Spool
 
-# The agent sends deadlines. The keeper sends one packet: the init's pid in decimal, or an error message.
+# The agent sends deadlines, and this packet with the socket of a new init. The keeper answers the latter with
+# the init's pid in decimal, or with an error message.
+CREATE_INIT_PACKET = b"c"
 DEADLINE_FORMAT = struct.Struct("d")
 
 _logger = logging.getLogger(__name__)
@@ -34,16 +38,14 @@ class ContainmentSettings:
     output_directory: str
 
 
-def fork_keeper(
-    settings: ContainmentSettings, timer_socket: socket.socket, init_socket: socket.socket
-) -> int:
+def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
     """Return the keeper's pid. Call it on the main thread: the parent-death signal follows the thread."""
     agent_pid = os.getpid()
     # Until the child has reset the handlers, they would write to the agent's wakeup descriptor.
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGINT))
     try:
         if (pid := os.fork()) == 0:
-            _run_and_exit(lambda: _run_keeper(settings, agent_pid, timer_socket, init_socket))
+            _run_and_exit(lambda: _run_keeper(settings, agent_pid, agent_socket))
         return pid
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
@@ -59,41 +61,57 @@ def _run_and_exit(function: Callable[[], None]) -> NoReturn:
         os._exit(1)
 
 
-def _run_keeper(
-    settings: ContainmentSettings, agent_pid: int, timer_socket: socket.socket, init_socket: socket.socket
-) -> None:
-    _detach_from_agent(timer_socket.fileno(), init_socket.fileno())
+def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: socket.socket) -> None:
+    _detach_from_agent(agent_socket.fileno())
     try:
         set_daemon_tag(settings.daemon_tag)
-        _unshare_pid_namespace()
-        linux.bind_to_parent(agent_pid)
         timer = linux.KillTimer()
-        own_end, init_end = socket.socketpair()
-        if (init_pid := os.fork()) == 0:
-            own_end.close()
-            timer_socket.close()
-            _run_and_exit(lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory))
-        init_end.close()
-        init_socket.close()
-        if not own_end.recv(1):
-            raise OSError("the init failed at its start; its error is in the agent's log")
+        init_pid, init_socket, is_armed = 0, None, False
+        while True:
+            packet, descriptors, _, _ = socket.recv_fds(agent_socket, DEADLINE_FORMAT.size, 1)
+            if not packet:
+                return
+            if packet == CREATE_INIT_PACKET:
+                timer.set_deadline(math.inf)
+                if init_socket is not None:
+                    init_socket.close()
+                    # Only now, so that the pid stays valid for as long as the agent may need it.
+                    os.waitpid(init_pid, 0)
+                    linux.reset_child_pid_namespace()
+                _unshare_pid_namespace()
+                linux.bind_to_parent(agent_pid)
+                init_pid, init_socket = _fork_init(settings, agent_socket, descriptors[0])
+                is_armed = False
+                agent_socket.send(str(init_pid).encode())
+            else:
+                timer.set_deadline(*DEADLINE_FORMAT.unpack(packet))
+                if init_socket is not None and not is_armed:
+                    is_armed = True
+                    init_socket.send(b"\0")
     except OSError as error:
-        timer_socket.send(str(error).encode())
-        return
-    is_armed = False
-    # The keeper never reaps the init, so its pid stays valid until the agent adopts and reaps it.
-    with contextlib.suppress(ConnectionError):
-        timer_socket.send(str(init_pid).encode())
-        while packet := timer_socket.recv(DEADLINE_FORMAT.size):
-            timer.set_deadline(*DEADLINE_FORMAT.unpack(packet))
-            if not is_armed:
-                is_armed = True
-                own_end.send(b"\0")
+        with contextlib.suppress(ConnectionError):
+            agent_socket.send(str(error).encode())
 
 
-def _detach_from_agent(*kept_descriptors: int) -> None:
+def _fork_init(
+    settings: ContainmentSettings, agent_socket: socket.socket, init_descriptor: int
+) -> tuple[int, socket.socket]:
+    """Return the pid of an init that is ready, and the socket by which it sees that the keeper lives."""
+    own_end, init_end = socket.socketpair()
+    os.set_inheritable(init_descriptor, False)
+    with init_end, socket.socket(fileno=init_descriptor) as init_socket:
+        if (pid := os.fork()) == 0:
+            own_end.close()
+            agent_socket.close()
+            _run_and_exit(lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory))
+    if not own_end.recv(1):
+        raise OSError("the init failed at its start; its error is in the agent's log")
+    return pid, own_end
+
+
+def _detach_from_agent(kept_descriptor: int) -> None:
     """Give up the agent's signal handlers, sockets and lock. Standard error stays, for the log."""
-    gc.freeze()  # The finalizer of an inherited object would close a descriptor number that is reused.
+    gc.freeze()  # A collection would copy the agent's pages, and run the finalizers of its objects.
     signal.set_wakeup_fd(-1)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, signal.SIG_IGN)
@@ -104,9 +122,9 @@ def _detach_from_agent(*kept_descriptors: int) -> None:
     os.dup2(null_descriptor, 0)
     os.dup2(null_descriptor, 1)
     for name in os.listdir("/proc/self/fd"):
-        if int(name) > 2 and int(name) not in kept_descriptors:
-            with contextlib.suppress(OSError):
-                os.close(int(name))
+        if int(name) > 2 and int(name) not in (kept_descriptor, null_descriptor):
+            # The number stays in use: after each fork, libuv closes descriptors that it believes to own.
+            os.dup2(null_descriptor, int(name), inheritable=False)
 
 
 def _unshare_pid_namespace() -> None:

@@ -42,6 +42,12 @@ def unshare_namespaces(flags: int) -> None:
     _check_result("unshare", _libc.unshare(flags))
 
 
+def reset_child_pid_namespace() -> None:
+    """Undo an earlier unshare of CLONE_NEWPID, which a second one requires. It fails in a user namespace."""
+    with open("/proc/self/ns/pid", "rb", buffering=0) as namespace_file:
+        _check_result("setns", _libc.setns(namespace_file.fileno(), CLONE_NEWPID))
+
+
 def set_process_option(option: int, value: int | bytes) -> None:
     argument = value if isinstance(value, bytes) else ctypes.c_ulong(value)
     zero = ctypes.c_ulong(0)

@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 import math
-import random
 import uuid
 from functools import partial
 from typing import cast
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from nodelease.agent.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
 from nodelease.agent.containment import Containment
+from nodelease.agent.containment_pool import ContainmentPool
 from nodelease.agent.effects import (
     DeleteOutcome,
     Effect,
@@ -27,7 +27,6 @@ from nodelease.agent.effects import (
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
 from nodelease.agent.keeper import ContainmentSettings
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
@@ -36,8 +35,6 @@ from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Sch
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
-# The next spare is created this long after a Grant, at random, when the handoff no longer needs the CPU.
-SPARE_DELAY_RANGE_S = (0.5, 2.0)
 SUCCESS_HOLD_S = 0.1  # With `holds_outcomes`. A task may handle SIGTERM and exit with code 0.
 FAILURE_HOLD_S = 1.0
 _TIMER_RESOLUTION_S = 0.001
@@ -62,7 +59,6 @@ class AgentService:
         self.pilot_handler = Handler(
             PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
         )
-        self._settings = settings
         self._spool = settings.spool
         self._fence = Fence(
             name, boot_id, description, timeouts, self._spool.load_outcomes(), has_hooks=bool(hooks)
@@ -72,8 +68,9 @@ class AgentService:
         self._loop = asyncio.get_running_loop()
         self._containment: Containment | None = None  # Of `_grant`, until it is proven empty.
         self._grant: OpenContainment | None = None
-        self._spare: Containment | None = None
-        self._containment_tasks: set[asyncio.Task[None]] = set()
+        self._pool = ContainmentPool(
+            settings, self._handle_init_messages, self._handle_containment_end, self._finish_task
+        )
         self._output_requests: dict[int, tuple[Connection, int]] = {}
         self._request_ids = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -84,11 +81,9 @@ class AgentService:
 
     async def start(self) -> None:
         """Create the first spare, which shows that this machine supports the containment."""
-        self._spare = spare = self._create_containment()
-        await spare.is_settled.wait()
-        if spare.error:
+        if error := await self._pool.create_first_spare():
             raise NodeleaseError(
-                f"{spare.error}; run the agent as root, or allow unprivileged user namespaces "
+                f"{error}; run the agent as root, or allow unprivileged user namespaces "
                 "(sysctl user.max_user_namespaces)"
             )
         self._handle_timer()
@@ -97,12 +92,9 @@ class AgentService:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
         self._is_stopping = True
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
-        if self._spare is not None:
-            self._spare.kill()
         if self._hook_task is not None:
             self._hook_task.cancel()
-        if self._containment_tasks:
-            await asyncio.wait(self._containment_tasks, timeout=2 * CLOSE_TIMEOUT_S)
+        await self._pool.close()
         await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
@@ -170,8 +162,6 @@ class AgentService:
         connection.send(OutputChunk(pilot_request_id, data))
 
     def _handle_containment_end(self, containment: Containment) -> None:
-        if containment is self._spare:
-            self._spare = None
         if containment is not self._containment or (grant := self._grant) is None:
             return
         self._containment = self._grant = None
@@ -193,12 +183,11 @@ class AgentService:
                 case DeleteOutcome():
                     self._spool.delete_outcome(effect.outcome)
                 case OpenContainment():
-                    self._containment, self._spare = self._spare or self._create_containment(), None
+                    self._containment = self._pool.take_containment()
                     self._grant = effect
                     if effect.queue_id:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
-                    self._loop.call_later(random.uniform(*SPARE_DELAY_RANGE_S), self._create_spare)
                 case RunHooks():
                     self._start_hooks(effect)
                 case _ if self._containment is None:
@@ -232,17 +221,6 @@ class AgentService:
             fields = {"epoch": report.epoch, "end_reason": report.end_reason, "detail": report.detail}
             _logger.info("the node is %s", report.state, extra=fields | {"owner": self._fence.latest_owner})
 
-    def _create_spare(self) -> None:
-        if self._spare is None and not self._is_stopping:
-            self._spare = self._create_containment()
-
-    def _create_containment(self) -> Containment:
-        containment = Containment(self._settings, self._handle_init_messages, self._handle_containment_end)
-        self._containment_tasks.add(containment.task)
-        containment.task.add_done_callback(self._finish_task)
-        return containment
-
     def _finish_task(self, task: asyncio.Task[None]) -> None:
-        self._containment_tasks.discard(task)
         if not task.cancelled() and (error := task.exception()) is not None and not self.failure.done():
             self.failure.set_exception(error)

@@ -1,0 +1,79 @@
+"""Creates the containments of an agent: one for each grant, ahead of time and under a reused keeper."""
+
+import asyncio
+from collections.abc import Callable
+
+from nodelease.agent.channel import InitToAgent
+from nodelease.agent.containment import Containment
+from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+
+# The next spare is created this long after a Grant: after its command has started, and before the kernel
+# timer of the previous containment kills the keeper that the spare reuses.
+SPARE_DELAY_S = 0.25
+
+
+class ContainmentPool:
+    """`on_end` is called for each containment that `take_containment` has returned."""
+
+    def __init__(
+        self,
+        settings: ContainmentSettings,
+        on_messages: Callable[[list[InitToAgent]], None],
+        on_end: Callable[[Containment], None],
+        on_task_done: Callable[[asyncio.Task[None]], None],
+    ) -> None:
+        self._settings = settings
+        self._on_messages = on_messages
+        self._on_end = on_end
+        self._on_task_done = on_task_done
+        self._spare: Containment | None = None
+        self._spare_timer: asyncio.TimerHandle | None = None
+        self._ended: list[Containment] = []  # Their keepers may be alive.
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+
+    async def create_first_spare(self) -> str:
+        """Return why this machine does not support the containment, or an empty string."""
+        self._spare = spare = self._create_containment()
+        await spare.is_settled.wait()
+        return spare.error
+
+    def take_containment(self) -> Containment:
+        containment, self._spare = self._spare or self._create_containment(), None
+        if self._spare_timer is not None:
+            self._spare_timer.cancel()
+        self._spare_timer = asyncio.get_running_loop().call_later(SPARE_DELAY_S, self._create_spare)
+        return containment
+
+    async def close(self) -> None:
+        """Kill the spare and the unused keepers, and wait for the containment that is closing."""
+        self._is_closed = True
+        for containment in (self._spare, *self._ended):
+            if containment is not None:
+                containment.kill()
+        if self._tasks:
+            await asyncio.wait(self._tasks, timeout=2 * CLOSE_TIMEOUT_S)
+
+    def _create_spare(self) -> None:
+        if not self._is_closed:
+            self._spare = self._create_containment()
+
+    def _create_containment(self) -> Containment:
+        keeper = None
+        while self._ended and keeper is None:
+            keeper = self._ended.pop().take_keeper()
+        containment = Containment(self._settings, self._on_messages, self._handle_end, keeper)
+        self._tasks.add(containment.task)
+        containment.task.add_done_callback(self._tasks.discard)
+        containment.task.add_done_callback(self._on_task_done)
+        return containment
+
+    def _handle_end(self, containment: Containment) -> None:
+        if containment is self._spare:
+            self._spare = None
+            return
+        if self._is_closed:
+            containment.kill()
+        self._ended = [*(ended for ended in self._ended if not ended.task.done()), containment]
+        self._on_end(containment)

@@ -1,0 +1,73 @@
+"""The agent's handle of a keeper process."""
+
+import contextlib
+import os
+import signal
+import socket
+
+from nodelease.agent.keeper import CREATE_INIT_PACKET, DEADLINE_FORMAT, ContainmentSettings, fork_keeper
+from nodelease.agent.succession import wait_until_readable
+
+
+class KeeperHandle:
+    """The caller must be a child subreaper, and must await `close`."""
+
+    def __init__(self, settings: ContainmentSettings) -> None:
+        self._socket, keeper_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with keeper_end:
+            try:
+                self.pidfd = os.pidfd_open(fork_keeper(settings, keeper_end))
+            except OSError:
+                self._socket.close()
+                raise
+        self._socket.setblocking(False)
+        self._init_pidfd: int | None = None
+
+    async def create_init(self) -> tuple[socket.socket, int]:
+        """Return the socket and the pidfd of a new init, or raise OSError. The previous init must be dead.
+
+        The caller closes the socket. The pidfd is valid until the next `create_init` or `close`.
+        """
+        init_socket, init_end = socket.socketpair()
+        try:
+            with init_end, contextlib.suppress(ConnectionError):
+                socket.send_fds(self._socket, [CREATE_INIT_PACKET], [init_end.fileno()])
+            await wait_until_readable(self._socket.fileno())
+            answer = b""
+            with contextlib.suppress(ConnectionError):
+                answer = self._socket.recv(1024)
+            if not answer.isdigit():
+                raise OSError(answer.decode() or "the keeper was killed")
+            previous_pidfd, self._init_pidfd = self._init_pidfd, os.pidfd_open(int(answer))
+        except BaseException:
+            init_socket.close()
+            raise
+        if previous_pidfd is not None:
+            os.close(previous_pidfd)
+        return init_socket, self._init_pidfd
+
+    def set_deadline(self, kill_at_s: float) -> None:
+        try:
+            self._socket.send(DEADLINE_FORMAT.pack(kill_at_s), socket.MSG_NOSIGNAL)
+        except BlockingIOError:
+            self.kill()  # The keeper has been stopped for hundreds of updates.
+        except ConnectionError:
+            pass
+
+    def kill(self) -> None:
+        for pidfd in self._list_pidfds():
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+
+    async def close(self) -> None:
+        """Kill and reap the keeper, and then its init, which has become our child."""
+        self.kill()
+        for pidfd in self._list_pidfds():
+            await wait_until_readable(pidfd)
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PIDFD, pidfd, os.WEXITED)
+            os.close(pidfd)
+        self._socket.close()
+
+    def _list_pidfds(self) -> list[int]:
+        return [self.pidfd] if self._init_pidfd is None else [self.pidfd, self._init_pidfd]
