@@ -101,6 +101,32 @@ class Policy(Section, frozen=True, kw_only=True):
         return self.urgent_headroom_nodes
 
 
+class Pool(Section, frozen=True, kw_only=True):
+    """The nodes that a bridge gets from a batch system."""
+
+    partition: str
+    max_nodes: Annotated[int, Meta(ge=1)]
+    min_nodes: Annotated[int, Meta(ge=0)] = 0
+    loan_partition: str | None = None  # Without it, the bridge does not read the batch system's plan.
+    urgent_partition: str | None = None  # Without it, an urgent request cannot name a batch script.
+    job_name: Annotated[str, Meta(pattern=r"^[\w.-]+$")] = "nodelease"  # The prefix of the bridge's jobs.
+    submit_options: tuple[str, ...] = ()  # For each holder, such as an account.
+    slots: Annotated[int, Meta(ge=1)] | None = None  # Default: the holder's CPUs.
+    memory_mb: Annotated[int, Meta(ge=0)] = 0
+    gpus: Annotated[int, Meta(ge=0)] = 0
+    holder_time_limit_s: Annotated[float, Meta(ge=60)] = 4 * 3600.0
+    idle_timeout_s: Seconds = 120.0  # A node that nobody needs for this long is released.
+    min_loan_s: Annotated[float, Meta(ge=60)] = 300.0  # The shortest time limit of a loan's holder.
+    loan_slack_s: Seconds = 120.0  # From that limit until the waiting job's planned start.
+    transfer_margin_s: Seconds = 30.0  # Of an urgent deadline, for the batch system to start the job.
+    poll_interval_s: Seconds = 10.0
+    plan_interval_s: Seconds = 30.0
+
+    def __post_init__(self) -> None:
+        if self.min_nodes > self.max_nodes:
+            raise ValueError(f"min_nodes={self.min_nodes} is greater than max_nodes={self.max_nodes}")
+
+
 class SiteConfig(Section, frozen=True, kw_only=True):
     """Paths are relative to the directory of the file."""
 
@@ -114,6 +140,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     store_quota_mb: Annotated[int, Meta(ge=16)] = 8192
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
+    pool: Pool | None = None
     hook: tuple[Hook, ...] = ()
 
     @property

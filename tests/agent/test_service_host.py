@@ -24,9 +24,9 @@ run_daemon(ServiceHost(load_site_config(directory / "site.toml"), "h1", command,
 FIRST, SECOND = PilotProcess("a", 1), PilotProcess("a", 2)
 
 
-async def run_pilots(site, pilots, terminated=(), boot_id=None, **expected_fields):
+async def run_pilots(site, pilots, boot_id=None, **expected_fields):
     site.scheduler.messages.clear()
-    site.scheduler.send(RunPilots(boot_id or site.hello.boot_id, pilots, list(terminated)))
+    site.scheduler.send(RunPilots(boot_id or site.hello.boot_id, pilots))
     await site.scheduler.receive(ServiceReport, **expected_fields)
 
 
@@ -47,22 +47,18 @@ def test_each_incarnation_starts_at_most_once():
             os.kill(read_pids(site)[FIRST], signal.SIGKILL)
             await site.scheduler.receive(ServiceReport, running=[], exited=[FIRST])
             await run_pilots(site, [FIRST], running=[], exited=[FIRST])
-            await run_pilots(site, [], [SECOND], running=[], exited=[SECOND])
-            await run_pilots(site, [SECOND], running=[], exited=[SECOND])
             assert read_pids(site) == {}
 
     asyncio.run(run_test())
 
 
-def test_unlisted_incarnation_runs_until_it_is_terminated():
+def test_unlisted_incarnation_runs_on():
     async def run_test():
         async with open_site() as site:
             await site.start_daemon("-c", HOST_SCRIPT, site.directory)
             await run_pilots(site, [FIRST], running=[FIRST])
             await run_pilots(site, [SECOND], running=[FIRST, SECOND], exited=[])
-            os.kill(read_pids(site)[FIRST], signal.SIGSTOP)
-            await run_pilots(site, [SECOND], [FIRST], running=[SECOND], exited=[FIRST])
-            assert list(read_pids(site)) == [SECOND]
+            assert list(read_pids(site)) == [FIRST, SECOND]
 
     asyncio.run(run_test())
 

@@ -3,6 +3,7 @@ import pytest
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS
 from nodelease.pilot.views import describe_task, explain_task
 from nodelease.protocol.allocation import Propose, Release, Renew
+from nodelease.protocol.node import Holder
 from tests.pilot.world import TIMEOUTS, World, create_task
 
 
@@ -164,11 +165,10 @@ def test_silent_node_is_timed_out_only_after_every_renewer_has_stopped(is_predec
     assert world.list_messages(Release)[0].reason == "unreachable"
 
 
-def test_node_without_a_kernel_timer_is_never_timed_out():
-    world = start_world(create_task(1000), node_count=1, has_kernel_timer=False)
-    world.nodes["n0"].is_cut_off = True
-    world.run_for(100)
-    assert world.queue.get_state(1) == "running"
+def test_task_that_would_outlast_a_holder_is_not_started():
+    world = start_world(create_task(1e9, estimate_s=1e7), node_count=1, holder=Holder("1"))
+    world.run_for(10)
+    assert world.queue.get_state(1) == "queued"
 
 
 def test_pause_of_the_pilot_releases_no_node():

@@ -16,6 +16,7 @@ from nodelease.scheduler.views import LedgerView
 START_TIME_S = 1000.0
 NEVER_S = 1e9
 COMMAND = Command(("true",))
+DESCRIPTION = NodeDescription("host:1", slots=2)
 TIMEOUTS = Timeouts(
     node_timeout_s=NEVER_S, pilot_lease_s=NEVER_S, outage_limit_s=NEVER_S, substitution_timeout_s=0.75
 )
@@ -24,14 +25,17 @@ TIMEOUTS = Timeouts(
 class ModelAgent:
     """Empties at once on a Revoke, unless it is stuck or muted."""
 
-    def __init__(self, boot_id):
-        self.boot_id = boot_id
+    def __init__(self, boot_id, description=DESCRIPTION, leave_at_s=None):
+        self.boot_id, self.description, self.leave_at_s = boot_id, description, leave_at_s
+        self.dismissed_holder_id = ""
         self.epoch = self.version = 0
         self.grant = self.exit_code = None
         self.is_muted = self.is_stuck = False
         self.revocations = []
 
     def apply_message(self, message):
+        if isinstance(message, Revoke):
+            self.dismissed_holder_id = message.dismissed_holder_id
         if isinstance(message, Revoke) and message.epoch > self.epoch:
             self.revocations.append(message)
             self.epoch, self.version, self.grant, self.exit_code = message.epoch, 0, None, None
@@ -44,11 +48,13 @@ class ModelAgent:
     def build_report(self, now_s):
         state = "owned" if self.grant else "draining" if self.is_stuck else "clean"
         is_started = bool(self.grant and self.grant.rank_command)
-        return NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
+        report = NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
+        report.leave_at_s = self.leave_at_s
+        return report
 
 
 class Cluster:
-    def __init__(self, node_count, **policy):
+    def __init__(self, node_count, pool=None, **policy):
         policy.setdefault("urgent_headroom_nodes", 0)
         self.config = SiteConfig(
             store=[],
@@ -57,6 +63,7 @@ class Cluster:
             output_directory="/",
             timeouts=TIMEOUTS,
             policy=Policy(**policy),
+            pool=pool,
         )
         self.now_s = START_TIME_S
         self.store = {}
@@ -85,7 +92,7 @@ class Cluster:
         self.advance_time(0.1)
 
     def connect_agent(self, name):
-        hello = AgentHello(self.agents[name].boot_id, NodeDescription("host:1", slots=2))
+        hello = AgentHello(self.agents[name].boot_id, self.agents[name].description)
         self.scheduler.handle_agent_message(name, hello, self.now_s)
 
     def send_report(self, name):
@@ -107,6 +114,7 @@ class Cluster:
 
     def _run_step(self):
         output = self.scheduler.run_step(self.now_s)
+        assert {record.key for record in output.records}.isdisjoint(output.deleted_keys)
         for key in output.deleted_keys:
             self.store.pop(key, None)
         self.store.update((record.key, encode_record(record)) for record in output.records)

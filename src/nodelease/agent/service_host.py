@@ -57,7 +57,7 @@ class ServiceHost:
         self._boot_id = uuid.uuid4().hex
         self._link = LeaderLink(ServiceHello(self._boot_id), SchedulerToService, self._handle_message)
         self._children: dict[PilotProcess, _Child] = {}
-        self._used: set[PilotProcess] = set()  # Started or terminated, so never started again.
+        self._used: set[PilotProcess] = set()  # Started, so never started again.
         self._listed: list[PilotProcess] = []
 
     async def serve(self) -> None:
@@ -84,12 +84,9 @@ class ServiceHost:
 
     def _handle_message(self, message: SchedulerToService) -> None:
         if isinstance(message, RunPilots) and message.boot_id == self._boot_id:
-            self._listed = [*message.pilots, *message.terminated]
-            self._used.update(message.terminated)
+            self._listed = message.pilots
             for pilot, child in self._children.items():
-                if pilot in message.terminated:
-                    child.kill_at_s = -math.inf
-                elif pilot in message.pilots:
+                if pilot in message.pilots:
                     child.kill_at_s = math.inf
                 else:
                     kill_at_s = read_clock_s() + self._config.timeouts.outage_limit_s

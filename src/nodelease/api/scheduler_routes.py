@@ -17,6 +17,7 @@ from nodelease.api.history_routes import HistoryRoutes
 from nodelease.protocol import resources
 from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
 from nodelease.protocol.resources import (
     ClockReading,
@@ -30,6 +31,8 @@ from nodelease.protocol.resources import (
 )
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.leader import Leader
+from nodelease.scheduler.ledger import POOL_TOPIC
+from nodelease.scheduler.pool import build_pool_state
 from nodelease.scheduler.replica import Replica
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
@@ -54,6 +57,8 @@ class SchedulerRoutes:
             ("GET", "nodes", "viewer", _list_nodes),
             ("POST", "nodes/drain", "admin", _drain_nodes),
             ("POST", "nodes/resume", "admin", _resume_nodes),
+            ("POST", "nodes/remove", "admin", _remove_nodes),
+            ("POST", "pool/sync", "admin", _sync_pool),
             ("GET", "loans", "viewer", _list_loans),
             ("GET", "events", "viewer", history.list_events),
             ("GET", "nodes/{name}/history", "viewer", history.get_node_history),
@@ -147,6 +152,17 @@ async def _drain_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:
 
 async def _resume_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:
     return list(map(call.view.build_node, call.scheduler.resume_nodes(body, call.now_s)))
+
+
+async def _remove_nodes(call: Call, body: NodeSelection) -> list[str]:
+    return call.scheduler.remove_nodes(body, call.now_s)
+
+
+async def _sync_pool(call: Call, body: PoolReport, wait: Wait = 0.0) -> PoolState:
+    ledger = call.scheduler.ledger
+    call.scheduler.apply_pool_report(body, call.now_s)
+    await call.leader.wait_until(POOL_TOPIC, lambda: ledger.pool_version != body.version, wait)
+    return build_pool_state(ledger)
 
 
 async def _list_loans(call: Call) -> list[resources.Loan]:

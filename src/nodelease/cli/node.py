@@ -6,7 +6,7 @@ import typer
 
 from nodelease.cli.common import ConfigOption, print_result, print_table
 from nodelease.cli.connection import create_duration_option, open_client, parse_duration_option
-from nodelease.cli.display import format_assignments, format_time
+from nodelease.cli.display import format_assignments, format_nodes, format_time
 from nodelease.client.times import parse_time
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.history import NodeHistory
@@ -29,10 +29,7 @@ def list_nodes(
     with open_client(config) as client:
         nodes = client.list_nodes()
     if names is not None:
-        if unknown_names := names - {node.name for node in nodes}:
-            raise NotFoundError(
-                f"NODES names {len(unknown_names)} unknown nodes, such as {min(unknown_names)!r}"
-            )
+        _check_names(names, nodes)
         nodes = [node for node in nodes if node.name in names]
     if state is not None:
         nodes = [node for node in nodes if node.state == state]
@@ -90,6 +87,21 @@ def _print_history(history: NodeHistory) -> None:
         for ownership in history.ownerships
     )
     print_table(("OWNER", "USER", "EPOCH", "START", "START REASON", "END", "END REASON"), rows)
+
+
+@app.command("remove")
+def remove_nodes(host_lists: NodesArgument, config: ConfigOption = None) -> None:
+    """Forget nodes whose agents have stopped. A node joins again when its agent starts."""
+    names = _expand_host_lists(host_lists)
+    with open_client(config) as client:
+        _check_names(set(names), client.list_nodes())
+        client.remove_nodes(names)
+    print_result(names, f"removed {format_nodes(names)}")
+
+
+def _check_names(names: set[str], nodes: list[Node]) -> None:
+    if unknown_names := names - {node.name for node in nodes}:
+        raise NotFoundError(f"NODES names {len(unknown_names)} unknown nodes, such as {min(unknown_names)!r}")
 
 
 def _expand_host_lists(host_lists: list[str]) -> list[str]:

@@ -55,6 +55,9 @@ def request_nodes(
     label: LabelOption = None,
     environment: EnvironmentOption = None,
     working_directory: DirectoryOption = None,
+    is_batch_script: Annotated[
+        bool, typer.Option("--batch-script", help="COMMAND is a Slurm script, whose job gets the nodes.")
+    ] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what it would get and cost.")] = False,
     config: ConfigOption = None,
 ) -> None:
@@ -67,6 +70,7 @@ def request_nodes(
         "min_nodes": min_nodes,
         "start_after_s": parse_duration_option("--start-after", start_after),
         "labels": parse_assignments("--label", label),
+        "is_batch_script": is_batch_script,
     }
     if not command and not dry_run:
         raise InvalidInputError("COMMAND is missing; write the program and its arguments after --")
@@ -101,6 +105,7 @@ def show_request(request_id: IdArgument, config: ConfigOption = None) -> None:
         request = client.get_urgent(request_id)
     fields: dict[str, object] = {
         "status": request.status,
+        "batch job": request.batch_job_id,
         "secured nodes": request.secured_node_count,
         "deadline": format_time(request.deadline_time),
         "reclaimed nodes": format_assignments(request.reclaimed_node_counts),
@@ -157,7 +162,8 @@ def print_logs(
 
 def _describe_answer(answer: UrgentRequest) -> str:
     if answer.status == "granted":
-        return f"{answer.id}: granted {len(answer.nodes)} nodes: {format_nodes(answer.nodes)}"
+        recipient = f" to batch job {answer.batch_job_id}" if answer.batch_job_id else ""
+        return f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"
     if answer.status == "refused":
         secured = f"{answer.secured_node_count} of {answer.requested_node_count} nodes could be secured"
         return f"{answer.id}: refused, {secured}: {answer.reason}"

@@ -73,6 +73,8 @@ class Client:
     list_nodes = _create_method(Methods.list_nodes)
     drain_nodes = _create_method(Methods.drain_nodes)
     resume_nodes = _create_method(Methods.resume_nodes)
+    remove_nodes = _create_method(Methods.remove_nodes)
+    sync_pool = _create_method(Methods.sync_pool)
     list_loans = _create_method(Methods.list_loans)
     list_events = _create_method(Methods.list_events)
     get_node_history = _create_method(Methods.get_node_history)

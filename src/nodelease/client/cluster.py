@@ -8,6 +8,7 @@ from nodelease.client.specs import DurationLike, create_spec
 from nodelease.client.times import TimeLike, parse_time
 from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Role, Status
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
 
@@ -33,6 +34,15 @@ class ClusterMethods:
     async def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
         return await self._session.request("POST", "/v1/nodes/resume", list[Node], selection)
+
+    async def remove_nodes(self, nodes: str | Iterable[str]) -> list[str]:
+        """Forget nodes that have no agent and no owner. Return those of them that were in the cluster."""
+        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
+        return await self._session.request("POST", "/v1/nodes/remove", list[str], selection)
+
+    async def sync_pool(self, report: PoolReport, *, wait_s: float = 0.0) -> PoolState:
+        """The call of a bridge to a batch system. It waits up to `wait_s` for a change of the transfers."""
+        return await self._session.request("POST", "/v1/pool/sync", PoolState, report, wait_s=wait_s)
 
     async def list_loans(self) -> list[Loan]:
         return await self._session.request("GET", "/v1/loans", list[Loan])

@@ -52,8 +52,11 @@ class RunMethods:
         labels: Mapping[str, str] | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        is_batch_script: bool = False,
     ) -> UrgentRequest:
         """Take `nodes` nodes and start `command` on each. Returns by the deadline.
+
+        With `is_batch_script`, `command` is a Slurm script and its arguments, and one job gets the nodes.
 
         The result's `status` is "granted", "refused" or "unavailable". The last means that the outcome is
         unknown; `get_urgent` tells it later.
@@ -69,6 +72,7 @@ class RunMethods:
             min_nodes=min_nodes,
             start_after_s=start_after_s,
             labels=labels,
+            is_batch_script=is_batch_script,
         )
         submit_time = time.time()
         try:
@@ -86,6 +90,7 @@ class RunMethods:
         min_nodes: int | None = None,
         start_after_s: DurationLike | None = None,
         labels: Mapping[str, str] | None = None,
+        is_batch_script: bool = False,
     ) -> UrgentEstimate:
         """Return what `request_urgent` would get and cost now. Nothing changes."""
         spec = create_spec(
@@ -99,6 +104,7 @@ class RunMethods:
             min_nodes=min_nodes,
             start_after_s=start_after_s,
             labels=labels,
+            is_batch_script=is_batch_script,
         )
         return await self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec)
 

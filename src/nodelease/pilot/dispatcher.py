@@ -195,7 +195,7 @@ class Dispatcher:
             stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
             # Both stop times are rounded down to a tick.
             expiry_active_s = stop_active_s + MAX_TICK_GAP_S + timeouts.node_lease_s + timeouts.lease_margin_s
-            if session.record.has_kernel_timer and self._active_s > expiry_active_s:
+            if self._active_s > expiry_active_s:
                 self._end_session(session, now_s, have_attempts_started=True)
             elif now_s >= session.next_probe_s:
                 self._probe_agent(session, now_s)
@@ -236,7 +236,6 @@ class Dispatcher:
                 grant.boot_id,
                 description.address,
                 grant.credential,
-                description.has_kernel_timer,
             )
             self.queue.append(record)
             session = self._add_session(record, now_s)

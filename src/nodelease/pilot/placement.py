@@ -58,11 +58,12 @@ class Placement:
         grant = session.grant
         if grant is None:
             return False
-        if not grant.is_loan and grant.reclaim_time_s is None:
+        has_near_end = grant.is_loan or grant.description.holder is not None
+        if not has_near_end and grant.reclaim_time_s is None:
             return True
         duration_s, is_reliable = self._queue.predict_duration(task_id)
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
-        if grant.is_loan and end_s + clock_offset_s > grant.end_time_s - self._return_margin_s:
+        if has_near_end and end_s + clock_offset_s > grant.end_time_s - self._return_margin_s:
             return False
         if grant.reclaim_time_s is None:
             return True

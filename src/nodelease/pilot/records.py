@@ -58,7 +58,6 @@ class SessionOpened(BaseRecord, frozen=True, tag=7):
     boot_id: str
     address: str
     credential: bytes
-    has_kernel_timer: bool
 
 
 class SessionClosed(BaseRecord, frozen=True, tag=8):

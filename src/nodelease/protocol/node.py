@@ -19,13 +19,21 @@ AgentState = Literal["clean", "owned", "ended", "draining", "faulty"]
 EndReason = Literal["lease_expired", "end_time", "start_missed", "containment_lost"]
 
 
+class Holder(Part, frozen=True):
+    """The job of a batch system in which an agent runs. The agent's exit returns the node to that system."""
+
+    id: str
+    is_loan: bool = False  # The node waits for another job, and is available until the holder's end.
+
+
 class NodeDescription(Part, frozen=True):
     address: str  # "host:port", where pilots connect.
     slots: int
     memory_mb: int = 0
     gpus: int = 0
     labels: dict[str, str] = {}
-    has_kernel_timer: bool = True  # Without it the node takes no loans.
+    is_firm: bool = True  # False if a batch system may preempt the node, which then takes no loans.
+    holder: Holder | None = None
 
 
 class AgentHello(Message):
@@ -45,6 +53,7 @@ class NodeReport(Message):
     exit_code: int | None = None  # Of that command if it ended before we signalled it; -N for signal N.
     end_reason: EndReason | None = None
     detail: str = ""
+    leave_at_s: float | None = None  # A holder's agent kills every process then. It only moves earlier.
 
 
 class RankCommand(Part, frozen=True):
@@ -89,6 +98,7 @@ class Revoke(Message):
     signal_at_s: float
     kill_at_s: float
     signal_number: int = 15  # Not sent if `signal_at_s >= kill_at_s`.
+    dismissed_holder_id: str = ""  # The agent of this holder exits when the node is clean.
 
 
 class RenewNode(Message):

@@ -66,6 +66,7 @@ class UrgentSpec(Spec, frozen=True, kw_only=True):
     labels: dict[str, str] = {}
     # The cluster time of the first send, from `GET /v1/clock`. Default: the time of arrival.
     sent_cluster_time_s: float | None = None
+    is_batch_script: bool = False  # The bridge submits `command` as one job of the batch system.
 
 
 class JobSpec(Spec, frozen=True, kw_only=True):
@@ -122,6 +123,7 @@ class UrgentRequest(Run, kw_only=True):
     reclaimed_node_counts: dict[str, int] = {}  # By pilot.
     estimated_waste_slot_s: float = 0.0
     timeline: dict[str, float] = {}  # Seconds from the first send to each step.
+    batch_job_id: str | None = None
 
 
 class UrgentEstimate(Struct):

@@ -18,12 +18,11 @@ class RunPilots(Message):
     """The incarnations that should run on the host with `boot_id`. It starts each at most once.
 
     A running incarnation that is not listed exits by itself when it learns that it is fenced. The host
-    kills it after `outage_limit_s`, or at once if it is in `terminated`.
+    kills it after `outage_limit_s`.
     """
 
     boot_id: str
     pilots: list[PilotProcess]
-    terminated: list[PilotProcess] = []
 
 
 class ServiceReport(Message):

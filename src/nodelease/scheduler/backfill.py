@@ -4,7 +4,7 @@ import math
 from operator import itemgetter
 
 from nodelease.scheduler.entities import Node, Pilot, Reservation, Run
-from nodelease.scheduler.handoff import create_claim, open_claim, take_nodes
+from nodelease.scheduler.handoff import compute_required_stay_s, create_claim, open_claim, take_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import reclaim_nodes
 from nodelease.scheduler.victims import (
@@ -137,6 +137,9 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
         ),
         key=itemgetter(0),
     )
+    if ledger.config.pool is not None:
+        stay_s = compute_required_stay_s(ledger, entry)
+        candidates = [(t, node) for t, node in candidates if node.leave_time_s > max(t, now_s) + stay_s]
     usable = [(time_s, node) for time_s, node in candidates if node.problem is None or node.record.owner]
     if len(usable) < spec.nodes:
         return None

@@ -9,6 +9,7 @@ from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
+from nodelease.protocol.pool import PoolReport
 from nodelease.protocol.resources import (
     JobSpec,
     NodeSelection,
@@ -19,7 +20,7 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import backfill, handoff, incarnations, nodes, offers, pilots, runs
+from nodelease.scheduler import backfill, handoff, incarnations, nodes, offers, pilots, pool, runs, transfers
 from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
 from nodelease.scheduler.ledger import Ledger, PeerRole
 from nodelease.scheduler.records import Record
@@ -55,6 +56,8 @@ class Scheduler:
         handoff.recover_claims(ledger)
         pilots.recover_pilots(ledger)
         nodes.set_silent_run_timer(ledger)
+        for run in ledger.open_runs.values():
+            transfers.set_transfer_timer(ledger, run)
         ledger.set_timer("recovery", now_s + config.timeouts.node_timeout_s, ledger.request_plan)
 
     def get_next_step_time(self) -> float:
@@ -198,6 +201,7 @@ class Scheduler:
             return duplicate
         runs.check_urgent_quota(ledger, spec, principal)
         runs.add_run(ledger, run)
+        transfers.set_transfer_timer(ledger, run)
         handoff.open_claim(ledger, handoff.create_claim(ledger, run))
         return run
 
@@ -213,7 +217,10 @@ class Scheduler:
 
     def cancel_run(self, run: Run, now_s: float) -> None:
         ledger = self._set_time(now_s)
-        if run.owner in ledger.open_runs:
+        if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
+            run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
+            ledger.mark_run(run)
+        elif run.owner in ledger.open_runs:
             self._close_claim(run.owner)
             runs.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
@@ -237,6 +244,12 @@ class Scheduler:
 
     def resume_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
         return nodes.resume_nodes(self._set_time(now_s), selection)
+
+    def remove_nodes(self, selection: NodeSelection, now_s: float) -> list[str]:
+        return nodes.remove_selected_nodes(self._set_time(now_s), selection)
+
+    def apply_pool_report(self, report: PoolReport, now_s: float) -> None:
+        pool.apply_pool_report(self._set_time(now_s), report)
 
     def _close_claim(self, owner: str) -> None:
         if claim := self.ledger.claims.get(owner):

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from nodelease.protocol.allocation import NodeCost, OfferKind
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.identifiers import format_owner
-from nodelease.protocol.node import NodeReport
+from nodelease.protocol.node import Holder, NodeReport
 from nodelease.protocol.service_host import PilotProcess
-from nodelease.scheduler.records import NodeRecord, PilotRecord, RunRecord
+from nodelease.scheduler.records import NodeRecord, PilotRecord, RunRecord, TransferRecord
 
 DISCONNECTED = "the agent is not connected"
 SILENT = "the agent does not answer"
@@ -31,6 +31,11 @@ class Node:
     notice_s: float = 0.0  # Of the pilot that reported `cost`.
     credential: bytes = b""  # A cache, which is valid at `credential_epoch`.
     credential_epoch: int | None = None
+    leave_time_s: float = math.inf  # When a holder's agent kills every process.
+
+    @property
+    def holder(self) -> Holder | None:
+        return self.record.description.holder
 
     @property
     def is_clean(self) -> bool:
@@ -87,6 +92,10 @@ class Run:
         urgent = self.record.urgent
         return self.record.submit_time_s + urgent.spec.deadline_s if urgent else math.inf
 
+    @property
+    def transfer(self) -> TransferRecord | None:
+        return self.record.urgent.transfer if self.record.urgent else None
+
 
 @dataclass(slots=True, eq=False)
 class OpenOffer:
@@ -120,6 +129,15 @@ class Claim:
     asked_step: int = -1  # The step whose output carries the latest question to a node.
     next_selection_time_s: float = -math.inf
     is_reprobed: bool = False
+    min_leave_time_s: float = -math.inf  # A command's nodes stay until its walltime ends.
+    needs_holders: bool = False  # A transfer can use only the batch system's nodes.
+
+    def can_use(self, node: Node) -> bool:
+        return (
+            node.leave_time_s >= self.min_leave_time_s
+            and (not self.needs_holders or node.holder is not None)
+            and node.has_labels(self.labels)
+        )
 
 
 @dataclass(slots=True, eq=False)

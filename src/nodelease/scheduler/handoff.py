@@ -8,7 +8,7 @@ from nodelease.protocol.resources import UrgentEstimate
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import enforce_node_limit, reclaim_nodes, start_pilot
-from nodelease.scheduler.runs import end_run, note_step, start_run
+from nodelease.scheduler.runs import commit_transfer, end_run, note_step, start_run
 from nodelease.scheduler.victims import Selection, select_nodes
 
 MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
@@ -37,22 +37,40 @@ def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -
     if isinstance(recipient, Run) and recipient.record.urgent:
         request = recipient.record.urgent.spec
         window_s = request.deadline_s - request.start_after_s
+        transfer_s = 0.0
+        if recipient.transfer and ledger.config.pool:
+            transfer_s = min(ledger.config.pool.transfer_margin_s, window_s / 2)
+            window_s -= transfer_s
         grace_s = window_s / 4 if request.grace_s is None else request.grace_s
         claim.is_urgent, claim.min_node_count = True, request.min_nodes or request.nodes
         claim.start_time_s = recipient.record.submit_time_s + request.start_after_s
         kill_margin_s = min(MAX_KILL_MARGIN_S + 2 * ledger.config.hook_timeout_s, window_s / 2)
         claim.kill_time_s = claim.start_time_s + min(grace_s, window_s - kill_margin_s)
         margin_s = min(MAX_COMMIT_MARGIN_S, window_s / 10)
-        claim.cutoff_time_s = min(
+        claim.cutoff_time_s = -transfer_s + min(
             recipient.deadline_time_s - margin_s, ledger.get_start_by_time(recipient) - margin_s / 2
         )
+    if isinstance(recipient, Run) and recipient.transfer:
+        claim.needs_holders = True
+        if recipient.transfer.job_id is None:
+            claim.next_selection_time_s = math.inf
+    elif isinstance(recipient, Run):
+        claim.min_leave_time_s = claim.cutoff_time_s + spec.walltime_s
     return claim
+
+
+def compute_required_stay_s(ledger: Ledger, entry: Pilot | Run) -> float:
+    """Return how long a node must remain in the cluster after a queued entry's claim has opened."""
+    if isinstance(entry, Pilot):
+        return 0.0
+    return ledger.policy.reclaim_grace_s + QUEUED_CLAIM_TIMEOUT_S + entry.record.spec.walltime_s
 
 
 def recover_claims(ledger: Ledger) -> None:
     """Resume the stored intents. No proof from before the election counts."""
     for recipient in ledger.owners.values():
-        if recipient.record.state == "starting":
+        is_committed = isinstance(recipient, Run) and recipient.transfer and recipient.transfer.nodes
+        if recipient.record.state == "starting" and not is_committed:
             ledger.claims[recipient.owner] = create_claim(ledger, recipient, ledger.policy.reclaim_grace_s)
     for node in ledger.nodes.values():
         if node.record.claimant is not None:
@@ -156,7 +174,7 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
             kill_time_s is not None
             and (record.claimant, record.loan_id, record.reclaim_time_s) == (None, None, None)
             and replacement.is_usable
-            and replacement.has_labels(claim.labels)
+            and claim.can_use(replacement)
         ):
             ledger.set_home(replacement, pilot if node.record.home else None)
             ledger.unclaim_node(node)
@@ -191,11 +209,16 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
 
 
 def _explain_shortage(ledger: Ledger, claim: Claim, secured_count: int) -> str:
-    nodes = [node for node in ledger.nodes.values() if node.has_labels(claim.labels)]
+    if claim.next_selection_time_s == math.inf and ledger.now_s >= claim.cutoff_time_s:
+        return "the batch script was not submitted in time; check `nodelease slurm run` and the batch system"
+    nodes = [node for node in ledger.nodes.values() if claim.can_use(node)]
+    qualifier = " with these labels" if claim.labels else ""
+    if ledger.config.pool:
+        qualifier += " in holder jobs" if claim.needs_holders else " that stay for the walltime"
     unusable_count = sum(not node.is_usable for node in nodes)
     return (
         f"only {secured_count} of the required {claim.min_node_count} nodes can be had by the deadline: "
-        f"the cluster has {len(nodes)}{' with these labels' if claim.labels else ''}, of which "
+        f"the cluster has {len(nodes)}{qualifier}, of which "
         f"{unusable_count} are quarantined or drained and {len(nodes) - unusable_count - secured_count} "
         "are held by batch jobs, loans, other urgent requests or pilots' minimums, or are not clean yet"
     )
@@ -269,7 +292,7 @@ def _count_recently_lost_nodes(ledger: Ledger, claim: Claim) -> int:
         node.problem in (SILENT, DISCONNECTED)
         and max(node.heard_time_s, ledger.elected_time_s) > ledger.now_s - REJOIN_WAIT_S
         and node.record.drain_reason is None
-        and node.has_labels(claim.labels)
+        and claim.can_use(node)
         for node in ledger.nodes.values()
     )
 
@@ -319,12 +342,14 @@ def _commit_claim(ledger: Ledger, claim: Claim) -> None:
     recipient = claim.recipient
     nodes = sorted(list(claim.ready.values())[: claim.node_count], key=lambda node: node.name)
     epoch = ledger.issue_epoch()
-    if isinstance(recipient, Run):
+    if isinstance(recipient, Run) and recipient.transfer:
+        commit_transfer(ledger, recipient, nodes)
+    elif isinstance(recipient, Run):
         start_run(ledger, recipient, nodes, epoch)
     else:
         start_pilot(ledger, recipient, nodes, epoch)
     close_claim(ledger, claim)
-    ledger.record_event("granted", recipient.owner, nodes, epoch)
+    ledger.record_event("transferred" if claim.needs_holders else "granted", recipient.owner, nodes, epoch)
 
 
 def _abandon_claim(ledger: Ledger, claim: Claim, secured_count: int) -> None:

@@ -34,6 +34,7 @@ from nodelease.scheduler.records import (
 
 PeerRole = Literal["agent", "pilot", "service"]
 EVENTS_TOPIC = "events"
+POOL_TOPIC = "pool"
 MIN_TIMER_SWEEP_SIZE = 1024
 
 
@@ -59,6 +60,8 @@ class Ledger:
         self.claims: dict[str, Claim] = {}  # By owner.
         self.reservation: Reservation | None = None
         self.is_contended = False
+        self.bridge_id: str | None = None
+        self.pool_version = 0  # Rises with each change of a transfer.
         self.is_cut_off = False  # Most nodes fell silent in this term; another replica may reach them.
         # Indexes.
         self.owners: dict[str, Pilot | Run] = {}
@@ -229,6 +232,9 @@ class Ledger:
     def mark_run(self, run: Run) -> None:
         self.save(run.record)
         self.changed_topics[run.owner] = None
+        if run.transfer is not None:
+            self.pool_version += 1
+            self.changed_topics[POOL_TOPIC] = None
         self.needs_plan = True
 
     def set_home(self, node: Node, pilot: Pilot | None) -> None:
@@ -341,7 +347,7 @@ class Ledger:
             self.set_home(node, None)
         record.owner, record.former_owner, record.boot_id = holder.owner, None, node.boot_id
         record.epoch, record.version = epoch, 0
-        record.end_time_s, record.loan_id = end_time_s, loan_id
+        record.end_time_s, record.loan_id = min(end_time_s, node.leave_time_s), loan_id
         del self.unowned_nodes[node.name]
         holder.nodes[node.name] = node
         self.mark_node(node)

@@ -6,6 +6,7 @@ from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.node import AgentHello, Grant, NodeReport, RankCommand, RenewNode, Revoke
 from nodelease.protocol.resources import NodeSelection
+from nodelease.scheduler.departures import apply_leave_time, check_removal, remove_nodes, take_out_of_service
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Node, Pilot, Run
 from nodelease.scheduler.handoff import fail_node, note_report
 from nodelease.scheduler.ledger import Ledger
@@ -19,13 +20,21 @@ MIN_REFRESHED_DURATION_S = 300.0
 
 
 def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
+    if name in ledger.nodes and ledger.nodes[name].boot_id is not None:
+        disconnect_agent(ledger, ledger.nodes[name])
     node = ledger.nodes.get(name)
     if node is None:
         node = ledger.nodes[name] = Node(name, NodeRecord(name, hello.description))
-        ledger.unreported_names.add(name)
+        if node.record.key in ledger.deleted_keys:  # A commit cannot both delete and put a key.
+            ledger.deleted_keys.remove(node.record.key)
+        if node.holder is None:
+            ledger.unreported_names.add(name)
         ledger.fence_node(node, ledger.now_s)
-    elif node.boot_id is not None:
-        disconnect_agent(ledger, node)
+    elif node.holder != hello.description.holder:
+        node.leave_time_s = math.inf
+        ledger.cancel_timer(f"leave/{name}")
+        if node.record.is_dismissed:
+            node.record.is_dismissed, node.record.transfer, node.record.drain_reason = False, None, None
     node.boot_id, node.clock = hello.boot_id, PeerClock()
     if node.record.description != hello.description:
         node.record.description = hello.description
@@ -34,7 +43,10 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
 
 def disconnect_agent(ledger: Ledger, node: Node) -> None:
     node.boot_id = node.report = node.sent_version = None
-    _quarantine_node(ledger, node, DISCONNECTED)
+    if node.record.is_dismissed and node.record.owner is None:
+        remove_nodes(ledger, [node], "its holder job has ended")
+    else:
+        _quarantine_node(ledger, node, DISCONNECTED)
 
 
 def _quarantine_node(ledger: Ledger, node: Node, problem: str) -> None:
@@ -77,6 +89,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     node.report, node.heard_time_s = report, ledger.now_s
     ledger.unreported_names.discard(node.name)
     node.clock.record_reading(report.clock_s, ledger.now_s)
+    apply_leave_time(ledger, node, report)
     ledger.heard_nodes[node.name] = node
     ledger.heard_nodes.move_to_end(node.name)
     if not ledger.has_timer("silent_nodes"):
@@ -89,7 +102,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
 
     if report.epoch > record.epoch:
         ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)
-        _end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
+        end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
     elif record.owner is not None:
         _apply_owned_report(ledger, node, report, ledger.owners[record.owner])
     elif node.is_clean and not was_available:
@@ -103,9 +116,9 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
 def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: Pilot | Run) -> None:
     record = node.record
     if record.boot_id != node.boot_id:
-        _end_ownership(ledger, node, "the agent restarted")
+        end_ownership(ledger, node, "the agent restarted")
     elif report.state == "faulty":
-        _end_ownership(ledger, node, report.detail)
+        end_ownership(ledger, node, report.detail)
     elif report.epoch == record.epoch:
         if node.sent_version is None and report.version == record.version:
             note_sent_version(ledger, node)
@@ -117,7 +130,7 @@ def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: 
         if record.owner is None:
             return
         if report.state != "owned":
-            _end_ownership(ledger, node, report.end_reason or report.state)
+            end_ownership(ledger, node, report.end_reason or report.state)
         elif report.lease_until_s is not None:
             lease_s = ledger.timeouts.node_lease_s
             if report.lease_until_s - report.clock_s < RENEWAL_FRACTION * lease_s:
@@ -137,7 +150,7 @@ def note_sent_version(ledger: Ledger, node: Node) -> None:
     node.refresh_time_s = record.end_time_s - REFRESH_FRACTION * remaining_s if is_distant else math.inf
 
 
-def _end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
+def end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
     holder = ledger.owners[node.record.owner] if node.record.owner else None
     ledger.fence_node(node, ledger.now_s)
     if holder is not None and reason != "end_time":
@@ -156,6 +169,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             convert_time(record.signal_time_s),
             convert_time(record.kill_time_s),
             record.signal_number,
+            node.holder.id if node.holder and record.is_dismissed else "",
         )
     holder = ledger.owners[record.owner]
     grant = Grant(
@@ -193,12 +207,7 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     """Give the nodes to no new owner. Pilots lose them after the grace; commands and loans run on."""
     nodes = _find_nodes(ledger, selection)
     for node in nodes:
-        node.record.drain_reason = selection.reason or "drained by an administrator"
-        ledger.rescind_offer(node)
-        ledger.set_home(node, None)
-        ledger.mark_node(node)
-        if node.record.claimant is not None:
-            fail_node(ledger, ledger.claims[node.record.claimant], node)
+        take_out_of_service(ledger, node, selection.reason or "drained by an administrator")
     grace_s = ledger.policy.reclaim_grace_s if selection.grace_s is None else selection.grace_s
     reclaim_nodes(ledger, nodes, ledger.now_s + grace_s, ledger.now_s + grace_s, "for a drain")
     ledger.record_event("drained", None, nodes, detail=selection.reason)
@@ -208,7 +217,16 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = _find_nodes(ledger, selection)
     for node in nodes:
-        node.record.drain_reason = None
-        ledger.mark_node(node)
+        if not node.record.is_dismissed and node.record.transfer is None:
+            node.record.drain_reason = None
+            ledger.mark_node(node)
     ledger.record_event("resumed", None, nodes)
     return nodes
+
+
+def remove_selected_nodes(ledger: Ledger, selection: NodeSelection) -> list[str]:
+    """Return the names of the removed nodes. An unknown name is skipped, so that a retry succeeds."""
+    nodes = [ledger.nodes[name] for name in dict.fromkeys(selection.nodes) if name in ledger.nodes]
+    check_removal(nodes)
+    remove_nodes(ledger, nodes, selection.reason or "removed by an administrator")
+    return [node.name for node in nodes]

@@ -5,6 +5,7 @@ same transaction as the grants, before the pilot is told.
 """
 
 import heapq
+import math
 from collections.abc import Callable
 
 from nodelease.protocol.allocation import Accept, OfferKind, OfferOutcome
@@ -16,6 +17,7 @@ from nodelease.scheduler.victims import count_nodes_above_headroom, list_reclaim
 
 MAX_STORED_OUTCOMES = 2000
 MIN_REMAINING_WALLTIME_S = 1.0
+LEAVE_TIME_STEP_S = 2.0  # Holders whose leave times round down to the same multiple share one offer.
 
 
 def _count_offered_nodes(pilot: Pilot, *kinds: OfferKind) -> int:
@@ -75,6 +77,9 @@ def offer_idle_nodes(ledger: Ledger) -> None:
     _rescind_outdated_offers(ledger, reservation)
     nodes = [n for n in ledger.unowned_nodes.values() if n.record.home is None and _is_offerable(n)]
     free_nodes = [node for node in nodes if node.name not in reserved]
+    if ledger.config.pool and ledger.policy.lends_nodes:
+        _offer_holder_loans(ledger, free_nodes)
+        free_nodes = [node for node in free_nodes if node.offer is None]
     free_nodes = _share_nodes(ledger, free_nodes, "regrow", _count_entitled_nodes)
     free_nodes = _share_nodes(ledger, free_nodes, "grow", _count_backlog_nodes)
     if not ledger.waiting:
@@ -96,23 +101,44 @@ def _rescind_outdated_offers(ledger: Ledger, reservation: Reservation | None) ->
                 is_reserved = reservation is not None and node.name in reservation.nodes
                 if offer.return_time_s is None:
                     is_valid = not is_reserved or node.record.home is not None
+                elif reservation is not None and is_reserved:
+                    is_valid = min(reservation.return_time_s, node.leave_time_s) >= offer.return_time_s
                 else:
-                    is_valid = is_reserved and bool(
-                        reservation and reservation.return_time_s >= offer.return_time_s
-                    )
+                    is_valid = _is_holder_loan(node) and node.leave_time_s >= offer.return_time_s
                 if not is_valid:
                     ledger.rescind_offer(node)
 
 
-def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) -> None:
-    min_duration_s = ledger.policy.min_loan_s + ledger.timeouts.return_margin_s
-    if reservation.return_time_s < ledger.now_s + min_duration_s:
-        return
+def _is_holder_loan(node: Node) -> bool:
+    return node.holder is not None and node.holder.is_loan and node.leave_time_s < math.inf
+
+
+def _offer_holder_loans(ledger: Ledger, nodes: list[Node]) -> None:
+    """Lend the nodes that wait for a job of the batch system, until their holders end."""
+    groups: dict[float, list[Node]] = {}
+    for node in filter(_is_holder_loan, nodes):
+        groups.setdefault(node.leave_time_s // LEAVE_TIME_STEP_S * LEAVE_TIME_STEP_S, []).append(node)
+    for return_time_s, group in groups.items():
+        if _is_long_enough(ledger, return_time_s):
+            _lend_nodes(ledger, group, return_time_s)
+
+
+def _is_long_enough(ledger: Ledger, return_time_s: float) -> bool:
+    return return_time_s >= ledger.now_s + ledger.policy.min_loan_s + ledger.timeouts.return_margin_s
+
+
+def _lend_nodes(ledger: Ledger, nodes: list[Node], return_time_s: float) -> None:
+    nodes = [node for node in nodes if node.record.description.is_firm and node.leave_time_s >= return_time_s]
     if nodes:
         offered_count = sum(_count_offered_nodes(pilot, "loan") for pilot in ledger.running_pilots.values())
         count = max(0, count_nodes_above_headroom(ledger) - offered_count)
-        nodes = [node for node in nodes if node.record.description.has_kernel_timer]
-        _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, reservation.return_time_s)
+        _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, return_time_s)
+
+
+def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) -> None:
+    if not _is_long_enough(ledger, reservation.return_time_s):
+        return
+    _lend_nodes(ledger, nodes, reservation.return_time_s)
     extensions: list[tuple[Pilot, list[Node], float]] = []
     for pilot in ledger.running_pilots.values():
         return_time_s = min(reservation.return_time_s, pilot.record.end_time_s or 0.0)
@@ -122,7 +148,7 @@ def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) ->
             if _is_extendable(ledger, node)
             and node.offer is None
             and node.name in reservation.nodes
-            and node.record.end_time_s + ledger.policy.min_loan_s <= return_time_s
+            and node.record.end_time_s + ledger.policy.min_loan_s <= return_time_s <= node.leave_time_s
         ]
         if loaned_nodes and _can_offer(ledger, pilot, "extension"):
             extensions.append((pilot, loaned_nodes, return_time_s))

@@ -42,6 +42,9 @@ class NodeRecord(StoredRecord):
     claimant: str | None = None  # The handoff for which the node is set aside.
     home: str | None = None  # The shrunk pilot to which the node is offered first.
     drain_reason: str | None = None
+    # Each of the next two comes with a `drain_reason`, and ends with the node's holder.
+    transfer: str | None = None  # The urgent request whose batch job gets the node.
+    is_dismissed: bool = False
     # While the node has an owner:
     owner: str | None = None
     boot_id: str = ""
@@ -89,6 +92,14 @@ class PilotRecord(StoredRecord):
         return f"{LEDGER_PREFIX}pilots/{self.spec.name}"
 
 
+class TransferRecord(Struct, omit_defaults=True):
+    """The part of an urgent request whose command is a batch script."""
+
+    job_id: str | None = None
+    nodes: list[str] = []  # Committed. They become the run's `nodes` when the job has started.
+    is_cancelled: bool = False
+
+
 class UrgentRecord(Struct, omit_defaults=True):
     """The part of a run that only an urgent request has."""
 
@@ -97,6 +108,7 @@ class UrgentRecord(Struct, omit_defaults=True):
     reclaimed_node_counts: dict[str, int] = {}
     estimated_waste_slot_s: float = 0.0
     timeline: dict[str, float] = {}
+    transfer: TransferRecord | None = None
 
 
 class RunRecord(StoredRecord):

@@ -10,7 +10,7 @@ from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import JobSpec, Principal, RankState, RunState, UrgentSpec
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.records import RunRecord, UrgentRecord
+from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
@@ -32,7 +32,9 @@ def validate_command(command: Command) -> None:
 
 def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:
     """Reject a size that would wait in the queue for ever."""
-    matching_count = sum(node.has_labels(labels) for node in ledger.nodes.values())
+    matching_count = sum(node.has_labels(labels) for node in ledger.nodes.values() if node.holder is None)
+    if ledger.config.pool and not labels:
+        matching_count += ledger.config.pool.max_nodes
     if node_count > matching_count:
         raise InvalidInputError(
             f"nodes={node_count} exceeds the cluster's {matching_count} nodes"
@@ -59,6 +61,10 @@ def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str) -> Run:
         id=spec.id, nodes=spec.nodes, walltime_s=spec.walltime_s, command=spec.command, labels=spec.labels
     )
     urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
+    if spec.is_batch_script:
+        if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
+            raise InvalidInputError("is_batch_script=True needs [pool] urgent_partition in site.toml")
+        urgent.transfer = TransferRecord()
     record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)
     return Run(record.owner, record)
 
@@ -118,7 +124,7 @@ def recover_runs(ledger: Ledger) -> None:
         ledger.open_runs[run.owner] = run
         if run.record.state == "queued":
             ledger.waiting[run.owner] = run
-        elif run.record.state == "running":
+        elif run.record.state == "running" and run.transfer is None:
             _track_ranks(ledger, run)
 
 
@@ -143,6 +149,18 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     _track_ranks(ledger, run)
 
 
+def commit_transfer(ledger: Ledger, run: Run, nodes: list[Node]) -> None:
+    """Set clean nodes aside until the bridge releases their holders. The request stays pending."""
+    for node in nodes:
+        node.record.transfer, node.record.drain_reason = run.owner, f"set aside for {run.owner}"
+        ledger.set_home(node, None)
+        ledger.mark_node(node)
+    if (urgent := run.record.urgent) and urgent.transfer:
+        urgent.transfer.nodes, urgent.secured_node_count = [node.name for node in nodes], len(nodes)
+    note_step(ledger, run, "committed")
+    ledger.mark_run(run)
+
+
 def _track_ranks(ledger: Ledger, run: Run) -> None:
     record = run.record
     run.ranks = {
@@ -165,10 +183,14 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
     record = run.record
     if record.state != "running" or record.start_time_s is None:
         raise ConflictError(f"{run.owner} is {record.state}; only a running command can be extended")
+    if run.transfer is not None:
+        raise ConflictError(f"{run.owner} is batch job {run.transfer.job_id}; extend it in the batch system")
     if walltime_s < record.spec.walltime_s:
         raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
     if claimant := next((n.record.claimant for n in run.nodes.values() if n.record.claimant), None):
         raise ConflictError(f"{walltime_s=} cannot be granted: {claimant} waits for nodes of {run.owner}")
+    if any(node.leave_time_s < record.start_time_s + walltime_s for node in run.nodes.values()):
+        raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
     record.end_time_s = record.start_time_s + walltime_s
     for node in run.nodes.values():
@@ -243,6 +265,8 @@ def end_silent_runs(ledger: Ledger) -> None:
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
     record = run.record
     record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
+    if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
+        record.urgent.secured_node_count = 0  # The batch system did not pass them on.
     kill_time_s = ledger.now_s + (CANCEL_NOTICE_S if run.ranks else 0.0)
     for rank in run.ranks.values():
         record.rank_states[rank] = "killed"

@@ -125,7 +125,7 @@ def select_nodes(
         claimant = node.record.claimant
         if claimant is not None and (not claim.is_urgent or ledger.claims[claimant].is_urgent):
             return False
-        return node.is_usable and node.name not in excluded and node.has_labels(claim.labels)
+        return node.is_usable and node.name not in excluded and claim.can_use(node)
 
     reserved = ledger.reservation.nodes if ledger.reservation else {}
     nodes = [

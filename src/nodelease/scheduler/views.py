@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -13,6 +14,11 @@ from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.victims import count_urgent_available_nodes
 
 OVERVIEW_RUN_COUNT = 20
+# Only a transfer fails without nodes: the batch system has forgotten its job, which may have started.
+_STATUSES_WITHOUT_NODES: dict[str, Literal["pending", "unavailable"]] = {
+    "starting": "pending",
+    "failed": "unavailable",
+}
 
 
 class LedgerView:
@@ -110,12 +116,13 @@ class LedgerView:
         if urgent := record.urgent:
             return resources.UrgentRequest(
                 **fields,
-                status="granted" if record.nodes else "pending" if record.state == "starting" else "refused",
+                status="granted" if record.nodes else _STATUSES_WITHOUT_NODES.get(record.state, "refused"),
                 secured_node_count=urgent.secured_node_count,
                 deadline_time=self._convert_time(run.deadline_time_s),
                 reclaimed_node_counts=dict(urgent.reclaimed_node_counts),
                 estimated_waste_slot_s=round(urgent.estimated_waste_slot_s, 3),
                 timeline=dict(urgent.timeline),
+                batch_job_id=urgent.transfer.job_id if urgent.transfer else None,
             )
         planned_start_time = self._get_planned_start(run.owner)
         reservation = self._ledger.reservation

@@ -1,0 +1,60 @@
+"""Bodies of `POST /v1/pool/sync`, the one call of the bridge to a batch system.
+
+Both state a complete state, so a repeated or lost call is harmless. Every `*_s` is a duration.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from nodelease.protocol.message import Command
+from nodelease.protocol.resources import Spec
+
+# held:    submitted, and unable to start until the bridge releases it.
+# refused: it has not started, and never will.
+# unknown: the batch system no longer knows the job, which may have started.
+TransferState = Literal["held", "running", "succeeded", "failed", "refused", "unknown"]
+
+
+class TransferReport(Spec, frozen=True, kw_only=True):
+    key: str
+    state: TransferState
+    job_id: str | None = None
+    reason: str | None = None
+
+
+class PoolReport(Spec, frozen=True, kw_only=True):
+    bridge_id: str  # Random for each start.
+    version: int | None = None  # Of the last `PoolState`. None replaces any other bridge.
+    released_holder_ids: list[str] = []  # Their agents exit as soon as the nodes are clean.
+    ended_holder_ids: list[str] = []  # The batch system has ended them.
+    transfers: list[TransferReport] = []
+
+
+class PoolNode(Struct, frozen=True):
+    name: str
+    holder_id: str
+    # surplus: it runs nothing, and nobody needs it. leaving: it is dismissed, or set aside for a transfer.
+    state: Literal["used", "surplus", "leaving", "unreachable"]
+
+
+class Transfer(Struct, frozen=True, kw_only=True):
+    """An open urgent request whose command is a batch script."""
+
+    key: str  # Unique over the life of the cluster.
+    user: str
+    command: Command
+    node_count: int
+    walltime_s: float
+    remaining_s: float  # Until the deadline.
+    job_id: str | None  # The only job that may be released for it.
+    nodes: list[str]  # Set once they are clean and committed to it.
+    is_started: bool
+    is_cancelled: bool
+
+
+class PoolState(Struct, frozen=True, kw_only=True):
+    version: int  # Changes with `transfers`. A call waits until it differs from the report's.
+    missing_node_count: int | None  # None while a new leader has not heard from all nodes.
+    nodes: list[PoolNode]
+    transfers: list[Transfer]

@@ -1,0 +1,93 @@
+"""Transfers: urgent requests whose clean nodes go to a job of the batch system instead of a command.
+
+    submitted -> the bridge reports a held job -> handoff -> commit -> the bridge reports the job's start
+
+No task is killed before the batch system has accepted the job. The bridge releases only the job that is
+recorded here, and only after the commit, so a script runs at most once. From the commit on, only the bridge
+knows whether the job starts, so the scheduler no longer refuses the request by itself.
+"""
+
+import math
+
+from nodelease.protocol.pool import Transfer, TransferReport
+from nodelease.scheduler.departures import dismiss_nodes
+from nodelease.scheduler.entities import Run
+from nodelease.scheduler.handoff import close_claim
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import TransferRecord
+from nodelease.scheduler.runs import end_run, note_step
+
+
+def _format_key(run: Run) -> str:
+    return f"{run.record.spec.id}.{run.record.sequence}"
+
+
+def list_transfers(ledger: Ledger) -> list[Transfer]:
+    return [
+        Transfer(
+            key=_format_key(run),
+            user=run.record.user,
+            command=run.record.spec.command,
+            node_count=run.record.spec.nodes,
+            walltime_s=run.record.spec.walltime_s,
+            remaining_s=ledger.get_start_by_time(run) - ledger.now_s,
+            job_id=transfer.job_id,
+            nodes=transfer.nodes,
+            is_started=run.record.state == "running",
+            is_cancelled=transfer.is_cancelled,
+        )
+        for run in ledger.open_runs.values()
+        if (transfer := run.transfer)
+    ]
+
+
+def apply_transfer_reports(ledger: Ledger, reports: list[TransferReport]) -> None:
+    runs = {_format_key(run): run for run in ledger.open_runs.values()}
+    for report in reports:
+        run = runs.get(report.key)
+        if run is None or run.owner not in ledger.open_runs or (transfer := run.transfer) is None:
+            continue
+        if transfer.job_id is None and report.state == "held":
+            transfer.job_id = report.job_id
+            ledger.claims[run.owner].next_selection_time_s = -math.inf
+            note_step(ledger, run, "submitted")
+            ledger.mark_run(run)
+        elif report.job_id == transfer.job_id and report.state != "held":
+            _apply_job_state(ledger, run, transfer, report)
+
+
+def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report: TransferReport) -> None:
+    record = run.record
+    if not transfer.nodes:  # Somebody else has cancelled or released the held job.
+        close_claim(ledger, ledger.claims[run.owner])
+        end_run(ledger, run, "refused", report.reason or f"job {report.job_id} was released by somebody else")
+        return
+    if record.state == "starting" and report.state not in ("refused", "unknown"):
+        record.state, record.nodes, record.start_time_s = "running", transfer.nodes, ledger.now_s
+        record.end_time_s = ledger.now_s + record.spec.walltime_s
+        note_step(ledger, run, "started")
+        ledger.mark_run(run)
+    dismiss_transferred_nodes(ledger, run)
+    if report.state == "running":
+        return
+    if transfer.is_cancelled and report.state != "unknown":
+        end_run(ledger, run, "cancelled", "released")
+    elif report.state == "succeeded" or (report.state == "refused" and record.state == "starting"):
+        end_run(ledger, run, report.state, report.reason)
+    else:
+        end_run(ledger, run, "failed", report.reason)
+
+
+def dismiss_transferred_nodes(ledger: Ledger, run: Run) -> None:
+    """Give the batch system those of the run's nodes that the bridge has not released."""
+    nodes = [ledger.nodes.get(name) for name in (run.transfer.nodes if run.transfer else ())]
+    remaining = [node for node in nodes if node and node.record.transfer == run.owner]
+    dismiss_nodes(ledger, remaining, f"for {run.owner}")
+
+
+def set_transfer_timer(ledger: Ledger, run: Run) -> None:
+    """Keep no node set aside after the deadline, even if the bridge is down."""
+    if run.transfer is not None:
+        ledger.set_timer(
+            f"transfer/{run.owner}", run.deadline_time_s, lambda: dismiss_transferred_nodes(ledger, run)
+        )
