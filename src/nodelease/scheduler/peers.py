@@ -6,7 +6,6 @@ from nodelease.protocol.node import AgentHello, AgentToScheduler
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.leader import Leader
-from nodelease.scheduler.relay import create_relay_handler
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 
@@ -30,7 +29,6 @@ class Peers:
                 ("service", ServiceToScheduler | PilotToScheduler, SERVICE_READ_BUDGET),
             )
         }
-        self._handlers["scheduler"] = create_relay_handler(self._handle_message, self._handle_close)
 
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
