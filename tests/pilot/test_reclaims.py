@@ -73,3 +73,15 @@ def test_node_that_became_cheaper_is_proposed_just_before_the_signal():
     assert not world.list_messages(Propose)
     world.run_for(1.5)
     assert world.list_messages(Propose) == [Propose({reclaimed_node: other_node})]
+
+
+def test_empty_node_takes_new_tasks_until_the_next_owner_needs_it():
+    world = World(node_count=1)
+    world.grant()
+    world.reclaim("n0", 60, needed_time_s=world.now_s + 30)
+    world.run_for(10)
+    world.submit(create_task(5, estimate_s=5))
+    world.run_for(15)
+    assert (world.queue.counts["succeeded"], world.list_messages(Release)) == (1, [])
+    world.run_for(5)
+    assert [release.reason for release in world.list_messages(Release)] == ["drained"]

@@ -186,9 +186,9 @@ class World:
             node.send(Grant(epoch, 1, node.boot_id, "p", "u", end_s, is_loan, lease_until_s, "queue", b"key"))
         self.publish_allocation()
 
-    def reclaim(self, name, grace_s, *, is_drained=False):
+    def reclaim(self, name, grace_s, **grant_fields):
         self.grants[name] = msgspec.structs.replace(
-            self.grants[name], reclaim_time_s=self.now_s + grace_s, is_drained=is_drained
+            self.grants[name], reclaim_time_s=self.now_s + grace_s, **grant_fields
         )
         self.publish_allocation()
 

@@ -31,6 +31,7 @@ ReleaseReason = Literal["drained", "idle", "unreachable"]
 PROPOSAL_LOSS_FRACTION = 0.8
 MIN_PROPOSAL_GAIN_SLOT_S = 0.1
 LAST_PROPOSAL_LEAD_S = 1.5  # Before the signal.
+NEEDED_TIME_LEAD_S = 1.0  # It covers the lag of the estimated cluster time.
 
 
 class Negotiator:
@@ -97,7 +98,12 @@ class Negotiator:
         if allocation is None or workload is None or allocation.phase != "active":
             return
         if self._reclaimed_nodes:
-            drained = [node for node in self._reclaimed_nodes if workload.get_idle_time_s(node) is not None]
+            drained = [
+                node
+                for node in self._reclaimed_nodes
+                if workload.get_idle_time_s(node) is not None
+                and self.grants[node].needed_time_s <= now_s + self.clock_offset_s + NEEDED_TIME_LEAD_S
+            ]
             self._release_nodes(drained, "drained")
             self._propose_replacements(workload, allocation.spec.notice_s, now_s)
         for offer in allocation.offers:

@@ -99,6 +99,7 @@ class NodeGrant(Part, frozen=True):
     reclaim_time_s: float | None = None
     is_reachable: bool = True  # From the scheduler.
     is_drained: bool = False  # Reclaimed by an administrator, who waits for this node alone.
+    needed_time_s: float = 0.0  # The next owner starts no earlier, so an empty node is kept until then.
 
 
 class Offer(Part, frozen=True):

@@ -246,6 +246,7 @@ def build_allocation(ledger: Ledger, pilot: Pilot) -> Allocation:
             node.record.reclaim_time_s,
             node.problem is None,
             node.record.drain_reason is not None,
+            ledger.claims[node.record.claimant].start_time_s if node.record.claimant else 0.0,
         )
         for node in pilot.nodes.values()
     ]
