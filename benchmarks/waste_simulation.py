@@ -1,0 +1,124 @@
+"""The work that urgent requests lose, simulated task by task with the production state machines.
+
+It prints one line for each scenario, or with --plot draws the waste against the grace. Every scenario has
+100 nodes and tasks of 120 s on average. waste.py measures real processes.
+"""
+
+import argparse
+import os
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from statistics import fmean
+from typing import TypeVar
+
+from nodelease.simulation.waste.runner import Result, simulate_scenario
+from nodelease.simulation.waste.scenario import Scenario
+from nodelease.verify.waste import compute_mean_waste, format_waste
+
+KeyT = TypeVar("KeyT")
+
+EQUAL = Scenario(warm_up_s=150)
+EQUAL_SEED_FACTOR = 8  # Regrowth aligns the phases of equal tasks, so each run has only one request.
+LOG_NORMAL = Scenario(duration_sigma=1, warm_up_s=1500, request_count=8, pause_s=300)
+INEXACT = replace(LOG_NORMAL, estimate_sigma=0.3)
+UNKNOWN = replace(LOG_NORMAL, estimate_sigma=None)
+SCENARIOS = {
+    "equal, 2 slots": replace(EQUAL, slots=2),
+    "equal, 7 slots": EQUAL,
+    "equal, 62 slots": replace(EQUAL, slots=62),
+    "equal, back-to-back": replace(EQUAL, request_count=100, pause_s=1.5, walltime_s=0.2),
+    "equal, start after 10 min": replace(EQUAL, start_after_s=600),
+    "log-normal": LOG_NORMAL,
+    "log-normal, 8 nodes": replace(LOG_NORMAL, request_node_count=8),
+    "log-normal, 60 nodes": replace(LOG_NORMAL, request_node_count=60),
+    "log-normal, inexact estimates": INEXACT,
+    "log-normal, no estimates": UNKNOWN,
+    "log-normal, pilots differ 10-fold": replace(LOG_NORMAL, duration_spread=10, warm_up_s=3000),
+    "log-normal, start after 10 min": replace(LOG_NORMAL, start_after_s=600),
+    "log-normal, inexact estimates, start after 10 min": replace(INEXACT, start_after_s=600),
+    "log-normal, no estimates, start after 10 min": replace(UNKNOWN, start_after_s=600),
+}
+CURVES = {
+    "equal": EQUAL,
+    "log-normal, no estimates": UNKNOWN,
+    "log-normal, inexact estimates": INEXACT,
+    "log-normal, exact estimates": LOG_NORMAL,
+}
+GRACES_S = (0, 15, 30, 60, 120, 240, 480)
+
+
+def simulate_scenarios(
+    scenarios: Mapping[KeyT, Scenario], options: argparse.Namespace
+) -> Iterator[tuple[KeyT, list[Result]]]:
+    with ProcessPoolExecutor(options.jobs) as executor:
+        futures = {}
+        for key, scenario in scenarios.items():
+            seeds = range(options.seeds * (EQUAL_SEED_FACTOR if scenario.request_count == 1 else 1))
+            futures[key] = [
+                executor.submit(simulate_scenario, replace(scenario, seed=seed)) for seed in seeds
+            ]
+        for key, seed_futures in futures.items():
+            yield key, [future.result() for future in seed_futures]
+
+
+def print_scenarios(options: argparse.Namespace) -> None:
+    for name, results in simulate_scenarios(SCENARIOS, options):
+        requests = [request for result in results for request in result.requests]
+        estimate_slot_s = fmean(request.estimate.estimated_waste_slot_s for request in requests)
+        print(f"{name}, {len(requests)} requests: {format_waste([request.waste for request in requests])}")
+        print(f"  dry run: {estimate_slot_s:.0f} slot-s", flush=True)
+
+    # Sorting tasks by duration idles no slot, but it can delay the long tasks at the end of a finite queue.
+    batch = Scenario(node_count=20, pilot_count=1, duration_sigma=1, tasks_per_slot=20, request_count=0)
+    batches = {
+        (seed, estimate_sigma): replace(batch, warm_up_s=20_000, estimate_sigma=estimate_sigma, seed=seed)
+        for seed in range(options.seeds * EQUAL_SEED_FACTOR)
+        for estimate_sigma in (0.0, None)
+    }
+    with ProcessPoolExecutor(options.jobs) as executor:
+        ends_s = [result.last_completion_s for result in executor.map(simulate_scenario, batches.values())]
+    sorted_s, unsorted_s = fmean(ends_s[::2]), fmean(ends_s[1::2])
+    print(f"makespan of 20 tasks a slot: {sorted_s:.0f} s, and {unsorted_s:.0f} s in the order of their ids")
+
+
+def plot_curves(options: argparse.Namespace) -> None:
+    from matplotlib.figure import Figure
+
+    scenarios = {
+        (name, s): replace(scenario, grace_s=s) for name, scenario in CURVES.items() for s in GRACES_S
+    }
+    points: dict[str, list[tuple[float, float]]] = {name: [] for name in CURVES}
+    for (name, grace_s), results in simulate_scenarios(scenarios, options):
+        requests = [request for result in results for request in result.requests]
+        waste = compute_mean_waste([request.waste for request in requests])
+        ratio, delay_s = waste.wasted_slot_s / waste.random_slot_s, fmean(r.start_delay_s for r in requests)
+        points[name].append((ratio, delay_s))
+        print(f"{name}, grace {grace_s} s: {ratio:.2f} after {delay_s:.0f} s", flush=True)
+    figure = Figure(figsize=(11, 4.2), layout="constrained")
+    waste_axes, delay_axes = figure.subplots(1, 2, sharex=True)
+    labels = [str(grace_s) for grace_s in GRACES_S]
+    for (name, values), color in zip(
+        points.items(), ("#777777", "#d55e00", "#009e73", "#0072b2"), strict=True
+    ):
+        waste_axes.plot(labels, [ratio for ratio, _ in values], "o-", color=color, label=name)
+        delay_axes.plot(labels, [delay_s for _, delay_s in values], "o-", color=color)
+    waste_axes.set(title="Waste", ylabel="killed and idle slot-seconds / random nodes", ylim=(0, 1))
+    delay_axes.set(title="Start of the urgent command", ylabel="mean seconds after the request")
+    for axes in (waste_axes, delay_axes):
+        axes.set_xlabel("grace, seconds (the mean task takes 120)")
+        axes.grid(alpha=0.3)
+    figure.legend(loc="outside lower center", ncols=len(CURVES))
+    figure.savefig(options.plot, dpi=100)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, default=3, help="runs of each scenario (default: 3)")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
+    parser.add_argument("--plot", type=Path, metavar="FILE", help="where the plot is written")
+    arguments = parser.parse_args()
+    if min(arguments.seeds, arguments.jobs) < 1:
+        parser.error(f"--seeds={arguments.seeds} and --jobs={arguments.jobs} must be at least 1")
+    (plot_curves if arguments.plot else print_scenarios)(arguments)
