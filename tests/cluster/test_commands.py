@@ -67,6 +67,4 @@ def test_storm_benchmark_prints_its_figures(environment):
     assert process.returncode == 0, process.stdout + process.stderr
     assert "gate: PASSED" in process.stdout
     assert re.search(r"waste, mean of all requests: [0-9.]+ of random nodes", process.stdout)
-    assert re.fullmatch(
-        r"start latency: p50 [0-9.]+ s, p99 [0-9.]+ s, max [0-9.]+ s", process.stdout.splitlines()[-1]
-    )
+    assert re.fullmatch(r"start latency: p50 [0-9.]+ s, max [0-9.]+ s of 5", process.stdout.splitlines()[-1])

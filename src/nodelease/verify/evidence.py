@@ -14,7 +14,7 @@ import os
 import platform
 import shutil
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from importlib import resources
 from pathlib import Path
 from typing import Literal
@@ -31,6 +31,23 @@ _CLOCK_GETTIME_SYSCALLS = {"x86_64": 228, "aarch64": 113, "riscv64": 113, "ppc64
 Variant = Literal["plain", "ignores_sigterm", "exits_on_sigterm", "leaves_daemon", "fails"]
 RecordKind = Literal["start", "end", "signal", "overlap", "concurrent_attempt"]
 TaskKey = tuple[str, int]  # (owner, task id)
+
+VARIANT_WEIGHTS: Mapping[Variant, float] = {
+    "plain": 0.75,
+    "ignores_sigterm": 0.08,
+    "exits_on_sigterm": 0.08,
+    "leaves_daemon": 0.07,
+    "fails": 0.02,
+}
+_MEMORY_DIRECTORY = "/dev/shm"
+_MIN_FREE_BYTES = 2**30
+
+
+def find_memory_directory() -> str | None:
+    """Return a directory in which the probes' writes do not add to the store's file system journal."""
+    if os.access(_MEMORY_DIRECTORY, os.W_OK) and shutil.disk_usage(_MEMORY_DIRECTORY).free > _MIN_FREE_BYTES:
+        return _MEMORY_DIRECTORY
+    return None
 
 
 class Record(Struct, array_like=True, frozen=True, gc=False):

@@ -1,8 +1,6 @@
 """A local cluster that exists for one run."""
 
 import contextlib
-import os
-import shutil
 import signal
 import tempfile
 from collections.abc import Iterator
@@ -10,10 +8,9 @@ from pathlib import Path
 from typing import Any
 
 from nodelease.local.cluster import LocalCluster
+from nodelease.verify.evidence import find_memory_directory
 
 _EXIT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-_MEMORY_DIRECTORY = "/dev/shm"
-_MIN_FREE_BYTES = 2**30
 
 
 @contextlib.contextmanager
@@ -38,17 +35,10 @@ def start_temporary_cluster(
             stack.callback(signal.signal, signal_number, signal.signal(signal_number, raise_interrupt))
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="nodelease-")))
         evidence_parent = stack.enter_context(
-            tempfile.TemporaryDirectory(prefix="nodelease-", dir=_find_memory_directory() or directory)
+            tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory() or directory)
         )
         cluster = stack.enter_context(
             LocalCluster.create(directory / "cluster", node_count, slots, **options)
         )
         stack.callback(ignore_signals)
         yield cluster, Path(evidence_parent, "evidence")
-
-
-def _find_memory_directory() -> str | None:
-    """Return a directory in which the probes' writes do not add to the store's file system journal."""
-    if os.access(_MEMORY_DIRECTORY, os.W_OK) and shutil.disk_usage(_MEMORY_DIRECTORY).free > _MIN_FREE_BYTES:
-        return _MEMORY_DIRECTORY
-    return None

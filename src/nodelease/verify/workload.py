@@ -17,7 +17,7 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoun
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.tasks import TaskSpec
 from nodelease.verify.checker import Verdict, check_gate
-from nodelease.verify.evidence import Evidence, Variant
+from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence, Variant
 from nodelease.verify.history import History, Interruption, UrgentCall
 from nodelease.verify.loans import observe_loans
 from nodelease.verify.waiting import start_thread, wait_until
@@ -25,13 +25,6 @@ from nodelease.verify.waiting import start_thread, wait_until
 CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
 FEED_INTERVAL_S = 0.2
 OUTPUT_SAMPLE_SIZE = 10  # For each pilot.
-VARIANT_WEIGHTS: Mapping[Variant, float] = {
-    "plain": 0.75,
-    "ignores_sigterm": 0.08,
-    "exits_on_sigterm": 0.08,
-    "leaves_daemon": 0.07,
-    "fails": 0.02,
-}
 
 
 def compute_pilot_sizes(node_count: int, pilot_count: int) -> list[int]:

@@ -1,0 +1,86 @@
+"""What the latency benchmarks share: their options, a cluster that pilots keep busy, and the exit code."""
+
+import argparse
+import contextlib
+import os
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NoReturn
+
+from figures import parse_count
+
+from nodelease.local.cluster import LocalCluster
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.verify.history import UrgentCall
+from nodelease.verify.temporary_cluster import start_temporary_cluster
+from nodelease.verify.waiting import wait_until
+from nodelease.verify.workload import Workload
+
+COMMAND_DURATION_S = 0.2
+DEADLINE_S = 120.0
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--nodes", type=parse_count, default=1000, help="agent processes")
+    parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
+    parser.add_argument("--pilots", type=parse_count, default=25, help="pilots, of uneven size")
+    parser.add_argument("--request-nodes", type=parse_count, default=300, help="nodes of each request")
+    parser.add_argument("--samples", type=Path, help="a file to which the samples are appended for report.py")
+    return parser
+
+
+@contextlib.contextmanager
+def start_busy_cluster(
+    options: argparse.Namespace, task_duration_s: float = 30.0, duration_sigma: float = 0.0
+) -> Iterator[tuple[LocalCluster, Workload]]:
+    """Yield when every slot runs a task. Afterwards check the gate, and raise NodeleaseError if it fails."""
+    with (
+        start_temporary_cluster(options.nodes, options.slots) as (cluster, evidence_directory),
+        Workload(
+            cluster.client_config_path,
+            evidence_directory,
+            task_duration_s=task_duration_s,
+            duration_sigma=duration_sigma,
+        ) as workload,
+    ):
+        workload.fill_cluster(options.pilots)
+        yield cluster, workload
+        verdict = workload.finish()
+    print(
+        f"{options.nodes} nodes, {options.slots} slots, {options.pilots} pilots, "
+        f"{len(os.sched_getaffinity(0))} cores, real processes"
+    )
+    if not verdict.is_passed:
+        raise NodeleaseError(f"gate: {verdict.format_summary()}")
+    print(f"gate: {verdict.format_summary()}")
+
+
+def wait_for_regrowth(workload: Workload, calls: list[UrgentCall], node_count: int | None = None) -> None:
+    """Wait until the commands have ended and the pilots are busy again. It asks no daemon."""
+
+    def have_commands_ended() -> bool:
+        workload.evidence.read_new_records()
+        ranks = [rank for call in calls for rank in workload.evidence.executions_by_owner.get(call.owner, [])]
+        granted_count = sum(len(call.nodes) for call in calls if call.status == "granted")
+        return sum(rank.ended_at_s is not None for rank in ranks) >= granted_count
+
+    wait_until(have_commands_ended, DEADLINE_S, f"the end of {calls[0].id}")
+    workload.wait_until_busy(node_count=node_count)
+
+
+def run_benchmark(measure: Callable[[argparse.Namespace], bool], parser: argparse.ArgumentParser) -> NoReturn:
+    """Exit with 0 if `measure` returns True."""
+    options = parser.parse_args()
+    for option, count in (("--request-nodes", options.request_nodes), ("--pilots", options.pilots)):
+        if count > options.nodes:
+            parser.error(f"{option}={count} exceeds --nodes={options.nodes}")
+    try:
+        sys.exit(0 if measure(options) else 1)
+    except NodeleaseError as error:
+        sys.exit(f"{parser.prog}: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)
