@@ -18,6 +18,7 @@ from nodelease.cli.connection import (
 )
 from nodelease.cli.display import format_nodes, format_time
 from nodelease.cli.runs import (
+    AllRanksOption,
     IdArgument,
     IdOption,
     RankOption,
@@ -108,12 +109,18 @@ def cancel_job(job_id: IdArgument, config: ConfigOption = None) -> None:
 
 @app.command("logs")
 def print_logs(
-    job_id: IdArgument, rank: RankOption = 0, follow: FollowOption = False, config: ConfigOption = None
+    job_id: IdArgument,
+    rank: RankOption = None,
+    all_ranks: AllRanksOption = False,
+    follow: FollowOption = False,
+    config: ConfigOption = None,
 ) -> None:
-    """Print the output of one rank."""
+    """Print the output of one rank, or of all."""
     with open_client(config) as client:
         print_run_logs(
             lambda: client.get_job(job_id),
-            lambda offset: client.read_job_logs(job_id, rank=rank, offset=offset),
+            lambda rank, offset: client.read_job_logs(job_id, rank=rank, offset=offset),
+            rank,
+            all_ranks=all_ranks,
             follow=follow,
         )

@@ -3,7 +3,8 @@
 import shlex
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -19,7 +20,7 @@ from nodelease.cli.display import (
     read_chunks,
 )
 from nodelease.client.runs import ENDED_STATES
-from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.resources import Run
 
 IdArgument = Annotated[str, typer.Argument(metavar="ID")]
@@ -27,7 +28,10 @@ IdOption = Annotated[
     str | None, typer.Option("--id", help="Sending this id again starts nothing new. Default: a random one.")
 ]
 WalltimeOption = Annotated[str, create_duration_option("The command is killed this long after its start.")]
-RankOption = Annotated[int, typer.Option(min=0, metavar="N", help="The rank whose output is printed.")]
+RankOption = Annotated[
+    int | None, typer.Option(min=0, metavar="N", help="The rank whose output is printed. Default: 0.")
+]
+AllRanksOption = Annotated[bool, typer.Option("--all", help="Print every rank's lines, after its number.")]
 
 
 def print_runs(runs: Iterable[Run]) -> None:
@@ -76,10 +80,50 @@ def print_run_state(run: Run) -> None:
     print_result(run, print_text)
 
 
-def print_run_logs(get_run: Callable[[], Run], read_chunk: Callable[[int], bytes], *, follow: bool) -> None:
+def print_run_logs(
+    get_run: Callable[[], Run],
+    read_chunk: Callable[[int, int], bytes],
+    rank: int | None,
+    *,
+    all_ranks: bool,
+    follow: bool,
+) -> None:
+    """`read_chunk` takes a rank and an offset."""
+    if all_ranks and rank is not None:
+        raise InvalidInputError(f"--rank={rank} and --all exclude each other; remove one")
     while follow and get_run().state in ("queued", "starting"):  # It has no ranks yet.
         time.sleep(FOLLOW_INTERVAL_S)
-    print_chunks(read_chunks(read_chunk, lambda: not follow or get_run().state in ENDED_STATES))
+
+    def is_finished() -> bool:
+        return not follow or get_run().state in ENDED_STATES
+
+    if all_ranks:
+        print_chunks(_read_all_ranks(len(get_run().nodes), read_chunk, is_finished))
+    else:
+        print_chunks(read_chunks(partial(read_chunk, rank or 0), is_finished))
+
+
+def _read_all_ranks(
+    rank_count: int, read_chunk: Callable[[int, int], bytes], is_finished: Callable[[], bool]
+) -> Iterator[bytes]:
+    """Yield whole lines, each after its rank."""
+    offsets, partial_lines = [0] * rank_count, [bytearray() for _ in range(rank_count)]
+    while True:
+        was_finished = is_finished()  # Before the reads, so that the last bytes are not missed.
+        for rank, partial_line in enumerate(partial_lines):
+            while chunk := read_chunk(rank, offsets[rank]):
+                offsets[rank] += len(chunk)
+                *lines, remainder = chunk.split(b"\n")
+                if lines:
+                    lines[0] = bytes(partial_line) + lines[0]
+                    partial_line.clear()
+                    yield b"".join(b"%d: %b\n" % (rank, line) for line in lines)
+                partial_line += remainder
+            if was_finished and partial_line:
+                yield b"%d: %b\n" % (rank, bytes(partial_line))
+        if was_finished:
+            return
+        time.sleep(FOLLOW_INTERVAL_S)
 
 
 def report_ended_run(run: Run) -> None:

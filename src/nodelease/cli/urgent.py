@@ -23,6 +23,7 @@ from nodelease.cli.display import (
     format_time,
 )
 from nodelease.cli.runs import (
+    AllRanksOption,
     IdArgument,
     IdOption,
     RankOption,
@@ -107,6 +108,8 @@ def show_request(request_id: IdArgument, config: ConfigOption = None) -> None:
         "status": request.status,
         "batch job": request.batch_job_id,
         "secured nodes": request.secured_node_count,
+        "labels": format_assignments(request.labels),
+        "earliest start": format_time(request.submit_time + request.start_after_s),
         "deadline": format_time(request.deadline_time),
         "reclaimed nodes": format_assignments(request.reclaimed_node_counts),
         "estimated waste": f"{request.estimated_waste_slot_s:.1f} slot-seconds",
@@ -149,13 +152,19 @@ def extend_request(
 
 @app.command("logs")
 def print_logs(
-    request_id: IdArgument, rank: RankOption = 0, follow: FollowOption = False, config: ConfigOption = None
+    request_id: IdArgument,
+    rank: RankOption = None,
+    all_ranks: AllRanksOption = False,
+    follow: FollowOption = False,
+    config: ConfigOption = None,
 ) -> None:
-    """Print the output of one rank."""
+    """Print the output of one rank, or of all."""
     with open_client(config) as client:
         print_run_logs(
             lambda: client.get_urgent(request_id),
-            lambda offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
+            lambda rank, offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
+            rank,
+            all_ranks=all_ranks,
             follow=follow,
         )
 

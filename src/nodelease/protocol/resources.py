@@ -123,6 +123,8 @@ class UrgentRequest(Run, kw_only=True):
     reclaimed_node_counts: dict[str, int] = {}  # By pilot.
     estimated_waste_slot_s: float = 0.0
     timeline: dict[str, float] = {}  # Seconds from the first send to each step.
+    start_after_s: float = 0.0  # From `submit_time`.
+    labels: dict[str, str] = {}
     batch_job_id: str | None = None
 
 

@@ -212,7 +212,7 @@ def _explain_shortage(ledger: Ledger, claim: Claim, secured_count: int) -> str:
     if claim.next_selection_time_s == math.inf and ledger.now_s >= claim.cutoff_time_s:
         return "the batch script was not submitted in time; check `nodelease slurm run` and the batch system"
     nodes = [node for node in ledger.nodes.values() if claim.can_use(node)]
-    qualifier = " with these labels" if claim.labels else ""
+    qualifier = f" with labels={claim.labels}" if claim.labels else ""
     if ledger.config.pool:
         qualifier += " in holder jobs" if claim.needs_holders else " that stay for the walltime"
     unusable_count = sum(not node.is_usable for node in nodes)

@@ -122,6 +122,8 @@ class LedgerView:
                 reclaimed_node_counts=dict(urgent.reclaimed_node_counts),
                 estimated_waste_slot_s=round(urgent.estimated_waste_slot_s, 3),
                 timeline=dict(urgent.timeline),
+                start_after_s=urgent.spec.start_after_s,
+                labels=urgent.spec.labels,
                 batch_job_id=urgent.transfer.job_id if urgent.transfer else None,
             )
         planned_start_time = self._get_planned_start(run.owner)

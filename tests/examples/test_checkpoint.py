@@ -1,0 +1,32 @@
+import re
+import signal
+import sys
+from pathlib import Path
+
+from nodelease import Client
+from nodelease.config import Timeouts
+from nodelease.verify.waiting import wait_until
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "checkpoint_task.py"
+STEP_COUNT = 300
+WRITE_TIME_S = Timeouts().node_lease_s + 2
+
+
+def test_checkpoint_outlasts_the_node_lease_and_the_next_attempt_resumes(
+    start_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    command = [sys.executable, str(EXAMPLE_PATH), f"--steps={STEP_COUNT}", f"--write-time={WRITE_TIME_S}"]
+    with Client(start_cluster(1, 1, replicas=1).client_config_path) as client:
+        client.start_pilot("long", 1, signal_number=signal.SIGUSR1, notice_s=120)
+        client.submit_tasks("long", [command])
+        wait_until(lambda: client.list_tasks("long", state="running"), 120, "the first attempt")
+        wait_until(lambda: client.read_task_logs("long", 1), 120, "its first output")
+
+        request = client.request_urgent(["true"], nodes=1, deadline_s=200, grace_s=120, walltime_s=60)
+        assert request.status == "granted"
+        assert WRITE_TIME_S < request.timeline["committed"] < 120  # The task's exit ends the notice period.
+
+        client.wait_for_tasks("long", timeout_s=120)
+        output = client.read_task_logs("long", 1).decode()
+        assert re.fullmatch(rf"attempt 2 starts at step [1-9]\d*\ntotal: {sum(range(STEP_COUNT))}\n", output)
