@@ -7,6 +7,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from peers import SUBMISSION_SIZE, start_dask_client
+
 from nodelease import Client, Executor
 from nodelease.local.cluster import LocalCluster
 
@@ -31,14 +33,12 @@ def main():
         executor = stack.enter_context(Executor("functions", cluster.client_config_path))
         systems = {"nodelease": lambda values: list(executor.map(echo_value, values))}
         if importlib.util.find_spec("distributed"):
-            import distributed
-
             dask = stack.enter_context(
-                distributed.Client(
-                    n_workers=options.nodes * options.slots, threads_per_worker=1, dashboard_address=None
-                )
+                start_dask_client(state_directory.parent, options.nodes * options.slots, 1)
             )
-            systems["dask"] = lambda values: dask.gather(dask.map(echo_value, values, pure=False))
+            systems["dask"] = lambda values: dask.gather(
+                dask.map(echo_value, values, pure=False, batch_size=SUBMISSION_SIZE)
+            )
         for run_calls in systems.values():
             run_calls(list(range(1000)))  # Starts the workers.
         for call_count in options.calls:

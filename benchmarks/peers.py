@@ -20,6 +20,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Any
 
 Commands = list[list[str]]
 # Runs the commands and returns the wall-clock time of its first submission.
@@ -28,6 +29,9 @@ RunCommands = Callable[[Commands], float]
 SUBMISSION_SIZE = 1_000
 SETTLE_TIME_S = 2.0  # After the warm-up.
 SPAWN_CONTEXT = multiprocessing.get_context("spawn")
+
+# Parsl and Dask find their programs on PATH.
+os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
 
 
 @contextlib.contextmanager
@@ -65,7 +69,6 @@ def start_parsl(directory: Path, node_count: int, slots: int) -> Iterator[RunCom
             future.result()
         return started_at_s
 
-    os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     executor = parsl.HighThroughputExecutor(
         address="127.0.0.1",
         provider=LocalProvider(init_blocks=node_count, max_blocks=node_count),
@@ -83,39 +86,47 @@ def start_parsl(directory: Path, node_count: int, slots: int) -> Iterator[RunCom
 
 
 @contextlib.contextmanager
-def start_dask(directory: Path, node_count: int, slots: int) -> Iterator[RunCommands]:
-    """With tasks queued on the workers, and without the profiler, the dashboard or work stealing."""
+def start_dask_client(directory: Path, node_count: int, slots: int) -> Iterator[Any]:
+    """With a scheduler process, tasks queued on the workers, and no profiler, dashboard or work stealing."""
     import dask
     import distributed
-
-    def run_commands(commands: Commands) -> float:
-        started_at_s = time.time()
-        client.gather(
-            client.map(
-                subprocess.check_call, commands, close_fds=False, pure=False, batch_size=SUBMISSION_SIZE
-            )
-        )
-        return started_at_s
+    from distributed.deploy.subprocess import SubprocessCluster
 
     settings = {
         "distributed.scheduler.worker-saturation": float("inf"),
         "distributed.scheduler.work-stealing": False,
         "distributed.worker.profile.enabled": False,
+        "temporary-directory": str(directory),
     }
     with (
         dask.config.set(settings),
-        distributed.Client(
+        SubprocessCluster(
+            host="127.0.0.1",
             n_workers=node_count,
             threads_per_worker=slots,
-            dashboard_address=None,
-            local_directory=str(directory),
+            dashboard_address="127.0.0.1:0",
+            scheduler_kwargs={"dashboard": False},
             silence_logs=logging.CRITICAL,
-        ) as client,
+        ) as cluster,
+        distributed.Client(cluster) as client,
     ):
+        client.wait_for_workers(node_count)
+        yield client
+
+
+@contextlib.contextmanager
+def start_dask(directory: Path, node_count: int, slots: int) -> Iterator[RunCommands]:
+    def run_commands(commands: Commands) -> float:
+        started_at_s = time.time()
+        options = {"pure": False, "batch_size": SUBMISSION_SIZE}
+        client.gather(client.map(subprocess.check_call, commands, close_fds=False, **options))
+        return started_at_s
+
+    with start_dask_client(directory, node_count, slots) as client:
         yield run_commands
 
 
-def run_hyperqueue_process(directory: Path, server_directory: Path, slots: int, is_ready: object) -> None:
+def run_hyperqueue_process(directory: Path, server_directory: Path, slots: int, is_ready: Any) -> None:
     """Run the server, or a worker. A worker forks for each task, so it gets a small process of its own."""
     from hyperqueue.cluster import LocalCluster, WorkerConfig
 
