@@ -45,6 +45,8 @@ def start_busy_cluster(
             evidence_directory,
             task_duration_s=task_duration_s,
             duration_sigma=duration_sigma,
+            # True estimates of the cut first tasks would group equal phases on a node, and lower the waste.
+            estimate_s=None if duration_sigma else task_duration_s,
         ) as workload,
     ):
         workload.fill_cluster(options.pilots)
