@@ -35,3 +35,22 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     assert (tmp_path / "results/9/out").read_text() == "image\n"
     assert run_command("task", "publish", "results", "--pilot", "p") == "published 0 results in results\n"
     assert [task["id"] for task in tasks] == list(range(1, 9))
+
+    run_command(
+        *submit, "--array", "1-2", "--", "sh", "-c", "sleep 0.2; echo -$NODELEASE_ARRAY_INDEX | tee -a sum"
+    )
+    run_command(
+        *submit,
+        "--after",
+        "10-11",
+        "--",
+        "sh",
+        "-c",
+        "echo =$(wc -l < sum); head -c 9000 /dev/zero | tr -c x x",
+    )
+    run_command("task", "wait", "--pilot", "p", exit_code=1)
+    export = ("task", "export", "--pilot", "p", "--stdout")
+    rows = csv.DictReader(run_command(*export, "--format", "csv").splitlines(keepends=True))
+    outputs = {row["id"]: row["stdout"] for row in rows}
+    assert [outputs[id] for id in ("10", "11", "12")] == ["-1", "-2", "'=2\n" + 9000 * "x"]
+    assert json.loads(run_command(*export, "--json"))[-1]["stdout"].startswith("=2\n")

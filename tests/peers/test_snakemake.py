@@ -1,9 +1,11 @@
+import signal
 import subprocess
 import sys
 
 import pytest
 import snakemake.common.tests
 
+from nodelease.verify.waiting import wait_until
 from snakemake_executor_plugin_nodelease import ExecutorSettings
 
 # Each job appends, so output that a killed attempt left behind would change the total.
@@ -51,3 +53,14 @@ def test_failed_job_names_its_task(client, tmp_path):
     workflow = subprocess.run([*COMMAND, "never.txt"], capture_output=True, text=True)
     assert workflow.returncode == 1
     assert "nodelease task logs 1 --pilot peers" in workflow.stderr + workflow.stdout
+
+
+def test_interrupt_cancels_the_tasks(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(SNAKEFILE)
+    (tmp_path / "step").write_text("sleep 1000")
+    with subprocess.Popen(
+        COMMAND, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)
+    ) as workflow:
+        wait_until(lambda: list(tmp_path.glob("parts/*")), 120, "a running job")
+        workflow.send_signal(signal.SIGINT)
+    wait_until(lambda: client.get_task_summary("peers").counts["cancelled"] == 16, 120, "the cancellation")

@@ -59,6 +59,7 @@ def _validate_command_position(command: list[str] | None) -> list[str] | None:
 TimeoutOption = Annotated[
     str | None, create_duration_option("Stop waiting after this time, with exit code 4.")
 ]
+PilotOption = Annotated[str, typer.Option(metavar="NAME", help="The pilot that holds the tasks.")]
 PriorityOption = Annotated[int, typer.Option(metavar="N", help="Higher starts first.")]
 EnvironmentOption = Annotated[
     list[str] | None,

@@ -1,15 +1,12 @@
 """`nodelease task`."""
 
-import csv
 import itertools
 import re
 import shlex
-import sys
 import time
 from collections.abc import Iterator
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
-import msgspec
 import typer
 
 from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, print_result, print_table
@@ -17,6 +14,7 @@ from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
     FollowOption,
+    PilotOption,
     PriorityOption,
     TimeoutOption,
     create_command_argument,
@@ -32,6 +30,7 @@ from nodelease.cli.display import (
     read_chunks,
     show_progress,
 )
+from nodelease.cli.task_export import export_tasks
 from nodelease.client.client import Client
 from nodelease.client.result_directories import get_submitted_command
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
@@ -39,11 +38,12 @@ from nodelease.client.task_file import read_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
 from nodelease.client.tasks import PAGE_SIZE, OutputStream, count_unfinished_tasks
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.tasks import Receipt, Task, TaskDetail, TaskSpec, TaskState, TaskSummary
+from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSpec, TaskState, TaskSummary
+
+MAX_DEPENDENCY_IDS = 100_000
 
 app = typer.Typer()
 
-PilotOption = Annotated[str, typer.Option(metavar="NAME", help="The pilot that holds the tasks.")]
 IdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of the task.")]
 
 
@@ -72,7 +72,8 @@ def submit_tasks(
     memory_mb: Annotated[int, typer.Option(min=0, metavar="MB", help="Memory for each task.")] = 0,
     gpus: Annotated[int, typer.Option(min=0, metavar="N", help="GPUs for each task.")] = 0,
     after: Annotated[
-        list[str] | None, typer.Option(metavar="ID", help="A task id or row key that must succeed first.")
+        list[str] | None,
+        typer.Option(metavar="ID", help="Task ids (7, 1-100) or a row key to succeed first."),
     ] = None,
     environment: EnvironmentOption = None,
     working_directory: DirectoryOption = None,
@@ -91,7 +92,6 @@ def submit_tasks(
         raise InvalidInputError(
             f"expected one task file; got --file={file!r}, --each-line={each_line!r}, --each-row={each_row!r}"
         )
-    dependencies = [item.strip() for text in after or () for item in text.split(",")]
     fields: dict[str, Any] = {
         "array": None if array is None else parse_ranges("--array", array),
         "estimate_s": parse_duration_option("--estimate", estimate),
@@ -101,7 +101,7 @@ def submit_tasks(
         "slots": slots,
         "memory_mb": memory_mb,
         "gpus": gpus,
-        "after": [int(item) if item.isdecimal() else item for item in dependencies],
+        "after": _parse_dependencies(after or []),
     }
     lines = {} if file is None else read_task_lines(file, fields)
     with open_client(config) as client:
@@ -189,23 +189,7 @@ def explain_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption =
     print_result(task, f"task {task.id} ({task.state}): {task.explanation}")
 
 
-@app.command("export")
-def export_tasks(
-    pilot: PilotOption,
-    output_format: Annotated[
-        Literal["jsonl", "csv"], typer.Option("--format", case_sensitive=False, help="JSON Lines or CSV.")
-    ] = "jsonl",
-    config: ConfigOption = None,
-) -> None:
-    """Write the state and result of every task to standard output."""
-    with open_client(config) as client:
-        tasks = client.iterate_tasks(pilot)
-        if output_format == "csv":
-            writer = csv.writer(sys.stdout, lineterminator="\n")
-            writer.writerow(Task.__struct_fields__)
-            writer.writerows(map(msgspec.structs.astuple, tasks))
-        else:
-            sys.stdout.writelines(f"{msgspec.json.encode(task).decode()}\n" for task in tasks)
+app.command("export")(export_tasks)
 
 
 @app.command("publish")
@@ -274,6 +258,22 @@ def cancel_tasks(
     with open_client(config) as client:
         summary = client.cancel_tasks(pilot, None if is_all else id_ranges)
     print_result(summary, _describe_summary(pilot, summary))
+
+
+def _parse_dependencies(texts: list[str]) -> list[int | str]:
+    dependencies: list[int | str] = []
+    for item in (item.strip() for text in texts for item in text.split(",")):
+        if not re.fullmatch(r"[0-9]+(-[0-9]+)?", item):
+            dependencies.append(item)
+            continue
+        ((first, last, _),) = parse_ranges("--after", item)
+        if len(dependencies) + last - first >= MAX_DEPENDENCY_IDS:
+            raise InvalidInputError(
+                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS=}; submit the array as a row of --file with "
+                "a key, and name that key"
+            )
+        dependencies += range(first, last + 1)
+    return dependencies
 
 
 def _locate_entry(message: str, file: str | None, line_numbers: list[int]) -> str:
@@ -362,6 +362,12 @@ def _print_details(task: TaskDetail) -> None:
             "exit code": task.exit_code,
             "command": shlex.join(get_submitted_command(task.spec)),
             "working directory": task.spec.working_directory,
+            "slots": task.spec.slots,
+            "memory (MB)": task.spec.memory_mb or None,
+            "GPUs": task.spec.gpus or None,
+            "priority": task.spec.priority or None,
+            "retries": task.spec.retries or None,
+            "after": ",".join(map(str, task.spec.after)) or None,
             "estimate": format_duration(task.spec.estimate_s),
             "time limit": format_duration(task.spec.time_limit_s),
         }

@@ -99,6 +99,7 @@ class Client:
     get_task = _create_method(Methods.get_task)
     get_task_summary = _create_method(Methods.get_task_summary)
     read_task_results = _create_method(Methods.read_task_results)
+    iterate_task_results = _create_iterator(Methods.iterate_task_results)
     wait_for_tasks = _create_method(Methods.wait_for_tasks)
     cancel_tasks = _create_method(Methods.cancel_tasks)
     read_task_logs = _create_method(Methods.read_task_logs)

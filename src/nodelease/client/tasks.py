@@ -27,6 +27,7 @@ from nodelease.protocol.tasks import (
     Task,
     TaskDetail,
     TaskPage,
+    TaskResult,
     TaskSelection,
     TaskSpec,
     TaskState,
@@ -125,6 +126,19 @@ class TaskMethods(PilotMethods):
         return await self._session.request(
             "GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s
         )
+
+    async def iterate_task_results(self, pilot: str) -> AsyncIterator[TaskResult]:
+        """Yield the succeeded and failed tasks in the order in which they finished, with all their stdout."""
+        cursor = 0
+        while (page := await self.read_task_results(pilot, cursor)).next_cursor != cursor:
+            cursor = page.next_cursor
+            for result in page.results:
+                if result.stdout is None:
+                    output = bytearray()
+                    while chunk := await self.read_task_logs(pilot, result.task.id, offset=len(output)):
+                        output += chunk
+                    result.stdout = bytes(output)
+                yield result
 
     async def wait_for_tasks(
         self,

@@ -1,8 +1,10 @@
 """A Snakemake executor that runs each job as a task of a pilot."""
 
 import os
+import threading
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Optional
 
 from snakemake_interface_common.exceptions import WorkflowError
@@ -16,7 +18,9 @@ from nodelease.functions.executor import retry_while_unavailable
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import TaskSpec
 
-MAX_STATUS_INTERVAL_S = 0.5  # One call covers all jobs, so Snakemake's default of 10 s only adds delay.
+# One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
+STATUS_INTERVAL_S = 0.05
+RESULT_WAIT_S = 0.5
 
 
 @dataclass
@@ -45,8 +49,9 @@ class Executor(RemoteExecutor):
     def __post_init__(self) -> None:
         settings = self.workflow.executor_settings
         self._pilot: str = settings.pilot
+        self._lock = threading.Lock()  # Keeps a task's result from being read before its id is known.
+        self._unfinished_ids: set[int] = set()
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
-        self._cancelled_id_ranges: list[tuple[int, int]] = []
         try:
             self._client = Client(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
@@ -55,14 +60,58 @@ class Executor(RemoteExecutor):
             raise WorkflowError(f"nodelease: {error}") from None
 
     def run_job(self, job: Any) -> None:
+        self._submit_jobs([job])
+
+    def run_jobs(self, jobs: list[Any]) -> None:
+        for job in jobs:
+            self.run_job_pre(job)
+        self._submit_jobs(jobs)
+
+    async def check_active_jobs(self, active_jobs: list[Any]) -> AsyncIterator[Any]:
+        """Yield the unfinished jobs. A reclaimed job is one of them, so it uses no Snakemake retry."""
+        self.next_seconds_between_status_checks = STATUS_INTERVAL_S
+        if active_jobs:
+            self._read_results()
+        for job_info in active_jobs:
+            if (task_id := int(job_info.external_jobid)) not in self._errors:
+                yield job_info
+            elif (error := self._errors.pop(task_id)) is None:
+                self.report_job_success(job_info)
+            else:
+                logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
+                self.report_job_error(job_info, msg=f"Task {task_id} {error}; see `{logs_command}`. ")
+
+    def cancel_jobs(self, active_jobs: list[Any]) -> None:
+        """`active_jobs` is not used, because Snakemake empties that list during each status check."""
+        if task_ids := list(self._unfinished_ids):
+            self._client.cancel_tasks(self._pilot, task_ids)
+
+    def _submit_jobs(self, jobs: list[Any]) -> None:
+        submit_tasks = partial(
+            self._client.submit_tasks,
+            self._pilot,
+            list(map(self._create_task, jobs)),
+            key=os.urandom(16).hex(),
+            working_directory=self.workflow.workdir_init,
+            environment=self.envvars(),
+        )
+        with self._lock:
+            try:
+                task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
+            except NodeleaseError as error:
+                raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
+            self._unfinished_ids.update(task_ids)
+        for job, task_id in zip(jobs, task_ids, strict=True):
+            self.report_job_submission(SubmittedJobInfo(job, external_jobid=str(task_id)))
+
+    def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
-        key = os.urandom(16).hex()
         try:
             if job.threads > self._max_slots:
                 raise NodeleaseError(
                     f"threads={job.threads} exceeds the largest node's slots={self._max_slots}"
                 )
-            spec = create_spec(
+            return create_spec(
                 TaskSpec,
                 command=("sh", "-c", self.format_job_exec(job)),
                 slots=max(job.threads, 1),
@@ -70,53 +119,24 @@ class Executor(RemoteExecutor):
                 gpus=gpus,
                 estimate_s=60 * runtime_minutes if isinstance(runtime_minutes, int) else None,
             )
-            receipt = retry_while_unavailable(
-                lambda: self._client.submit_tasks(
-                    self._pilot,
-                    [spec],
-                    key=key,
-                    working_directory=self.workflow.workdir_init,
-                    environment=self.envvars(),
-                )
-            )
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: cannot submit the job of {job.name}: {error}") from None
-        self.report_job_submission(SubmittedJobInfo(job, external_jobid=str(receipt.id_ranges[0][0])))
-
-    async def check_active_jobs(self, active_jobs: list[Any]) -> AsyncIterator[Any]:
-        """Yield the unfinished jobs. A reclaimed job is one of them, so it uses no Snakemake retry."""
-        self.next_seconds_between_status_checks = MAX_STATUS_INTERVAL_S
-        if active_jobs:
-            self._read_results()
-        for job_info in active_jobs:
-            task_id = int(job_info.external_jobid)
-            if task_id in self._errors:
-                error = self._errors.pop(task_id)
-            elif any(first <= task_id <= last for first, last in self._cancelled_id_ranges):
-                error = "was cancelled"
-            else:
-                yield job_info
-                continue
-            if error is None:
-                self.report_job_success(job_info)
-            else:
-                logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
-                self.report_job_error(job_info, msg=f"Task {task_id} {error}; see `{logs_command}`. ")
-
-    def cancel_jobs(self, active_jobs: list[Any]) -> None:
-        if active_jobs:
-            self._client.cancel_tasks(self._pilot, [int(job_info.external_jobid) for job_info in active_jobs])
 
     def _read_results(self) -> None:
-        while True:
-            try:
-                page = self._client.read_task_results(self._pilot, self._cursor)
-            except UnavailableError:
-                return
-            if page.next_cursor == self._cursor:
-                return
-            self._cursor = page.next_cursor
-            self._cancelled_id_ranges += page.cancelled_id_ranges
-            for task in (result.task for result in page.results):
-                error = f"failed: {task.reason or f'exit code {task.exit_code}'}"
-                self._errors[task.id] = None if task.state == "succeeded" else error
+        try:
+            page = self._client.read_task_results(self._pilot, self._cursor, wait_s=RESULT_WAIT_S)
+        except UnavailableError:
+            return
+        self._cursor = page.next_cursor
+        errors = {
+            task.id: None
+            if task.state == "succeeded"
+            else f"failed: {task.reason or f'exit code {task.exit_code}'}"
+            for task in (result.task for result in page.results)
+        }
+        with self._lock:
+            for first, last in page.cancelled_id_ranges:
+                errors |= {id: "was cancelled" for id in self._unfinished_ids if first <= id <= last}
+            for task_id in errors.keys() & self._unfinished_ids:
+                self._unfinished_ids.remove(task_id)
+                self._errors[task_id] = errors[task_id]
