@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 22 ? n / 2 + 5 : 16)))
 
-.PHONY: install demo test test-slurm test-faults test-peers lint benchmark check-install
+.PHONY: install demo test test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
 
 install: .venv/installed
 	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
@@ -34,6 +34,14 @@ test-peers: .venv/peers/installed
 # Needs root, iproute2 and, for the tests with 1,000 nodes, about 32 cores.
 test-faults: install
 	$(BIN)/pytest tests/fault_harness --capture=no $(ARGS)
+
+# Needs root, and creates two temporary Unix accounts. OLD_BUILD is a virtual environment to upgrade from.
+test-operations: install
+	NODELEASE_OLD_BUILD=$(OLD_BUILD) $(BIN)/pytest tests/operations $(ARGS)
+
+FUZZ_FACTOR ?= 50
+test-fuzz: install
+	NODELEASE_FUZZ_FACTOR=$(FUZZ_FACTOR) $(BIN)/pytest tests/fuzz --timeout 0 --numprocesses 3 $(ARGS)
 
 test-slurm: install
 	$(BIN)/python -m nodelease.verify.private_slurm $(BIN)/pytest tests/slurm/check_exec.py $(ARGS)

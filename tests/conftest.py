@@ -15,7 +15,7 @@ from nodelease.client.config import CONFIG_VARIABLE
 LARGE_CLUSTER_NODE_COUNT = 200
 LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
 
-collect_ignore = ["fault_harness"]  # `make test-faults` names it.
+collect_ignore = ["fault_harness", "operations"]  # `make test-faults` and `make test-operations` name them.
 
 
 def pytest_collection_modifyitems(items):

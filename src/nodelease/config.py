@@ -1,6 +1,7 @@
 """The site configuration: one TOML file that every daemon reads."""
 
 import math
+import os
 import re
 import tomllib
 from pathlib import Path
@@ -184,6 +185,8 @@ def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
         return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
     except msgspec.ValidationError as error:
         cause = str(error) if error.__cause__ else describe_validation_error(error, table, section_type)
+    except RecursionError:
+        cause = "its values are nested deeper than any key's type"
     except (OSError, ValueError, InvalidInputError) as error:
         cause = str(error)
     raise InvalidInputError(f"configuration file {path}: {cause}")
@@ -201,5 +204,5 @@ def _resolve_values(table: dict[str, Any], base_directory: Path) -> dict[str, An
         elif isinstance(value, str) and key.endswith("_s"):
             resolved[key] = parse_duration(key, value)
         elif isinstance(value, str) and key.endswith(("_directory", "_file")):
-            resolved[key] = str(base_directory / Path(value).expanduser())
+            resolved[key] = str(base_directory / os.path.expanduser(value))
     return resolved

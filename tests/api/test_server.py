@@ -6,7 +6,7 @@ import urllib.request
 import pytest
 from aiohttp import web
 
-from nodelease import ForbiddenError, NotFoundError, UnauthenticatedError
+from nodelease import ForbiddenError, InvalidInputError, NotFoundError, UnauthenticatedError
 from nodelease.api import authentication
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
@@ -90,6 +90,9 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
     assert user.list_nodes() == []
     with pytest.raises(ForbiddenError, match="role='urgent'"):
         user.create_token("alice", "admin")
+
+    with pytest.raises(InvalidInputError, match="as root"):
+        admin.create_token("root")
 
     mock_api.store.is_available = False
     assert user.list_nodes() == []

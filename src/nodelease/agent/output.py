@@ -8,6 +8,7 @@ from nodelease.protocol.attempts import Output
 
 MAX_INLINE_BYTES = 4096
 MAX_CHUNK_BYTES = 2**20
+MAX_STREAM_BYTES = 4 * 2**30  # The rest is discarded, so that one task cannot fill the shared file system.
 _PIPE_READ_BYTES = 2**16
 
 
@@ -30,6 +31,7 @@ class OutputCapture:
         self._inline = b""
         self._file_descriptor: int | None = None
         self._error: OSError | None = None
+        self._byte_count = 0
 
     def read_pipe(self, pipe_descriptor: int) -> bool:
         """Capture one read from a non-blocking pipe, and return whether it had data."""
@@ -42,8 +44,13 @@ class OutputCapture:
         return bool(data)
 
     def append(self, data: bytes) -> None:
-        if self._error is not None:
+        remaining_byte_count = MAX_STREAM_BYTES - self._byte_count
+        if self._error is not None or remaining_byte_count < 0:
             return
+        self._byte_count += len(data)
+        if len(data) > remaining_byte_count:
+            notice = f"\nnodelease: output truncated at {MAX_STREAM_BYTES=}; write large results to a file\n"
+            data = data[:remaining_byte_count] + notice.encode()
         try:
             if self._file_descriptor is None:
                 data = self._inline + data

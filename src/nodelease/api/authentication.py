@@ -9,7 +9,13 @@ import msgspec
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import ForbiddenError, NotFoundError, UnauthenticatedError, UnavailableError
+from nodelease.protocol.errors import (
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import Principal, Role
 from nodelease.protocol.tokens import TOKEN_ID_LENGTH, Token, TokenRecord, TokenSpec, hash_token
@@ -17,6 +23,7 @@ from nodelease.protocol.tokens import TOKEN_ID_LENGTH, Token, TokenRecord, Token
 TOKEN_PREFIX = "tokens/"
 CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time while the store answers.
 REVALIDATION_TIMEOUT_S = 0.25  # After it a cached token stays valid, so a store outage locks nobody out.
+MAX_CONCURRENT_LOOKUPS = 4  # Of tokens that are not cached, so that wrong ones cannot overload the store.
 
 _ROLE_ORDER = get_args(Role)
 
@@ -35,13 +42,15 @@ class Authenticator:
         self._admin = Principal(config.admin_user, "admin")
         self._store = store_client
         self._cache: dict[str, tuple[Principal, float]] = {}  # By digest, with the time of expiry.
+        self._lookup_semaphore = asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS)
 
     async def authenticate(self, secret: str) -> Principal:
         digest = hash_token(secret)
         if hmac.compare_digest(digest.encode(), self._admin_digest):
             return self._admin
         if digest not in self._cache:
-            return await self._load_principal(digest)
+            async with self._lookup_semaphore:
+                return await self._load_principal(digest)
         principal, expires_at_s = self._cache[digest]
         if read_clock_s() < expires_at_s:
             return principal
@@ -54,6 +63,11 @@ class Authenticator:
             return principal
 
     async def create_token(self, spec: TokenSpec) -> Token:
+        if spec.user == "root" and self._admin.user != "root":
+            raise InvalidInputError(
+                f"user='root' would run commands as root, which needs admin_user = \"root\" in the site "
+                f"configuration (it is {self._admin.user!r}); name an ordinary account"
+            )
         token = Token(
             id=spec.sha256[:TOKEN_ID_LENGTH],
             user=validate_name("user", spec.user),

@@ -31,7 +31,7 @@ def build_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
         "paths": paths,
         "security": [{"token": []}],
         "components": {
-            "schemas": _convert_patterns(components),
+            "schemas": _convert_schema(components),
             "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
         },
     }
@@ -72,11 +72,15 @@ def _build_json_content(schema: Any) -> dict[str, Any]:
     return {"application/json": {"schema": schema}}
 
 
-def _convert_patterns(schema: Any) -> Any:
-    """Replace the anchors of Python's regular expressions with those of ECMAScript."""
+def _convert_schema(schema: Any) -> Any:
+    """Use ECMAScript's anchors in patterns, and plain arrays for uniform tuples, which more tools read."""
+    if isinstance(schema, list):
+        return list(map(_convert_schema, schema))
     if not isinstance(schema, dict):
         return schema
-    converted = {key: _convert_patterns(value) for key, value in schema.items()}
+    converted = {key: _convert_schema(value) for key, value in schema.items()}
     if isinstance(pattern := schema.get("pattern"), str):
         converted["pattern"] = re.sub(r"\A\\A(.*)\\Z\Z", r"^\1$", pattern)
+    if (items := converted.get("prefixItems")) and all(item == items[0] for item in items):
+        converted["items"] = converted.pop("prefixItems")[0]
     return converted

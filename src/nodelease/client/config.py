@@ -44,4 +44,4 @@ def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConf
                 f"no cluster is configured: --config and {CONFIG_VARIABLE} are not set, and {path} does not "
                 "exist; set one of them, or run `nodelease local up`"
             )
-    return load_toml(Path(path).expanduser(), ClientConfig)
+    return load_toml(Path(os.path.expanduser(path)), ClientConfig)

@@ -1,5 +1,6 @@
 """Host lists such as `node[0001-0300]`."""
 
+import re
 from collections.abc import Iterable
 
 from ClusterShell.NodeSet import RESOLVER_NOGROUP, NodeSet, NodeSetException
@@ -11,6 +12,12 @@ from nodelease.protocol.resources import MAX_NODE_COUNT
 
 
 def expand_host_list(parameter: str, host_list: str) -> list[str]:
+    if re.search(r"\d{65}", host_list):
+        raise InvalidInputError(f"{parameter}={host_list[:100]!r} has a number with more than 64 digits")
+    # NodeSet stores every number of a range, so their sizes are checked first.
+    ranges = re.findall(r"(\d+)-(\d+)", ",".join(re.findall(r"\[([^\[\]]*)", host_list)))
+    if sum(abs(int(last) - int(first)) for first, last in ranges) > MAX_NODE_COUNT:
+        raise InvalidInputError(f"{parameter}={host_list!r} does not name 1 to {MAX_NODE_COUNT} nodes")
     try:
         node_set = NodeSet(",".join(host_list.replace(", ", ",").split()), resolver=RESOLVER_NOGROUP)
     except (NodeSetException, RangeSetException) as error:

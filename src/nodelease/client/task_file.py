@@ -55,8 +55,9 @@ def _parse_row(row: str, defaults: Mapping[str, Any]) -> TaskSpec:
     try:
         document = msgspec.json.decode(row, type=dict[str, Any])
     except (msgspec.DecodeError, RecursionError) as error:
+        cause = "the value is no object" if isinstance(error, msgspec.ValidationError) else error
         raise InvalidInputError(
-            f'{error}, in {row[:60]!r}; each line must be one object such as {{"command": ["echo", "hello"]}}'
+            f'{cause}, in {row[:60]!r}; each line must be one object such as {{"command": ["echo", "hello"]}}'
         ) from None
     fields: dict[str, Any] = {}
     for key, value in document.items():

@@ -24,12 +24,17 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
 
 
 def _read_chunk(path: str, offset: int, output_directory: str) -> bytes:
-    # Only tasks/QUEUE/FILE counts: output_directory may have moved, or have another mount point on the node.
-    real_path = Path(output_directory, *Path(path).parts[-3:]).resolve()
-    # The pilot may be more privileged than the user, so the path must not lead to any other file.
-    if not real_path.is_relative_to(Path(output_directory).resolve()):
+    # Only QUEUE/FILE counts: output_directory may have moved, or have another mount point on the node.
+    # The user owns both, and the pilot may be more privileged, so neither may be a link.
+    *_, queue_name, file_name = Path("/", path).parts
+    if queue_name in ("/", ".."):
         raise NodeleaseError(f"the output file {path} is outside {output_directory=}")
-    descriptor = os.open(real_path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+    directory_descriptor = os.open(Path(output_directory, "tasks", queue_name), flags | os.O_DIRECTORY)
+    try:
+        descriptor = os.open(file_name, flags, dir_fd=directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
     try:
         file_status = os.fstat(descriptor)
         if not stat.S_ISREG(file_status.st_mode):

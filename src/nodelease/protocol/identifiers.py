@@ -36,6 +36,6 @@ def validate_name(parameter: str, value: str) -> str:
 
 def split_address(address: str, parameter: str = "address") -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    if not host or not re.fullmatch("[0-9]{1,5}", port) or int(port) > 65535:
         raise InvalidInputError(f"{parameter}={address!r} is not of the form HOST:PORT")
     return host.strip("[]"), int(port)
