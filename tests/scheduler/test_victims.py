@@ -38,3 +38,11 @@ def test_request_does_not_wait_for_a_small_gain(age_s, expected_status):
     cluster.start_pilot("a", 2, notice_s=0)
     cluster.publish_costs("a", {"n00": 50, "n01": age_s}, {"n00": 5})
     assert cluster.get_run(cluster.request_urgent(2, grace_s=40)).status == expected_status
+
+
+@pytest.mark.parametrize(("free_node_count", "expected_status"), [(1, "pending"), (9, "granted")])
+def test_request_does_not_wait_while_that_idles_many_free_nodes(free_node_count, expected_status):
+    cluster = Cluster(1 + free_node_count)
+    cluster.start_pilot("a", 1, notice_s=0)
+    cluster.publish_costs("a", {"n00": 50}, {"n00": 5})
+    assert cluster.get_run(cluster.request_urgent(1 + free_node_count, grace_s=40)).status == expected_status

@@ -45,25 +45,41 @@ def list_reclaimable_nodes(ledger: Ledger, *, is_urgent: bool, promised: Collect
 
 
 def select_victims(
-    groups: list[Group], count: int, now_s: float, earliest_s: float, latest_s: float
+    groups: list[Group],
+    count: int,
+    now_s: float,
+    earliest_s: float,
+    latest_s: float,
+    idle_slot_count: int = 0,
 ) -> Selection:
     """Choose at most `count` nodes of `groups`, and a kill time from `earliest_s` to `latest_s`.
 
-    It makes at most two passes over all nodes, because an urgent request waits for it.
+    `idle_slot_count` slots of other nodes wait for the same handoff. It makes at most two passes over all
+    nodes, because an urgent request waits for it.
     """
-    selection = _select_at(groups, count, now_s, earliest_s, latest_s)
+
+    def select_at(kill_time_s: float, stride: int) -> Selection:
+        sample = [(nodes[::stride], math.ceil(allowance / stride)) for nodes, allowance in groups]
+        selection = _select_at(sample, math.ceil(count / stride), now_s, kill_time_s, latest_s)
+        free_slot_count = idle_slot_count / stride + sum(
+            node.record.description.slots - (node.cost.busy_slots if node.cost else 0)
+            for node in selection.nodes
+        )
+        idle_slot_s = free_slot_count * (kill_time_s - earliest_s)
+        selection.cost_slot_s += idle_slot_s
+        selection.waste_slot_s += idle_slot_s
+        return selection
+
+    selection = select_at(earliest_s, 1)
     if latest_s <= earliest_s or not selection.cost_slot_s:
         return selection
     stride = math.ceil(sum(len(nodes) for nodes, _ in groups) / SAMPLE_NODE_COUNT)
-    sample = [(nodes[::stride], math.ceil(allowance / stride)) for nodes, allowance in groups]
-    sample_count = math.ceil(count / stride)
-    best = _select_at(sample, sample_count, now_s, earliest_s, latest_s)
+    best = select_at(earliest_s, stride)
     for fraction in GRACE_FRACTIONS:
-        kill_time_s = earliest_s + fraction * (latest_s - earliest_s)
-        best = _prefer_earlier(best, _select_at(sample, sample_count, now_s, kill_time_s, latest_s))
+        best = _prefer_earlier(best, select_at(earliest_s + fraction * (latest_s - earliest_s), stride))
     if best.kill_time_s == earliest_s:
         return selection
-    return _prefer_earlier(selection, _select_at(groups, count, now_s, best.kill_time_s, latest_s))
+    return _prefer_earlier(selection, select_at(best.kill_time_s, 1))
 
 
 def _prefer_earlier(earlier: Selection, later: Selection) -> Selection:
@@ -150,7 +166,11 @@ def select_nodes(
 
     groups = list_reclaimable_nodes(ledger, is_urgent=claim.is_urgent, promised=promised)
     groups = [(list(filter(is_candidate, members)), allowance) for members, allowance in groups]
-    selection = select_victims(groups, count - len(nodes), now_s, earliest_s, claim.kill_time_s)
+    empty_nodes = [*claim.ready.values(), *(node for node in nodes if node.record.owner is None)]
+    idle_slot_count = sum(node.record.description.slots for node in empty_nodes)
+    selection = select_victims(
+        groups, count - len(nodes), now_s, earliest_s, claim.kill_time_s, idle_slot_count
+    )
     selection.nodes = nodes + selection.nodes
     if claim.is_urgent and len(selection.nodes) < count:
         latest_end_s = claim.cutoff_time_s - ledger.timeouts.substitution_timeout_s
