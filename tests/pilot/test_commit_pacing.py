@@ -1,7 +1,7 @@
 import pytest
 
 from nodelease.pilot.core import COMMIT_INTERVAL_S
-from nodelease.pilot.submissions import submit_tasks, validate_submission
+from nodelease.pilot.submissions import append_tasks
 from nodelease.pilot.window import EXTRA_SLOT_COUNT, MAX_EXTRA_TASK_COUNT
 from nodelease.protocol.tasks import Submission
 from tests.pilot.world import World, create_task
@@ -20,7 +20,7 @@ def start_paced_world():
 
 def add_urgent_task(world):
     submission = Submission(key="urgent", tasks=[create_task(100, priority=5)])
-    submit_tasks(world.queue, validate_submission(submission))
+    append_tasks(world.queue, submission)
 
 
 def drain_window(world):

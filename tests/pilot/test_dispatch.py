@@ -1,9 +1,9 @@
 import pytest
 
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS
-from nodelease.pilot.views import describe_task, explain_task
 from nodelease.protocol.allocation import Propose, Release, Renew
 from nodelease.protocol.node import Holder
+from tests.pilot.calls import describe_task, explain_task
 from tests.pilot.world import TIMEOUTS, World, create_task
 
 

@@ -3,45 +3,43 @@ import tracemalloc
 
 import pytest
 
+from nodelease.pilot.blocks import MAX_BLOCK_ENTRIES
+from nodelease.pilot.pages import run_synchronously
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.submissions import (
-    CANCELLATION_ENTRY_COUNT,
-    MAX_SHAPE_COUNT,
-    plan_cancellation,
-    submit_tasks,
-    validate_submission,
-)
-from nodelease.pilot.views import describe_task, list_tasks
+from nodelease.pilot.selections import CANCELLATION_BLOCK_COUNT, plan_cancellation
+from nodelease.pilot.validation import MAX_SHAPE_COUNT
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
-from nodelease.protocol.tasks import Receipt, Submission, TaskSelection, TaskSpec
+from nodelease.protocol.tasks import Receipt, TaskSelection, TaskSpec
+from tests.pilot.calls import describe_task, list_tasks, submit_tasks
 from tests.pilot.world import World, create_task
 
-
-def submit(queue, *specs, key="key", **options):
-    return submit_tasks(queue, validate_submission(Submission(key=key, tasks=list(specs))), **options)
+CANCELLATION_ENTRY_COUNT = CANCELLATION_BLOCK_COUNT * MAX_BLOCK_ENTRIES
 
 
 def cancel_tasks(queue, selection):
     for record in plan_cancellation(queue, selection):
         queue.append(record)
+    run_synchronously(queue.finish_jobs())
 
 
 def test_large_array_takes_one_record_and_little_memory():
     queue = TaskQueue()
     tracemalloc.start()
-    submit(queue, create_task(1, 10_000_000))
+    submit_tasks(queue, create_task(1, 10_000_000))
     cancel_tasks(queue, TaskSelection(id_ranges=[(9_999_999, 10_000_005)]))
     page = list_tasks(queue, 0, 10, "cancelled")
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert [task.id for task in page.tasks] == [9_999_999, 10_000_000]
     assert (queue.position, queue.counts["queued"]) == (2, 9_999_998)
-    assert peak_bytes < 100_000
+    assert peak_bytes < 500_000  # zlib's state takes 256 KiB.
 
 
 def test_array_indexes_follow_the_ranges_across_pages():
     queue = TaskQueue()
-    submit(queue, TaskSpec(command=("true",)), TaskSpec(command=("true",), array=((10, 15, 2), (0, 0, 1))))
+    submit_tasks(
+        queue, TaskSpec(command=("true",)), TaskSpec(command=("true",), array=((10, 15, 2), (0, 0, 1)))
+    )
     first_page = list_tasks(queue, 0, 3, None)
     second_page = list_tasks(queue, first_page.next_after, 3, None)
     assert [task.array_index for task in first_page.tasks + second_page.tasks] == [None, 10, 12, 14, 0]
@@ -50,22 +48,22 @@ def test_array_indexes_follow_the_ranges_across_pages():
 
 def test_submission_key_is_idempotent_even_when_the_store_is_full():
     queue = TaskQueue()
-    assert submit(queue, create_task(1, 3)) == Receipt(3, [(1, 3)], False)
-    assert submit(queue, create_task(1, 3), store_usage_fraction=0.9) == Receipt(3, [(1, 3)], True)
+    assert submit_tasks(queue, create_task(1, 3)) == Receipt(3, [(1, 3)], False)
+    assert submit_tasks(queue, create_task(1, 3), store_usage_fraction=0.9) == Receipt(3, [(1, 3)], True)
     with pytest.raises(ConflictError, match="key='key'"):
-        submit(queue, create_task(2, 3))
+        submit_tasks(queue, create_task(2, 3))
     with pytest.raises(RefusedError, match="store_quota_mb"):
-        submit(queue, create_task(1), key="other", store_usage_fraction=0.9)
+        submit_tasks(queue, create_task(1), key="other", store_usage_fraction=0.9)
     assert queue.position == 1
 
 
 def test_entry_key_is_idempotent_across_submissions():
     queue = TaskQueue()
-    submit(queue, create_task(1, key="a"), key="first")
-    receipt = submit(queue, create_task(2, key="b"), create_task(1, key="a"), key="second")
+    submit_tasks(queue, create_task(1, key="a"), key="first")
+    receipt = submit_tasks(queue, create_task(2, key="b"), create_task(1, key="a"), key="second")
     assert receipt == Receipt(2, [(2, 2), (1, 1)], False)
     with pytest.raises(ConflictError, match=r"tasks\[1\].key='a'"):
-        submit(queue, create_task(1), create_task(5, key="a"), key="third")
+        submit_tasks(queue, create_task(1), create_task(5, key="a"), key="third")
     assert queue.counts["queued"] == 2
 
 
@@ -85,20 +83,20 @@ def test_entry_key_is_idempotent_across_submissions():
 def test_invalid_entry_rejects_the_whole_submission(fields, expected_message):
     queue = TaskQueue()
     with pytest.raises(InvalidInputError, match=re.escape(f"tasks[1].{expected_message}")):
-        submit(queue, create_task(1), TaskSpec(**{"command": ("true",)} | fields))
+        submit_tasks(queue, create_task(1), TaskSpec(**{"command": ("true",)} | fields))
     assert (queue.position, queue.next_id) == (0, 1)
 
 
 def test_too_many_distinct_resource_requests_are_refused():
     queue = TaskQueue()
-    submit(queue, *(create_task(1, memory_mb=memory_mb) for memory_mb in range(MAX_SHAPE_COUNT)))
+    submit_tasks(queue, *(create_task(1, memory_mb=memory_mb) for memory_mb in range(MAX_SHAPE_COUNT)))
     with pytest.raises(RefusedError, match="round memory_mb"):
-        submit(queue, create_task(1, slots=2), key="other")
+        submit_tasks(queue, create_task(1, slots=2), key="other")
 
 
 def test_large_cancellation_is_split_into_records():
     queue, boundary_id = TaskQueue(), 2 * CANCELLATION_ENTRY_COUNT
-    submit(queue, *[create_task(1, 2)] * (CANCELLATION_ENTRY_COUNT + 2))
+    submit_tasks(queue, *[create_task(1, 2)] * (CANCELLATION_ENTRY_COUNT + 2))
     records = plan_cancellation(queue, TaskSelection(id_ranges=[(8, 10**9), (2, 3), (3, 4)]))
     assert [record.id_ranges for record in records] == [
         [(boundary_id + 1, boundary_id + 4)],
@@ -108,7 +106,7 @@ def test_large_cancellation_is_split_into_records():
 
 def test_cancel_of_an_unknown_task_changes_nothing():
     queue = TaskQueue()
-    submit(queue, create_task(1, 3))
+    submit_tasks(queue, create_task(1, 3))
     with pytest.raises(NotFoundError, match="highest task id is 3"):
         cancel_tasks(queue, TaskSelection(id_ranges=[(1, 1), (4, 4)]))
     assert queue.counts["queued"] == 3
@@ -137,6 +135,6 @@ def test_dependents_start_after_success_and_are_cancelled_after_failure():
 def test_long_dependency_chain_is_cancelled_without_recursion():
     queue = TaskQueue()
     chain = [create_task(1, key=str(index), after=(str(index - 1),)) for index in range(1, 5000)]
-    submit(queue, create_task(1, key="0"), *chain)
+    submit_tasks(queue, create_task(1, key="0"), *chain)
     cancel_tasks(queue, TaskSelection(id_ranges=[(1, 1)]))
     assert queue.counts["cancelled"] == 5000

@@ -6,7 +6,7 @@ import random
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from nodelease.pilot.views import list_tasks
+from tests.pilot.calls import list_tasks
 from tests.pilot.world import World, create_task
 
 

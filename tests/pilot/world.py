@@ -11,14 +11,16 @@ from nodelease.agent.fence import Fence
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatcher import Send
+from nodelease.pilot.pages import run_synchronously
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Record
-from nodelease.pilot.submissions import plan_cancellation, submit_tasks, validate_submission
+from nodelease.pilot.selections import plan_cancellation
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Release, Renew
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.node import Grant, NodeDescription, RenewNode, Revoke
 from nodelease.protocol.resources import PilotSpec
-from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
+from nodelease.protocol.tasks import TaskSelection, TaskSpec
+from tests.pilot.calls import submit_tasks
 
 STEP_S = 0.1
 TIMEOUTS = Timeouts(
@@ -150,6 +152,7 @@ class World:
         queue = TaskQueue()
         for batch in self.batches:
             queue.replay(msgspec.msgpack.decode(batch, type=list[Record]))
+        run_synchronously(queue.rebuild_index())
         return queue
 
     def start_incarnation(self, *, is_predecessor_killed=True):
@@ -163,8 +166,7 @@ class World:
         core.adopt_queue(self.replay_log(), core.negotiator.allocation, self.now_s, self.pool_spec)
 
     def submit(self, *specs):
-        submission = Submission(key=str(self.take_number()), tasks=list(specs))
-        receipt = submit_tasks(self.queue, validate_submission(submission))
+        receipt = submit_tasks(self.queue, *specs, key=str(self.take_number()))
         self.commit_now()
         return receipt
 

@@ -45,6 +45,9 @@ class Endpoint(web.AbstractRouteDef):
         self.max_body_bytes = max_body_bytes
         self._serve = serve or Endpoint.call_function
         self.types = get_type_hints(function, include_extras=True)
+        self.decoded_body_type: Any = self.types.get(
+            "body"
+        )  # A route may set a subclass of the declared type.
         self.path_names = re.findall(r"\{(\w+)\}", path)
         parameters = list(inspect.signature(function).parameters.values())[1:]
         self.parameters = [parameter for parameter in parameters if parameter.name != "body"]
@@ -73,7 +76,7 @@ class Endpoint(web.AbstractRouteDef):
         if "wait" in arguments:
             arguments["wait"] = min(arguments["wait"], MAX_WAIT_S)
         if "body" in self.types:
-            arguments["body"] = await read_body(request, self.types["body"])
+            arguments["body"] = await read_body(request, self.decoded_body_type)
         return create_response(await self.function(request if context is None else context, **arguments))
 
 

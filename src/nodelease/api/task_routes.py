@@ -10,6 +10,7 @@ from nodelease.api.authentication import require_user
 from nodelease.api.endpoints import Endpoint, Index, Wait, get_principal
 from nodelease.pilot import views
 from nodelease.pilot.service import PilotService
+from nodelease.pilot.validation import EncodedSubmission
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (
@@ -42,8 +43,10 @@ class TaskRoutes:
         self._service = service
 
     def list_routes(self) -> list[Endpoint]:
+        submit = self._create_route("POST", "", self._submit_tasks)
+        submit.decoded_body_type = EncodedSubmission
         return [
-            self._create_route("POST", "", self._submit_tasks),
+            submit,
             self._create_route("GET", "", self._list_tasks),
             self._create_route("GET", "/summary", self._summarize_tasks),
             self._create_route("GET", "/results", self._list_results),
@@ -80,9 +83,8 @@ class TaskRoutes:
         limit: Annotated[int, Meta(ge=1)] = DEFAULT_PAGE_SIZE,
         state: TaskState | None = None,
     ) -> TaskPage:
-        return await self._service.run_query(
-            lambda dispatcher: views.list_tasks(dispatcher.queue, after, min(limit, MAX_PAGE_SIZE), state)
-        )
+        async with self._service.read_queue() as dispatcher:
+            return await views.list_tasks(dispatcher.queue, after, min(limit, MAX_PAGE_SIZE), state)
 
     async def _summarize_tasks(self, _: web.Request, wait: Wait = 0.0) -> TaskSummary:
         return await self._service.wait_for_tasks(wait)
@@ -115,7 +117,8 @@ class TaskRoutes:
         return await self._service.workers.stop_pool(body.id, wait)
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
-        return await self._service.run_query(lambda dispatcher: views.explain_task(dispatcher, id))
+        async with self._service.read_queue() as dispatcher:
+            return await views.explain_task(dispatcher, id)
 
     async def _read_logs(
         self,

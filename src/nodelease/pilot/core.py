@@ -17,7 +17,9 @@ COMMIT_INTERVAL_S = 0.1
 
 
 class PilotCore:
-    """Call `advance` after events for `negotiator` or `dispatcher`, and every `TICK_INTERVAL_S`."""
+    """Call `advance` after events for `negotiator` or `dispatcher`, every `TICK_INTERVAL_S`, and again at
+    once while the queue has `jobs`.
+    """
 
     def __init__(self, incarnation: int, timeouts: Timeouts, policy: Policy) -> None:
         self.negotiator = Negotiator(timeouts, policy)
@@ -52,6 +54,8 @@ class PilotCore:
             if now_s >= self._next_session_tick_s:
                 self._next_session_tick_s = now_s + SESSION_TICK_INTERVAL_S
                 dispatcher.handle_tick(now_s, negotiator.lease_renewed_at_s, negotiator.clock_offset_s)
+            if dispatcher.queue.jobs:
+                dispatcher.queue.run_jobs()
             if self.workload is not None:
                 self.workload.pool.advance(now_s)
             dispatcher.dispatch(now_s)

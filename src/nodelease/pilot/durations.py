@@ -7,6 +7,8 @@ QUANTILE = 0.9
 # A killed attempt only gives a lower bound. Doubling it bounds the number of futile tries by a logarithm.
 KILLED_DURATION_FACTOR = 2.0
 
+DurationState = tuple[float | None, bool, list[float]]  # It is stored in snapshots.
+
 
 class DurationModel:
     """A high quantile of recent durations. `expected_s` is None until an attempt has ended."""
@@ -29,6 +31,13 @@ class DurationModel:
             self.expected_s = max(self.expected_s or 0.0, KILLED_DURATION_FACTOR * duration_s)
         elif duration_s > (self.expected_s or 0.0):
             self._add_sample(KILLED_DURATION_FACTOR * duration_s)
+
+    def export_state(self) -> DurationState:
+        return (self.expected_s, self.has_completion, list(self._samples))
+
+    def import_state(self, state: DurationState) -> None:
+        self.expected_s, self.has_completion, samples = state
+        self._samples.extend(samples)
 
     def _add_sample(self, duration_s: float) -> None:
         self._samples.append(duration_s)

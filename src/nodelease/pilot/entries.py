@@ -1,21 +1,20 @@
-"""The in-memory form of submitted entries and of the tasks that have left their entry's pending ranges."""
+"""The decoded form of submitted entries, and of the tasks that were admitted."""
 
 import math
-from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from nodelease.pilot.durations import DurationModel
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.message import Command
-from nodelease.protocol.tasks import Submission, TaskSpec, TaskState
+from nodelease.protocol.tasks import TaskSpec, TaskState
 
 # An admitted task is reported as queued.
 Phase = TaskState | Literal["admitted"]
 
 # (-priority, 0 for a task that has lost work and otherwise 1, task id). The lowest starts first.
 Rank = tuple[int, int, int]
+IdRange = tuple[int, int]  # (first, last), inclusive.
 
 
 class Shape(NamedTuple):
@@ -27,44 +26,32 @@ class Shape(NamedTuple):
     estimate_exponent: int | None
 
 
-@dataclass(slots=True, eq=False)
-class TaskGroup:
-    """The unfinished tasks of one shape whose dependencies have succeeded."""
+class SubmissionContext(Struct, array_like=True, frozen=True, gc=False):
+    """What a submission provides to each of its tasks."""
 
-    shape: Shape
-    # (rank, whether it stands for an entry's pending ranges). Stale items are dropped at the top.
-    heap: list[tuple[Rank, bool]] = field(default_factory=list)
-    waiting_count: int = 0  # Queued or admitted.
-    running_count: int = 0
+    working_directory: str
+    environment: dict[str, str]
 
 
-class Entry(Struct, eq=False, gc=False):
-    """One `TaskSpec`. A task that is neither in `pending` nor has a `TaskStatus` is cancelled."""
+class Entry(Struct, frozen=True, eq=False, gc=False):
+    """One `TaskSpec`, decoded from its block."""
 
     spec: TaskSpec
-    submission: Submission
+    submission: SubmissionContext
     ids: range
-    pending: tuple[range, ...]  # The sorted ids that are queued and were never admitted.
-    unfinished_count: int
-    blocking_count: int = 0  # Dependencies that have not succeeded yet.
-    has_failure: bool = False  # One of its tasks failed or was cancelled.
-    failed_dependency: int | str | None = None
-    dependents: "dict[int | str, list[Entry]] | None" = None  # By task id, or by this entry's key.
-    durations: DurationModel | None = None  # Of an array.
+    shape: Shape
+    dependencies: tuple[IdRange, ...]  # The tasks that each item of `spec.after` names.
 
     def get_array_index(self, task_id: int) -> int | None:
         offset = task_id - self.ids.start
-        for indexes in list_index_ranges(self.spec):
-            if offset < len(indexes):
-                return indexes[offset]
-            offset -= len(indexes)
+        for first, last, step in self.spec.array:
+            if first + offset * step <= last:
+                return first + offset * step
+            offset -= (last - first) // step + 1
         return None
 
-    def get_pending_range(self, task_id: int) -> range | None:
-        return next((ids for ids in self.pending if task_id in ids), None)
 
-
-class AttemptRecord(Struct, frozen=True, gc=False):
+class AttemptRecord(Struct, array_like=True, frozen=True, gc=False):
     node: str
     outcome: Outcome
 
@@ -103,7 +90,7 @@ def count_tasks(spec: TaskSpec) -> int:
     return sum(map(len, list_index_ranges(spec))) if spec.array else 1
 
 
-def create_command(spec: TaskSpec, submission: Submission) -> Command:
+def create_command(spec: TaskSpec, submission: SubmissionContext) -> Command:
     working_directory = spec.working_directory or submission.working_directory
     if not working_directory.startswith("/"):
         working_directory = f"{submission.working_directory.rstrip('/')}/{working_directory}"

@@ -1,175 +1,177 @@
-"""A queue's log in the store.
+"""A queue's log: a snapshot, then batches of records.
 
-`queues/ID/log/SEQUENCE` holds one part of a batch: a header (format version, is first, is last, is archived)
-and a slice of the zlib-compressed MessagePack array of records. A batch counts once its last part exists.
-Consecutive batches are later sealed: replaced by one part with all their records, or, if the site has an
-`archive_directory`, with the name of a file there that holds them.
+`queues/ID/log/SEQUENCE` holds a `_HEADER` and a body. A batch is the zlib-compressed MessagePack array of
+its records, in one or more parts, and it counts once its last part exists.
+
+A snapshot is stored in three steps: the segment with its new pages, the segment with itself, and one
+transaction that replaces the batches that it covers with its address. Until that transaction nothing refers
+to the segments, so a crash or a successor's fence at any step loses nothing.
 """
 
-import asyncio
-import logging
-import os
 import struct
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable
-from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple
 
 import msgspec
+from msgspec import Struct
 
-from nodelease.pilot.records import LOG_FORMAT_VERSION, Record
-from nodelease.protocol.errors import NodeleaseError, UnavailableError
-from nodelease.store.client import StoreClient
-from nodelease.store.writer import FencedError, FencedWriter, acquire_writer
+from nodelease.pilot import log_version1
+from nodelease.pilot.pages import ENCODER, PageAddress, decompress_page
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import LOG_FORMAT_VERSION, Accepted, Record
+from nodelease.pilot.segments import Locations, QueueStorage, SegmentStore
+from nodelease.pilot.snapshots import Snapshot, SnapshotWriter, restore_queue
+from nodelease.protocol.errors import NodeleaseError
 
 MAX_PART_BYTES = 512 * 2**10  # Well below the store's request limit, and short for the ledger to wait behind.
-SEGMENT_BYTES = 2**20  # Batches are sealed when their encoded records, or their count, reach a limit.
-SEGMENT_BATCH_COUNT = 4096
+SNAPSHOT_LOG_BYTES = (
+    2 * 2**20
+)  # A snapshot is due when the encoded records, or the log's keys, reach a limit.
+SNAPSHOT_KEY_COUNT = 4096
 MAX_INLINE_COMPRESSION_BYTES = 256 * 2**10
-RETRY_INTERVAL_S = 0.2
+RECORDS_PER_STEP = 4_000
 
-ValueT = TypeVar("ValueT")
-_logger = logging.getLogger(__name__)
-_HEADER = struct.Struct("B???")
-_ENCODER = msgspec.msgpack.Encoder()
+_HEADER = struct.Struct("B??B")  # (format version, is first part, is last part, kind)
+_RECORDS, _ARCHIVED_RECORDS, _SNAPSHOT = range(3)  # Only version 1 has `_ARCHIVED_RECORDS`: a file's name.
 _DECODER = msgspec.msgpack.Decoder(list[Record])
 
 
+class _StoredSnapshot(Struct):
+    snapshot: Snapshot
+    locations: Locations
+
+
+class _Capture(NamedTuple):
+    writer: SnapshotWriter
+    last_sequence: int
+
+
 class QueueLog:
-    """Exhaust `read_batches` before the first `write_batch`. Both wait out an outage of the store."""
+    """Call `recover_queue` first. Then one task writes the batches, and another one calls `save_snapshot`."""
 
     def __init__(
-        self, client: StoreClient, writer: FencedWriter, queue_id: str, archive_directory: str | None
+        self, storage: QueueStorage, queue_id: str, snapshot_log_bytes: int = SNAPSHOT_LOG_BYTES
     ) -> None:
-        self._client = client
-        self._writer = writer
-        self._queue_id = queue_id
+        self.snapshot_position = 0  # The records up to this position are in a stored snapshot.
+        self._storage, self._segments = storage, SegmentStore(storage, queue_id)
+        self._snapshot_log_bytes = snapshot_log_bytes
         self._prefix = f"queues/{queue_id}/log/"
-        self._archive_directory = archive_directory
         self._next_sequence = 0
-        self._unsealed_sequences = range(0)
-        self._unsealed_records: list[Record] = []
-        self._unsealed_byte_count = 0
-        self._is_segment_full = asyncio.Event()
+        self._byte_count = self._key_count = 0  # Of the log since the latest capture.
+        self._snapshot_byte_count = 0
+        self._uncommitted_writer: SnapshotWriter | None = None
+        self._capture: _Capture | None = None
 
-    @classmethod
-    async def open(
-        cls, client: StoreClient, queue_id: str, incarnation: int, archive_directory: str | None
-    ) -> "QueueLog":
-        """Fence every earlier incarnation."""
-        writer = await _retry(lambda: acquire_writer(client, f"queues/{queue_id}/writer", incarnation))
-        return cls(client, writer, queue_id, archive_directory)
+    @property
+    def has_capture(self) -> bool:
+        return self._capture is not None
 
-    async def read_batches(self) -> AsyncIterator[list[Record]]:
+    async def recover_queue(self) -> TaskQueue:
+        queue = TaskQueue(self._segments)
         slices: list[bytes] = []
-        for key, part in (await _retry(lambda: self._client.get_prefix(self._prefix))).items():
+        for key, part in (await self._storage.read_prefix(self._prefix)).items():
             self._next_sequence = int(key.removeprefix(self._prefix)) + 1
-            version, is_first, is_last, is_archived = _HEADER.unpack_from(part)
-            if version != LOG_FORMAT_VERSION:
-                raise NodeleaseError(f"{key} has format {version=}; this release reads {LOG_FORMAT_VERSION}")
+            self._key_count += 1
+            version, is_first, is_last, kind = _HEADER.unpack_from(part)
+            if not 1 <= version <= LOG_FORMAT_VERSION:
+                raise NodeleaseError(
+                    f"{key} has format {version=}; this release reads 1 to {LOG_FORMAT_VERSION}"
+                )
+            body = part[_HEADER.size :]
+            if kind == _SNAPSHOT:
+                queue = await self._read_snapshot(msgspec.msgpack.decode(body, type=PageAddress))
+                continue
             if is_first:
                 slices.clear()  # Drops the batch of an incarnation that ended between two parts.
-            data = part[_HEADER.size :]
-            slices.append(await asyncio.to_thread(self._read_archive, data.decode()) if is_archived else data)
+            if kind == _ARCHIVED_RECORDS:
+                (body,) = await self._segments.read_file(body.decode(), [(0, -1)])
+            slices.append(body)
             if is_last:
-                yield _DECODER.decode(zlib.decompress(b"".join(slices)))
-        self._start_segment(self._next_sequence)
+                await self._replay_batch(queue, version, b"".join(slices))
+        await queue.rebuild_index()
+        return queue
+
+    def capture_if_due(self, queue: TaskQueue) -> None:
+        """Call it right after the records of the next batch are taken, so that it covers exactly those."""
+        # Waiting for the snapshot's own size bounds the bytes that are written for each byte of the log.
+        is_due = (
+            self._byte_count >= max(self._snapshot_log_bytes, self._snapshot_byte_count)
+            or self._key_count >= SNAPSHOT_KEY_COUNT
+            or queue.is_cleanup_requested
+        )
+        if is_due and self._capture is None:
+            self._uncommitted_writer = SnapshotWriter(queue)
 
     async def write_batch(self, records: list[Record]) -> None:
         """Return when `records` are durable. Without records, only confirm that this writer is not fenced."""
-        if not records:
-            await self._writer.commit({})
+        if records:
+            await self._write_parts(records)
+        else:
+            await self._storage.commit({})
+        if (writer := self._uncommitted_writer) is not None:
+            self._next_sequence = max(1, self._next_sequence)
+            self._capture, self._uncommitted_writer = _Capture(writer, self._next_sequence - 1), None
+            self._byte_count = self._key_count = 0
+
+    async def save_snapshot(self) -> None:
+        """Store the captured queue, if there is one. Batches are written meanwhile."""
+        if (capture := self._capture) is None:
             return
-        encoded = _ENCODER.encode(records)
-        data = await _compress(encoded)
+        segment = self._segments.create_builder()
+        snapshot = await capture.writer.build_snapshot(segment)
+        locations = await self._segments.write_pages(
+            segment, {a.segment for a in snapshot.iterate_addresses()}
+        )
+        encoded = ENCODER.encode(_StoredSnapshot(snapshot, locations))
+        address, obsolete_keys = await self._segments.write_snapshot(await self._compress(encoded, 1))
+        key = self._format_key(capture.last_sequence)
+        value = _HEADER.pack(LOG_FORMAT_VERSION, True, True, _SNAPSHOT) + ENCODER.encode(address)
+        await self._storage.commit({key: value}, [(self._prefix, key), *obsolete_keys])
+        self._segments.adopt_locations(locations, address)
+        self._snapshot_byte_count = len(encoded)
+        await capture.writer.release_memory(snapshot)
+        if capture.writer.is_cleanup:
+            await self._segments.delete_unused()
+        self.snapshot_position, self._capture = capture.writer.position, None
+
+    async def _write_parts(self, records: list[Record]) -> None:
+        encoded = ENCODER.encode(records)
+        self._byte_count += len(encoded)
+        is_compressed = len(encoded) > MAX_INLINE_COMPRESSION_BYTES and any(
+            isinstance(record, Accepted) and len(record.blocks) > 1 for record in records
+        )
+        data = await self._compress(encoded, 0 if is_compressed else 1)
         for start in range(0, len(data), MAX_PART_BYTES):
             stop = start + MAX_PART_BYTES
-            part = _HEADER.pack(LOG_FORMAT_VERSION, start == 0, stop >= len(data), False) + data[start:stop]
-            await self._writer.commit({self._format_key(self._next_sequence): part})
-            self._next_sequence += 1
-        self._unsealed_sequences = range(self._unsealed_sequences.start, self._next_sequence)
-        self._unsealed_records += records
-        self._unsealed_byte_count += len(encoded)
-        if self._unsealed_byte_count >= SEGMENT_BYTES or len(self._unsealed_sequences) >= SEGMENT_BATCH_COUNT:
-            self._is_segment_full.set()
-
-    async def read_value(self, name: str) -> bytes | None:
-        """Return a small value that is stored beside the log."""
-        return await _retry(lambda: self._client.get(f"queues/{self._queue_id}/{name}"))
-
-    async def write_value(self, name: str, value: bytes | None) -> None:
-        """Store `value`, or delete it for None. The write is fenced like that of a batch."""
-        key = f"queues/{self._queue_id}/{name}"
-        await self._writer.commit({} if value is None else {key: value}, deletes=[key])
-
-    async def seal_segment(self) -> None:
-        """Wait for a full segment and seal it. Batches are written meanwhile."""
-        await self._is_segment_full.wait()
-        sequences, records = self._unsealed_sequences, self._unsealed_records
-        self._start_segment(sequences.stop)
-        data, is_archived = await _compress(_ENCODER.encode(records)), False
-        if self._archive_directory is not None:
-            name = f"{self._queue_id}.{sequences.start}.{self._writer.term}"
-            try:
-                await asyncio.to_thread(_write_synced_file, Path(self._archive_directory, name), data)
-                data, is_archived = name.encode(), True
-            except OSError as error:
-                _logger.warning(
-                    "cannot write to archive_directory, so %s stays in the store: %s", name, error
-                )
-        if len(data) <= MAX_PART_BYTES:
-            part = _HEADER.pack(LOG_FORMAT_VERSION, True, True, is_archived) + data
-            replaced_keys = (self._format_key(sequences.start + 1), self._format_key(sequences.stop))
-            await self._writer.commit(
-                {self._format_key(sequences.start): part},
-                delete_ranges=[replaced_keys] if len(sequences) > 1 else [],
+            part = (
+                _HEADER.pack(LOG_FORMAT_VERSION, start == 0, stop >= len(data), _RECORDS) + data[start:stop]
             )
+            await self._storage.commit({self._format_key(self._next_sequence): part})
+            self._next_sequence += 1
+            self._key_count += 1
 
-    def _start_segment(self, sequence: int) -> None:
-        self._unsealed_sequences = range(sequence, sequence)
-        self._unsealed_records, self._unsealed_byte_count = [], 0
-        self._is_segment_full.clear()
+    async def _compress(self, encoded: bytes, level: int) -> bytes:
+        if len(encoded) > MAX_INLINE_COMPRESSION_BYTES:
+            return await self._storage.run_in_thread(lambda: zlib.compress(encoded, level))
+        return zlib.compress(encoded, level)
+
+    async def _read_snapshot(self, address: PageAddress) -> TaskQueue:
+        encoded = decompress_page(await self._segments.read_snapshot(address))
+        stored = msgspec.msgpack.decode(encoded, type=_StoredSnapshot)
+        self._segments.adopt_locations(stored.locations, address)
+        self._snapshot_byte_count = len(encoded)
+        return await restore_queue(stored.snapshot, self._segments)
+
+    async def _replay_batch(self, queue: TaskQueue, version: int, data: bytes) -> None:
+        encoded = decompress_page(data)
+        self._byte_count += len(encoded)
+        records = _DECODER.decode(encoded)
+        if version == 1:
+            await log_version1.replay_records(queue, records)
+            return
+        for start in range(0, len(records), RECORDS_PER_STEP):
+            queue.replay(records[start : start + RECORDS_PER_STEP])
+            await self._storage.yield_control()
 
     def _format_key(self, sequence: int) -> str:
         return f"{self._prefix}{sequence:016d}"
-
-    def _read_archive(self, name: str) -> bytes:
-        archive_directory = self._archive_directory
-        if archive_directory is None:
-            raise NodeleaseError(f"the log segment {name} is archived, but archive_directory is not set")
-        try:
-            return Path(archive_directory, name).read_bytes()
-        except OSError as error:
-            raise NodeleaseError(
-                f"cannot read the log segment {name} in {archive_directory=}: {error}"
-            ) from None
-
-
-async def _compress(encoded: bytes) -> bytes:
-    if len(encoded) > MAX_INLINE_COMPRESSION_BYTES:
-        return await asyncio.to_thread(zlib.compress, encoded, 1)
-    return zlib.compress(encoded, 1)
-
-
-def _write_synced_file(path: Path, data: bytes) -> None:
-    """Create `path` for this account only: records hold users' environments and grant credentials."""
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
-
-
-async def _retry(call: Callable[[], Awaitable[ValueT]]) -> ValueT:
-    while True:
-        try:
-            return await call()
-        except FencedError:
-            raise
-        except UnavailableError as error:
-            _logger.warning("cannot open the queue's log yet: %s", error)
-            await asyncio.sleep(RETRY_INTERVAL_S)

@@ -15,6 +15,7 @@ from nodelease.pilot import views
 from nodelease.pilot.log import QueueLog
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Ended, Record
+from nodelease.pilot.storage import SiteStorage
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
@@ -32,15 +33,16 @@ _logger = logging.getLogger(__name__)
 class Publisher:
     """Call `recover` before the first batch, and then `write_batch` instead of the log's."""
 
-    def __init__(self, log: QueueLog, queue: TaskQueue, user: str) -> None:
+    def __init__(self, log: QueueLog, storage: SiteStorage, queue: TaskQueue, user: str) -> None:
         self._log = log
+        self._storage = storage
         self._queue = queue
         self._user = user
         self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
         self._process: asyncio.subprocess.Process | None = None
 
     async def recover(self) -> None:
-        if (value := await self._log.read_value(LIST_NAME)) is None:
+        if (value := await self._storage.read_value(LIST_NAME)) is None:
             return
         if value[0] != LIST_FORMAT_VERSION:
             raise NodeleaseError(
@@ -52,7 +54,7 @@ class Publisher:
         for directory, task_ids in reply.staged_task_ids.items():
             for task_id in task_ids:
                 with contextlib.suppress(NotFoundError):
-                    task = views.get_task_status(self._queue, task_id)
+                    task = await views.load_status(self._queue, task_id)
                     is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
                     if is_staged and task.phase == "succeeded":
                         attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
@@ -78,7 +80,7 @@ class Publisher:
         if not is_stored:
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
             value = bytes([LIST_FORMAT_VERSION]) + msgspec.msgpack.encode(list(self._used_times_s))
-            await self._log.write_value(LIST_NAME, value)
+            await self._storage.write_value(LIST_NAME, value)
 
     async def _send_request(self, request: PublicationRequest) -> PublicationReply:
         """Errors are only logged: the result is recorded, and `task publish` repeats the rename."""

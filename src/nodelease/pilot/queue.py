@@ -1,60 +1,95 @@
 """The state of a task queue: a deterministic function of its log records."""
 
-import heapq
 from bisect import bisect_right
-from typing import assert_never, get_args
+from collections import deque
+from typing import Any, assert_never, get_args
 
+from nodelease.pilot import states
+from nodelease.pilot.blocks import Block, BlockTable
 from nodelease.pilot.durations import KILLED_DURATION_FACTOR, DurationModel
-from nodelease.pilot.entries import (
-    AttemptRecord,
-    Entry,
-    Phase,
-    Rank,
-    Shape,
-    TaskGroup,
-    TaskStatus,
-    compute_shape,
-    count_tasks,
-)
+from nodelease.pilot.entries import AttemptRecord, Entry, IdRange, Phase, Rank, Shape, TaskStatus
+from nodelease.pilot.keys import KeyBatch, KeyIndex, create_item
+from nodelease.pilot.pages import NoPages, PageCache, PagedList, PageSource
+from nodelease.pilot.ready import Job, ReadyIndex, TaskGroup
 from nodelease.pilot.records import (
+    Abandoned,
+    Accepted,
     Admitted,
     Cancelled,
     Ended,
     Placed,
+    Purged,
     Record,
     SessionClosed,
     SessionOpened,
+    StoredReceipt,
     Submitted,
     Withdrawn,
 )
+from nodelease.pilot.results import ResultTable
 from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.tasks import TaskState
 
 MAX_LOST_ATTEMPTS = 20
+JOB_SLICE_US = 10_000
+
+_FINISHED_MASKS: dict[TaskState, bytes] = {
+    "succeeded": states.IS_SUCCEEDED,
+    "failed": states.IS_FAILED,
+    "cancelled": states.IS_CANCELLED,
+}
+_FINISHED_CODES = {"succeeded": states.SUCCEEDED, "failed": states.FAILED, "cancelled": states.CANCELLED}
+_PURGE_TABLE = bytes(
+    states.PURGED_SUCCESS if code == states.SUCCEEDED else states.PURGED_FAILURE if is_finished else code
+    for code, is_finished in enumerate(states.IS_FINISHED)
+)
 
 
 class TaskQueue:
     """`append` takes effect in memory at once, so callers reveal its effects only after the commit."""
 
-    def __init__(self) -> None:
-        self.entries: list[Entry] = []
-        self.entries_by_key: dict[str, Entry] = {}
-        self.submissions: dict[str, tuple[bytes, list[Entry]]] = {}  # By key: (digest, entries).
-        self.tasks: dict[int, TaskStatus] = {}
+    def __init__(
+        self, source: PageSource | None = None, packed_states: states.PackedStates | None = None
+    ) -> None:
+        self.source = source = source or NoPages()
+        cache = PageCache()
+        self.states = states.StateColumn(packed_states)
+        self.blocks = BlockTable(source, cache)
+        self.results = ResultTable(source, cache)
+        self.tasks: dict[int, TaskStatus] = {}  # The admitted ones that are unfinished or not in `results`.
         self.unfinished_tasks: dict[int, TaskStatus] = {}
-        self.groups: dict[Shape, TaskGroup] = {}
+        self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
-        self.finished_ids: list[int | range] = []  # In log order. A range holds cancelled tasks.
+        # In log order. An `IdRange` holds cancelled tasks.
+        self.finished_ids: PagedList[int | IdRange] = PagedList(int | IdRange, _get_finished_ids, source)
+        self.receipts: PagedList[StoredReceipt] = PagedList(StoredReceipt, StoredReceipt.get_ids, source)
+        self.key_batches: PagedList[KeyBatch] = PagedList(
+            KeyBatch, lambda b: range(b.start_id, b.stop_id), source
+        )
+        self.entry_keys = KeyIndex()  # To an entry's first id.
+        self.submission_keys = KeyIndex()  # To an index of `receipts`.
+        self.jobs: deque[Job] = deque()
+        self.ready = ReadyIndex(self.states, self.jobs, self._append_record)
+        self.durations = DurationModel()
+        self.array_durations: dict[range, DurationModel] = {}
+        self.is_cleanup_requested = False  # The next snapshot deletes what purges have left unused.
         self.next_id = 1
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
         self.committed_position = 0
         self._record_position = 0
-        self._first_ids: list[int] = []
-        self._durations = DurationModel()
         self._unwritten_records: list[Record] = []
+
+    @property
+    def groups(self) -> dict[Shape, TaskGroup]:
+        return self.ready.groups
+
+    @property
+    def paged_lists(self) -> tuple[PagedList[Any], ...]:
+        return (self.finished_ids, self.receipts, self.key_batches)
 
     @property
     def is_dirty(self) -> bool:
@@ -62,10 +97,10 @@ class TaskQueue:
         return self.committed_position < self._record_position
 
     def append(self, record: Record) -> None:
-        self._apply(record)
-        self._unwritten_records.append(record)
-        self.position += 1
-        self._record_position = self.position
+        had_jobs = bool(self.jobs)
+        self._append_record(record)
+        if self.jobs and not had_jobs:
+            self.run_jobs()
 
     def append_barrier(self) -> None:
         """Require a commit even without a record. It proves that no later incarnation has the queue yet."""
@@ -77,8 +112,59 @@ class TaskQueue:
         return records
 
     def replay(self, records: list[Record]) -> None:
+        """Call `rebuild_index` after the last records."""
         for record in records:
             self._apply(record)
+
+    async def rebuild_index(self) -> None:
+        """Derive `ready`. The index of keys is left as a job, because no launch needs it."""
+        self.jobs.clear()
+        self.ready = ReadyIndex(self.states, self.jobs, self._append_record)
+        for task in self.unfinished_tasks.values():
+            group = self.ready.get_group(task.entry.shape)
+            group.running_count += task.phase == "running"
+            group.waiting_count += task.phase != "running"
+            if task.phase == "queued":
+                self.ready.requeue_task(task)
+        self.jobs.append(self._index_blocks(list(self.blocks.resident)))
+        await self.finish_jobs()
+        self.index_keys([])
+
+    def index_keys(self, batches: list[KeyBatch]) -> None:
+        for batch in batches:
+            index = self.submission_keys if batch.is_for_submission else self.entry_keys
+            index.unindexed_batches.append(batch)
+        for index in (self.submission_keys, self.entry_keys):
+            if index.unindexed_batches:
+                self.jobs.append(index.index_batches())
+
+    def run_jobs(self) -> None:
+        """Do about `JOB_SLICE_US` of the work that large submissions and their dependencies have left."""
+        _run_slice(self.jobs)
+
+    async def finish_jobs(self) -> None:
+        await self._finish_jobs(self.jobs)
+
+    async def finish_key_index(self, index: KeyIndex) -> None:
+        await self._finish_jobs(deque([index.index_batches()]))
+
+    def replace_blocks(self, parts: list[Block], block: Block) -> None:
+        self.blocks.replace_blocks(parts, block)
+        self.ready.add_block(block)
+        for part in parts:
+            self.ready.remove_block(part)
+
+    async def _finish_jobs(self, jobs: deque[Job]) -> None:
+        _run_slice(jobs)
+        while jobs:
+            await self.source.yield_control()
+            _run_slice(jobs)
+
+    def _append_record(self, record: Record) -> None:
+        self._apply(record)
+        self._unwritten_records.append(record)
+        self.position += 1
+        self._record_position = self.position
 
     def _apply(self, record: Record) -> None:
         match record:
@@ -95,48 +181,47 @@ class TaskQueue:
                 task.attempt -= not record.may_have_started
                 task.unlocated_attempt_count += record.is_counted
                 self._set_phase(task, "cancelled" if task.is_cancel_requested else "queued")
-            case Submitted():
+            case Accepted():
                 self._add_submission(record)
             case Cancelled():
-                self._cancel_tasks(record.id_ranges)
+                self.cancel_admitted(record.id_ranges)
+                self.cancel_pending(record.id_ranges)
+            case Abandoned():
+                self._finish_pending(
+                    record.id_ranges, min(states.ABANDONED + record.dependency_index, states.MAX_CODE)
+                )
+            case Purged():
+                self._purge_tasks(record.id_ranges)
             case SessionOpened():
                 self.sessions[record.node, record.epoch] = record
             case SessionClosed():
                 del self.sessions[record.node, record.epoch]
+            case Submitted():
+                raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
             case _:
                 assert_never(record)
 
-    def get_entry(self, task_id: int) -> Entry:
-        return self.entries[bisect_right(self._first_ids, task_id) - 1]
-
-    def get_state(self, task_id: int) -> TaskState:
-        if (task := self.tasks.get(task_id)) is not None:
-            return _get_public_state(task.phase)
-        return "cancelled" if self.get_entry(task_id).get_pending_range(task_id) is None else "queued"
+    def get_state(self, task_id: int) -> TaskState | None:
+        """Return None for a purged task."""
+        code = self.states.get_code(task_id)
+        if code <= states.ACTIVE:
+            return "running" if code == states.ACTIVE and self.tasks[task_id].phase == "running" else "queued"
+        if code >= states.FAILED:
+            return "failed" if code == states.FAILED else "cancelled"
+        return "succeeded" if code == states.SUCCEEDED else None
 
     def get_next_rank(self, group: TaskGroup) -> Rank | None:
         """Return the lowest rank among the tasks of `group` that are queued and not admitted."""
-        while group.heap:
-            rank, is_entry = group.heap[0]
-            if not is_entry:
-                if self.tasks[rank[2]].phase == "queued":
-                    return rank
-            elif pending := self.get_entry(rank[2]).pending:
-                if pending[0].start == rank[2]:
-                    return rank
-                heapq.heapreplace(group.heap, ((rank[0], rank[1], pending[0].start), True))
-                continue
-            heapq.heappop(group.heap)
-        return None
+        return self.ready.get_next_rank(group, self.unfinished_tasks)
 
     def predict_duration(self, task_id: int) -> tuple[float, bool]:
         """Return the expected seconds, and whether they rest on an estimate or on completed attempts."""
         task = self.tasks.get(task_id)
-        entry = self.get_entry(task_id) if task is None else task.entry
+        entry = self.blocks.get_entry(task_id) if task is None else task.entry
         if entry.spec.estimate_s is not None:
             duration_s, is_reliable = entry.spec.estimate_s, True
         else:
-            model = entry.durations or self._durations
+            model = self.array_durations.get(entry.ids, self.durations)
             duration_s, is_reliable = model.expected_s or 0.0, model.has_completion
         if task is not None and task.history:
             longest_killed_s = max(task.list_killed_durations(), default=0.0)
@@ -144,60 +229,36 @@ class TaskQueue:
                 duration_s, is_reliable = KILLED_DURATION_FACTOR * longest_killed_s, False
         return min(duration_s, entry.spec.time_limit_s or duration_s), is_reliable
 
-    def _add_submission(self, record: Submitted) -> None:
-        entries = []
-        for spec in record.submission.tasks:
-            entry = None if spec.key is None else self.entries_by_key.get(spec.key)
-            if entry is None:
-                ids = range(self.next_id, self.next_id + count_tasks(spec))
-                entry = Entry(spec, record.submission, ids, (ids,), len(ids))
-                self._add_entry(entry)
-            entries.append(entry)
-        self.submissions[record.submission.key] = (record.digest, entries)
+    def _add_submission(self, record: Accepted) -> None:
+        receipt_ids, item = record.receipt.get_ids(), create_item(record.receipt.key, 0)
+        key_batches = [KeyBatch(True, len(self.receipts), item, receipt_ids.start, receipt_ids.stop)]
+        self.receipts.tail.append(record.receipt)
+        blocks = []
+        for packed, items in record.blocks:
+            ids = range(self.next_id, self.next_id + packed.task_count)
+            self.next_id = ids.stop
+            self.counts["queued"] += len(ids)
+            blocks.append(Block(ids, packed))
+            self.blocks.add_block(blocks[-1])
+            if items:
+                key_batches.append(KeyBatch(False, ids.start, items, ids.start, ids.stop))
+        self.key_batches.tail += key_batches
+        if blocks:
+            self.ready.add_block(blocks[0])  # So the tasks of a small submission can be admitted at once.
+            self.jobs.append(self._index_blocks(blocks[1:]))
+        self.index_keys(key_batches)
 
-    def _add_entry(self, entry: Entry) -> None:
-        self.next_id = entry.ids.stop
-        self.entries.append(entry)
-        self._first_ids.append(entry.ids.start)
-        self.counts["queued"] += len(entry.ids)
-        if entry.spec.key is not None:
-            self.entries_by_key[entry.spec.key] = entry
-        entry.blocking_count = 1  # Keeps the entry out of its group until every dependency is counted.
-        for dependency in entry.spec.after:
-            if isinstance(dependency, int):
-                target, state = self.get_entry(dependency), self.get_state(dependency)
-            else:
-                target = self.entries_by_key[dependency]
-                state = (
-                    "failed" if target.has_failure else "queued" if target.unfinished_count else "succeeded"
-                )
-            if state in ("failed", "cancelled"):
-                entry.failed_dependency = dependency
-                self._cancel_pending(entry, entry.ids)
-                return
-            if state != "succeeded":
-                entry.blocking_count += 1
-                target.dependents = target.dependents or {}
-                target.dependents.setdefault(dependency, []).append(entry)
-        self._unblock_entry(entry)
-
-    def _unblock_entry(self, entry: Entry) -> None:
-        entry.blocking_count -= 1
-        if entry.blocking_count == 0 and entry.pending:
-            shape = compute_shape(entry.spec)
-            if shape not in self.groups:
-                self.groups[shape] = TaskGroup(shape)
-            group = self.groups[shape]
-            group.waiting_count += entry.unfinished_count
-            heapq.heappush(group.heap, ((-entry.spec.priority, 1, entry.pending[0].start), True))
+    def _index_blocks(self, blocks: list[Block]) -> Job:
+        for block in blocks:
+            if self.blocks.list_resident(block.ids) == [block]:  # A snapshot may have merged or evicted it.
+                yield self.ready.add_block(block)
 
     def _admit_task(self, task_id: int) -> None:
         task = self.tasks.get(task_id)
         if task is None:
-            entry = self.get_entry(task_id)
-            remainder = entry.pending[0][1:]  # Pending ids are admitted in ascending order.
-            entry.pending = (remainder, *entry.pending[1:]) if remainder else entry.pending[1:]
-            task = self.tasks[task_id] = self.unfinished_tasks[task_id] = TaskStatus(task_id, entry)
+            task = TaskStatus(task_id, self.blocks.get_entry(task_id))
+            self.tasks[task_id] = self.unfinished_tasks[task_id] = task
+            self.states.set_code(task_id, states.ACTIVE)
         task.attempt += 1
         task.phase = "admitted"
 
@@ -225,14 +286,15 @@ class TaskQueue:
         if entry.spec.estimate_s is not None or not (is_completion or outcome.kind == "reclaimed"):
             return
         # A short killed attempt says less about an array than the rest of the queue does.
-        is_informative = is_completion or outcome.duration_s > (self._durations.expected_s or 0.0)
-        if entry.durations is None and len(entry.ids) > 1 and is_informative:
-            entry.durations = DurationModel()
-        for model in filter(None, (self._durations, entry.durations)):
+        is_informative = is_completion or outcome.duration_s > (self.durations.expected_s or 0.0)
+        array_model = self.array_durations.get(entry.ids)
+        if array_model is None and len(entry.ids) > 1 and is_informative:
+            array_model = self.array_durations[entry.ids] = DurationModel()
+        for model in filter(None, (self.durations, array_model)):
             (model.record_completion if is_completion else model.record_kill)(outcome.duration_s)
 
     def _set_phase(self, task: TaskStatus, phase: Phase) -> None:
-        group = self.groups[compute_shape(task.entry.spec)]
+        group = self.ready.get_group(task.entry.shape)
         old_state, new_state = _get_public_state(task.phase), _get_public_state(phase)
         task.phase = phase
         self.counts[old_state] -= 1
@@ -243,27 +305,20 @@ class TaskQueue:
             return
         task.placement = None
         if phase == "queued":
-            heapq.heappush(group.heap, (task.get_rank(), False))
+            self.ready.requeue_task(task)
             return
-        self._discard_if_empty(group)
+        self.ready.discard_if_empty(group)
         del self.unfinished_tasks[task.id]
-        self.finished_ids.append(range(task.id, task.id + 1) if phase == "cancelled" else task.id)
-        entry = task.entry
-        entry.unfinished_count -= 1
-        if phase != "succeeded":
-            self._cancel_dependents(entry, range(task.id, task.id + 1))
-        elif entry.dependents:
-            dependents = entry.dependents.pop(task.id, [])
-            if entry.unfinished_count == 0 and entry.spec.key is not None:
-                dependents += entry.dependents.pop(entry.spec.key, [])
-            for dependent in dependents:
-                self._unblock_entry(dependent)
+        self.unsaved_tasks.append(task)
+        self.states.set_code(task.id, _FINISHED_CODES[phase])
+        self.finished_ids.tail.append((task.id, task.id) if phase == "cancelled" else task.id)
+        if phase == "succeeded":
+            self.ready.record_success(task)
+        else:
+            self.ready.record_failure(range(task.id, task.id + 1))
 
-    def _discard_if_empty(self, group: TaskGroup) -> None:
-        if group.waiting_count == group.running_count == 0:
-            del self.groups[group.shape]
-
-    def _cancel_tasks(self, id_ranges: list[tuple[int, int]]) -> None:
+    def cancel_admitted(self, id_ranges: list[IdRange]) -> None:
+        """The first half of a `Cancelled` record."""
         first_ids = [first for first, _ in id_ranges]
         for task in list(self.unfinished_tasks.values()):
             index = bisect_right(first_ids, task.id) - 1
@@ -271,48 +326,45 @@ class TaskQueue:
                 task.is_cancel_requested = True
                 if task.phase == "queued":
                     self._set_phase(task, "cancelled")
+
+    def cancel_pending(self, id_ranges: list[IdRange]) -> None:
+        """The second half of a `Cancelled` record."""
+        blocks = self.blocks.list_resident(range(id_ranges[0][0], id_ranges[-1][1] + 1))
+        counts = self.ready.count_ready_tasks(blocks)
+        self._finish_pending(id_ranges, states.CANCELLED)
+        self.ready.recount_ready_tasks(counts)
+
+    def _finish_pending(self, id_ranges: list[IdRange], code: int) -> None:
         for first, last in id_ranges:
-            start, stop = bisect_right(self._first_ids, first) - 1, bisect_right(self._first_ids, last)
-            for entry in self.entries[start:stop]:
-                for ids in self._cancel_pending(entry, range(first, last + 1)):
-                    self._cancel_dependents(entry, ids)
+            for ids in self.states.list_runs(range(first, last + 1), states.IS_PENDING):
+                self.states.fill_range(ids, code)
+                self.finished_ids.tail.append((ids.start, ids[-1]))
+                self.counts["queued"] -= len(ids)
+                self.counts["cancelled"] += len(ids)
+                self.ready.record_failure(ids)
 
-    def _cancel_pending(self, entry: Entry, selection: range) -> list[range]:
-        """Cancel the pending tasks of `entry` that are in `selection`, and return their ids."""
-        kept, cancelled = [], []
-        for ids in entry.pending:
-            if selection.start <= ids.start and ids.stop <= selection.stop:
-                cancelled.append(ids)
-                continue
-            kept.append(range(ids.start, min(ids.stop, selection.start)))
-            cancelled.append(range(max(ids.start, selection.start), min(ids.stop, selection.stop)))
-            kept.append(range(max(ids.start, selection.stop), ids.stop))
-        if task_count := sum(map(len, cancelled)):
-            entry.pending = tuple(filter(None, kept))
-            self.finished_ids += filter(None, cancelled)
-            entry.unfinished_count -= task_count
-            entry.has_failure = True
-            self.counts["queued"] -= task_count
-            self.counts["cancelled"] += task_count
-            if entry.blocking_count == 0:
-                group = self.groups[compute_shape(entry.spec)]
-                group.waiting_count -= task_count
-                self._discard_if_empty(group)
-        return list(filter(None, cancelled))
+    def _purge_tasks(self, id_ranges: list[IdRange]) -> None:
+        self.is_cleanup_requested = True
+        for first, last in id_ranges:
+            for state, mask in _FINISHED_MASKS.items():
+                self.counts[state] -= self.states.count_ids(range(first, last + 1), mask)
+            self.states.translate_range(range(first, last + 1), _PURGE_TABLE)
 
-    def _cancel_dependents(self, entry: Entry, failed_ids: range) -> None:
-        """Cancel everything that depends, directly or not, on tasks that will never succeed."""
-        entry.has_failure = True
-        stack = [(entry, failed_ids)]
-        while stack:
-            entry, failed_ids = stack.pop()
-            waiting = entry.dependents or {}
-            for dependency in [key for key in waiting if isinstance(key, str) or key in failed_ids]:
-                for dependent in waiting.pop(dependency):
-                    for ids in self._cancel_pending(dependent, dependent.ids):
-                        dependent.failed_dependency = dependency
-                        stack.append((dependent, ids))
+
+def _run_slice(jobs: deque[Job]) -> None:
+    budget_us = JOB_SLICE_US
+    while jobs:
+        job = jobs.popleft()
+        for cost_us in job:
+            budget_us -= cost_us
+            if budget_us <= 0:
+                jobs.appendleft(job)
+                return
 
 
 def _get_public_state(phase: Phase) -> TaskState:
     return "queued" if phase == "admitted" else phase
+
+
+def _get_finished_ids(item: int | IdRange) -> range:
+    return range(item, item + 1) if isinstance(item, int) else range(item[0], item[1] + 1)

@@ -5,10 +5,12 @@ A change to a record or to its meaning needs a new `LOG_FORMAT_VERSION`.
 
 from msgspec import Struct
 
+from nodelease.pilot.blocks import PackedBlock
+from nodelease.pilot.entries import IdRange
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.tasks import Submission
 
-LOG_FORMAT_VERSION = 1
+LOG_FORMAT_VERSION = 2
 
 
 class BaseRecord(Struct, array_like=True, frozen=True):
@@ -16,6 +18,8 @@ class BaseRecord(Struct, array_like=True, frozen=True):
 
 
 class Submitted(BaseRecord, frozen=True, tag=1):
+    """Only in format version 1, in which it has the role of `Accepted`."""
+
     submission: Submission
     digest: bytes
 
@@ -47,7 +51,7 @@ class Ended(BaseRecord, frozen=True, tag=5):
 
 
 class Cancelled(BaseRecord, frozen=True, tag=6):
-    id_ranges: list[tuple[int, int]]  # Sorted, disjoint and inclusive.
+    id_ranges: list[IdRange]  # Sorted, disjoint and inclusive.
 
 
 class SessionOpened(BaseRecord, frozen=True, tag=7):
@@ -67,4 +71,46 @@ class SessionClosed(BaseRecord, frozen=True, tag=8):
     epoch: int
 
 
-Record = Submitted | Admitted | Placed | Withdrawn | Ended | Cancelled | SessionOpened | SessionClosed
+class StoredReceipt(Struct, array_like=True, frozen=True, gc=False):
+    key: str
+    digest: bytes
+    runs: list[tuple[int, int, int]]  # (first id, tasks in each entry, entry count), in the entries' order.
+
+    def get_ids(self) -> range:
+        """Return the smallest range that contains the submission's tasks."""
+        return range(min(self.runs)[0], max(first + size * count for first, size, count in self.runs))
+
+
+class Accepted(BaseRecord, frozen=True, tag=9):
+    """A submission. The blocks take the next ids, and omit the entries whose keys were known."""
+
+    receipt: StoredReceipt
+    blocks: list[tuple[PackedBlock, bytes]]  # With the `KeyBatch.items` of each.
+
+
+class Abandoned(BaseRecord, frozen=True, tag=10):
+    """Cancels the pending tasks in `id_ranges`, because `after[dependency_index]` will never succeed."""
+
+    id_ranges: list[IdRange]
+    dependency_index: int
+
+
+class Purged(BaseRecord, frozen=True, tag=11):
+    """Deletes the finished tasks in `id_ranges`. Only whether each succeeded remains."""
+
+    id_ranges: list[IdRange]
+
+
+Record = (
+    Submitted
+    | Admitted
+    | Placed
+    | Withdrawn
+    | Ended
+    | Cancelled
+    | SessionOpened
+    | SessionClosed
+    | Accepted
+    | Abandoned
+    | Purged
+)

@@ -2,14 +2,13 @@
 
 import asyncio
 import contextlib
-import gc
 import itertools
 import logging
-from collections.abc import Callable, Iterator
-from typing import Literal, TypeVar
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import Literal
 
 from nodelease.config import SiteConfig
-from nodelease.pilot import submissions, views
+from nodelease.pilot import selections, submissions, views
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
@@ -17,6 +16,8 @@ from nodelease.pilot.log import QueueLog
 from nodelease.pilot.output import read_output
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.storage import SiteStorage, retry_call
+from nodelease.pilot.validation import validate_submission
 from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
@@ -32,9 +33,7 @@ from nodelease.transport.tls import Identity, create_context
 RESPONSE_TIMEOUT_S = 10.0  # For the commit or the agent that a client's call waits for.
 RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
 CLIENT_IDLE_S = 60.0
-MAX_INLINE_ENTRIES = 1_000
 
-ValueT = TypeVar("ValueT")
 _logger = logging.getLogger(__name__)
 
 
@@ -47,9 +46,7 @@ class PilotService:
         self._incarnation = incarnation
         self._store_client = store_client
         self._core = PilotCore(incarnation, config.timeouts, config.policy)
-        self.workers = WorkerService(
-            self._core, incarnation, self._wait_until, lambda: self.run_query(lambda _: None)
-        )
+        self.workers = WorkerService(self._core, incarnation, self._wait_until, self.summarize_tasks)
         self._context = create_context(config.tls_directory, identity, is_server=False)
         self._task_group = asyncio.TaskGroup()
         self._agents = AgentLinks(
@@ -58,7 +55,7 @@ class PilotService:
         self._leader: LeaderLink | None = None
         self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
         self._is_advance_scheduled = False
-        self._large_submission_lock = asyncio.Lock()
+        self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
         self._call_count = 0
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -99,56 +96,56 @@ class PilotService:
         self._get_dispatcher()
         return self._get_allocation().user
 
-    async def run_query(self, query: Callable[[Dispatcher], ValueT]) -> ValueT:
-        """Return the value of `query`, or raise its error, once a commit proves what it has seen."""
+    @contextlib.asynccontextmanager
+    async def read_queue(self) -> AsyncIterator[Dispatcher]:
+        """Leave the block, also with its error, only once a commit proves what it has seen."""
         dispatcher = self._get_dispatcher()
         try:
-            return query(dispatcher)
+            yield dispatcher
         finally:
             await self._wait_for_commit(dispatcher.queue)
 
+    async def summarize_tasks(self) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            return views.summarize_tasks(dispatcher)
+
     async def submit_tasks(self, submission: Submission) -> Receipt:
-        # Large submissions take turns and are validated in a thread, so that the lease is renewed meanwhile.
-        is_large = len(submission.tasks) > MAX_INLINE_ENTRIES
-        async with self._large_submission_lock if is_large else contextlib.nullcontext():
-            if is_large:
-                validated = await asyncio.to_thread(submissions.validate_submission, submission)
-            else:
-                validated = submissions.validate_submission(submission)
-            usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
-            return await self.run_query(
-                lambda dispatcher: submissions.submit_tasks(dispatcher.queue, validated, usage_fraction)
-            )
+        validated = await validate_submission(submission, self._get_dispatcher().queue.source)
+        conditions = await self._read_conditions()
+        lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
+        async with self.read_queue() as dispatcher, lock:
+            return await submissions.submit_tasks(dispatcher.queue, validated, conditions)
 
     async def resubmit_tasks(self, request: Resubmission) -> Receipt:
-        usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
-        return await self.run_query(
-            lambda dispatcher: submissions.resubmit_tasks(dispatcher.queue, request, usage_fraction)
-        )
+        conditions = await self._read_conditions()
+        async with self.read_queue() as dispatcher, self._reference_lock:
+            return await submissions.resubmit_tasks(dispatcher.queue, request, conditions)
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
-        dispatcher = self._get_dispatcher()
-        records = await self.run_query(lambda _: submissions.plan_cancellation(dispatcher.queue, selection))
-        for record in records:
-            dispatcher.cancel_tasks(record)
-            await asyncio.sleep(0)
-        return await self.run_query(views.summarize_tasks)
+        async with self.read_queue() as dispatcher:
+            for record in selections.plan_cancellation(dispatcher.queue, selection):
+                dispatcher.cancel_tasks(record)
+                await dispatcher.queue.source.yield_control()
+            await dispatcher.queue.finish_jobs()  # They cancel the dependents.
+            return views.summarize_tasks(dispatcher)
 
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._get_dispatcher().queue.counts
         await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
-        return await self.run_query(views.summarize_tasks)
+        return await self.summarize_tasks()
 
     async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
         finished_ids = self._get_dispatcher().queue.finished_ids
         await self._wait_until(lambda: len(finished_ids) != cursor, timeout_s)
-        return await self.run_query(lambda dispatcher: views.list_results(dispatcher.queue, cursor))
+        async with self.read_queue() as dispatcher:
+            return await views.list_results(dispatcher.queue, cursor)
 
     async def read_logs(
         self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int
     ) -> bytes:
         """Return a chunk of the output of `attempt`, which defaults to the latest."""
-        task = await self.run_query(lambda dispatcher: views.get_task_status(dispatcher.queue, task_id))
+        async with self.read_queue() as dispatcher:
+            task = await views.load_status(dispatcher.queue, task_id)
         if (placement := task.placement) is not None and attempt in (None, task.attempt):
             attempt_id = AttemptId(task_id, task.attempt)
             data = await self._read_running_output(placement[0], attempt_id, stream, offset)
@@ -156,7 +153,8 @@ class PilotService:
                 return data
             if not await self._wait_until(lambda: task.placement is not placement, RECOVERY_WAIT_S):
                 return b""
-        history = await self.run_query(lambda _: task.history)
+        async with self.read_queue():
+            history = task.history
         outcomes = [r.outcome for r in history if attempt in (None, r.outcome.attempt_id.attempt)]
         if not outcomes:
             if attempt is None:
@@ -165,6 +163,9 @@ class PilotService:
             raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
         return await read_output(output, offset, self._config.output_directory)
+
+    async def _read_conditions(self) -> submissions.Conditions:
+        return submissions.Conditions(await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S))
 
     async def _wait_for_commit(self, queue: TaskQueue) -> None:
         position = self._core.request_commit(queue)
@@ -246,39 +247,33 @@ class PilotService:
                 self._agents.connect(effect.node, effect.address)
         self._advanced.set()
         self._advanced.clear()
+        if self._core.dispatcher is not None and self._core.dispatcher.queue.jobs:
+            self._schedule_advance()
 
     async def _write_log(self) -> None:
         """Recover the queue, then commit its records in batches, one at a time."""
         await self._wait_until(lambda: self._core.negotiator.allocation is not None)
-        log, queue = await self._recover_queue(self._get_allocation().queue_id)
-        publisher = Publisher(log, queue, self._get_allocation().user)
+        queue_id, archive_directory = self._get_allocation().queue_id, self._config.archive_directory
+        storage = await SiteStorage.open(self._store_client, queue_id, self._incarnation, archive_directory)
+        log = QueueLog(storage, queue_id)
+        queue = await retry_call(log.recover_queue)
+        publisher = Publisher(log, storage, queue, self._get_allocation().user)
         await publisher.recover()
-        pool_spec = await read_pool_spec(log)
+        pool_spec = await read_pool_spec(storage)
         dispatcher = self._core.adopt_queue(queue, self._get_allocation(), read_clock_s(), pool_spec)
-        self._task_group.create_task(self.workers.store_specs(log))
+        self._task_group.create_task(self.workers.store_specs(storage))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
-        self._task_group.create_task(self._seal_segments(log))
+        self._task_group.create_task(self._save_snapshots(log, queue))
         while True:
             self._advance()
             await self._wait_until(lambda: self._core.is_commit_due(dispatcher))
             records, position = self._core.start_commit(queue)
+            log.capture_if_due(queue)
             await publisher.write_batch(records)
             dispatcher.handle_commit(position)
 
-    async def _seal_segments(self, log: QueueLog) -> None:
+    async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
         while True:
-            await log.seal_segment()
-
-    async def _recover_queue(self, queue_id: str) -> tuple[QueueLog, TaskQueue]:
-        log = await QueueLog.open(
-            self._store_client, queue_id, self._incarnation, self._config.archive_directory
-        )
-        queue = TaskQueue()
-        gc.disable()  # Replay creates no cycles to free, and each collection would scan all that is replayed.
-        try:
-            async for records in log.read_batches():
-                await asyncio.to_thread(queue.replay, records)  # The lease is renewed meanwhile.
-        finally:
-            gc.freeze()
-            gc.enable()
-        return log, queue
+            await self._wait_until(lambda: log.has_capture)
+            await log.save_snapshot()
+            queue.append_barrier()  # The next snapshot may be due already.

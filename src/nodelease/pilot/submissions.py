@@ -1,91 +1,78 @@
-"""Validation and idempotency of the requests that change a queue."""
+"""Acceptance of submissions: idempotency keys, dependencies and the queue's limits."""
 
-import hashlib
-from bisect import bisect_right
-from collections import defaultdict
-from itertools import pairwise
+from collections.abc import Sequence
+from itertools import accumulate, groupby
 from typing import NamedTuple
 
 import msgspec
+from msgspec import Raw
 
-from nodelease.pilot.entries import (
-    Entry,
-    Shape,
-    compute_shape,
-    count_tasks,
-    create_command,
-    list_index_ranges,
-)
+from nodelease.pilot import states
+from nodelease.pilot.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
+from nodelease.pilot.entries import Entry, IdRange, Shape, create_command
+from nodelease.pilot.keys import KeyIndex, create_item
+from nodelease.pilot.pages import NoPages, run_synchronously
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Cancelled, Submitted
-from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
+from nodelease.pilot.records import Accepted, StoredReceipt
+from nodelease.pilot.session import Capacity
+from nodelease.pilot.validation import Chunk, ValidatedSubmission, require_few_shapes, validate_submission
+from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.quota import require_store_space
-from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSelection, TaskSpec
+from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSpec
 
-MAX_SUBMISSION_TASKS = 100_000_000
-MAX_SUBMISSION_ENTRIES = 1_000_000  # Applying them must take well below `pilot_lease_s`.
-MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
-CANCELLATION_ENTRY_COUNT = 5_000  # For one record.
-MAX_ARRAY_RANGES = 10_000
-MAX_KEY_LENGTH = 1024
-MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
-MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
+MAX_UNFINISHED_TASKS = 1_000_000_000
+MAX_RESIDENT_BYTES = 2 * 2**30  # Of the compressed blocks that have an unfinished task.
+ENTRIES_PER_STEP = 20_000  # Of a receipt.
 
 
-class ValidatedSubmission(NamedTuple):
-    record: Submitted
-    shapes: set[Shape]
+class Conditions(NamedTuple):
+    """What decides, apart from the queue, whether a new submission is refused."""
+
+    store_usage_fraction: float = 0.0
+    capacities: Sequence[Capacity] = ()  # Of the cluster's largest nodes. Empty if none is known.
 
 
-def validate_submission(submission: Submission) -> ValidatedSubmission:
-    """Check what does not depend on a queue. It may run in another thread."""
-    _validate_key("key", submission.key)
-    if not submission.tasks:
-        raise InvalidInputError("tasks=[] is empty; submit at least one task")
-    if (entry_count := len(submission.tasks)) > MAX_SUBMISSION_ENTRIES:
-        raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
-    if not submission.working_directory.startswith("/"):
-        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
-    shared_length = _validate_context("", submission.working_directory, submission.environment)
-    for index, spec in enumerate(submission.tasks):
-        _validate_spec(f"tasks[{index}].", spec, shared_length)
-    if (task_count := sum(map(count_tasks, submission.tasks))) > MAX_SUBMISSION_TASKS:
-        raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
-    digest = hashlib.sha256(msgspec.msgpack.encode(submission, order="deterministic")).digest()
-    return ValidatedSubmission(Submitted(submission, digest), set(map(compute_shape, submission.tasks)))
+async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
+    """Append a submission unless it is a repeat. The receipt is valid once `queue.position` is committed.
+
+    Calls whose submission `has_references` must not overlap.
+    """
+    is_duplicate = True
+    if (stored := await _find_receipt(queue, validated.key)) is None:
+        _check_limits(queue, validated, conditions)
+        plan = await plan_submission(queue, validated)
+        if (stored := await _find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
+            record = plan.create_record()
+            queue.append(record)
+            stored, is_duplicate = record.receipt, not record.blocks
+            if len(record.blocks) > 1:
+                await queue.finish_jobs()
+    if stored.digest != validated.digest:
+        raise ConflictError(f"key={validated.key!r} was already submitted with other content")
+    return await _expand_receipt(queue, stored, is_duplicate=is_duplicate)
 
 
-def submit_tasks(
-    queue: TaskQueue, validated: ValidatedSubmission, store_usage_fraction: float = 0.0
-) -> Receipt:
-    """Append a submission unless it is a repeat. The receipt is valid once `queue.position` is committed."""
-    submission, digest = validated.record.submission, validated.record.digest
-    first_new_id = queue.next_id
-    if submission.key not in queue.submissions:
-        _validate_references(queue, submission)
-        if (shape_count := len(validated.shapes.union(queue.groups))) > MAX_SHAPE_COUNT:
-            raise RefusedError(
-                f"unfinished tasks would have {shape_count} combinations of slots, memory_mb, gpus and "
-                f"estimate_s, above {MAX_SHAPE_COUNT=}; round memory_mb to fewer distinct values"
-            )
-        require_store_space(store_usage_fraction)
-        queue.append(validated.record)
-    stored_digest, entries = queue.submissions[submission.key]
-    if stored_digest != digest:
-        raise ConflictError(f"key={submission.key!r} was already submitted with other content")
-    return _create_receipt(entries, is_duplicate=queue.next_id == first_new_id)
+def append_tasks(queue: TaskQueue, submission: Submission) -> None:
+    """Append the pilot's own `submission` at once. Its key is new, and no entry has `key` or `after`."""
+    plan = SubmissionPlan(queue, run_synchronously(validate_submission(submission, NoPages())))
+    for chunk in plan.validated.chunks:
+        run_synchronously(plan.add_chunk(chunk))
+    queue.append(plan.create_record())
+    while len(plan.validated.chunks) > 1 and queue.jobs:  # The caller may admit any of the tasks.
+        queue.run_jobs()
 
 
-def resubmit_tasks(queue: TaskQueue, request: Resubmission, store_usage_fraction: float) -> Receipt:
-    if request.key in queue.submissions:
-        return _create_receipt(queue.submissions[request.key][1], is_duplicate=True)
+async def resubmit_tasks(queue: TaskQueue, request: Resubmission, conditions: Conditions) -> Receipt:
+    """It counts as a call of `submit_tasks` with references."""
+    if (stored := await _find_receipt(queue, request.key)) is not None:
+        return await _expand_receipt(queue, stored, is_duplicate=True)
     specs = []
     for task_id in dict.fromkeys(request.task_ids):
-        if not 1 <= task_id < queue.next_id or queue.get_state(task_id) != "failed":
+        is_failed = 1 <= task_id < queue.next_id and queue.get_state(task_id) == "failed"
+        if not is_failed or (entry := await queue.blocks.load_entry(task_id)) is None:
             raise InvalidInputError(f"task_ids contains {task_id}, which is not the id of a failed task")
-        if (key := f"resubmission-of-{task_id}") in queue.entries_by_key:
+        if await _find_entry(queue, key := f"resubmission-of-{task_id}"):
             continue
-        entry = queue.get_entry(task_id)
         command, index = create_command(entry.spec, entry.submission), entry.get_array_index(task_id)
         spec = msgspec.structs.replace(
             entry.spec,
@@ -96,117 +83,175 @@ def resubmit_tasks(queue: TaskQueue, request: Resubmission, store_usage_fraction
             environment=command.environment,
         )
         specs.append(spec)
+        await queue.source.yield_control()
     if not specs:
-        return _create_receipt([], is_duplicate=False)
-    return submit_tasks(
-        queue, validate_submission(Submission(key=request.key, tasks=specs)), store_usage_fraction
-    )
+        return Receipt(0, [], is_duplicate=False)
+    validated = await validate_submission(Submission(key=request.key, tasks=specs), queue.source)
+    return await submit_tasks(queue, validated, conditions)
 
 
-def _create_receipt(entries: list[Entry], *, is_duplicate: bool) -> Receipt:
-    id_ranges = [(entry.ids[0], entry.ids[-1]) for entry in entries]
-    return Receipt(sum(len(entry.ids) for entry in entries), id_ranges, is_duplicate)
+async def plan_submission(queue: TaskQueue, validated: ValidatedSubmission) -> "SubmissionPlan":
+    plan = SubmissionPlan(queue, validated)
+    for chunk in validated.chunks:
+        await plan.add_chunk(chunk)
+        await queue.source.yield_control()
+    return plan
 
 
-def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:
-    """Return records that are each quick to apply, highest ids first so that no freed slot starts one.
+class SubmissionPlan:
+    """New tasks are offsets until `create_record`, because other submissions take ids meanwhile."""
 
-    Ids in a range that no task has are ignored, unless the range has no task.
-    """
-    last_id = queue.next_id - 1
-    id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []
-    merged_ranges: list[tuple[int, int]] = []
-    for first, last in sorted(id_ranges):
-        if first > last:
-            raise InvalidInputError(f"id_ranges contains {first}-{last}, whose first id exceeds its last")
-        if first > last_id or last < 1:
-            raise NotFoundError(f"id_ranges contains {first}-{last}, but the highest task id is {last_id}")
-        first, last = max(first, 1), min(last, last_id)
-        if merged_ranges and first <= merged_ranges[-1][1] + 1:
-            first, previous_last = merged_ranges.pop()
-            last = max(last, previous_last)
-        merged_ranges.append((first, last))
-    ranges_by_record: dict[int, list[tuple[int, int]]] = defaultdict(list)
-    start_ids = [entry.ids.start for entry in queue.entries[::CANCELLATION_ENTRY_COUNT]] + [queue.next_id]
-    for first, last in merged_ranges:
-        for index in range(bisect_right(start_ids, first) - 1, bisect_right(start_ids, last)):
-            ranges_by_record[index].append(
-                (max(first, start_ids[index]), min(last, start_ids[index + 1] - 1))
-            )
-    return [Cancelled(id_ranges) for id_ranges in reversed(ranges_by_record.values())]
+    def __init__(self, queue: TaskQueue, validated: ValidatedSubmission) -> None:
+        self.validated = validated
+        self._queue = queue
+        self._blocks: list[tuple[PackedBlock, bytes]] = []
+        self._runs: list[tuple[int, int, int, bool]] = []  # Those of the receipt, and whether each is new.
+        self._new_keys: dict[str, tuple[int, int, bytes]] = {}  # (first offset, last offset, encoded spec)
+        self._entry_count = self._task_count = 0
 
+    async def add_chunk(self, chunk: Chunk) -> None:
+        if chunk.packed is not None:
+            self._blocks.append((chunk.packed, b""))
+            for size, members in groupby(chunk.sizes):
+                self._add_new_entries(size, len(list(members)))
+            return
+        entries, items, block_offset = [], [], self._task_count
+        for stop, length, size in zip(accumulate(chunk.lengths), chunk.lengths, chunk.sizes, strict=True):
+            encoded = chunk.encoded_specs[stop - length : stop]
+            spec = SPEC_DECODER.decode(encoded)
+            dependencies = [await self._resolve_dependency(item, block_offset) for item in spec.after]
+            if spec.key is not None:
+                if await self._add_known_entry(spec.key, spec, encoded):
+                    continue
+                self._new_keys[spec.key] = (self._task_count, self._task_count + size - 1, encoded)
+                items.append(create_item(spec.key, self._task_count - block_offset))
+            entries.append(NewEntry(spec, Raw(encoded), self.validated.context, tuple(dependencies)))
+            self._add_new_entries(size, 1)
+        if entries:
+            self._blocks.append((pack_block(entries), b"".join(items)))
 
-def _validate_references(queue: TaskQueue, submission: Submission) -> None:
-    new_specs: dict[str, TaskSpec] = {}
-    for index, spec in enumerate(submission.tasks):
-        prefix = f"tasks[{index}]."
-        for dependency in spec.after:
-            if isinstance(dependency, int) and not 1 <= dependency < queue.next_id:
-                raise InvalidInputError(f"{prefix}after contains {dependency}, which is not a task's id")
-            if isinstance(dependency, str) and not (
-                dependency in new_specs or dependency in queue.entries_by_key
-            ):
-                raise InvalidInputError(
-                    f"{prefix}after contains {dependency!r}, which is not the key of an earlier entry"
-                )
-        if spec.key is None:
-            continue
-        entry = queue.entries_by_key.get(spec.key)
-        if new_specs.setdefault(spec.key, spec) != spec or (
-            entry is not None
-            and (entry.spec, create_command(spec, entry.submission))
-            != (spec, create_command(spec, submission))
-        ):
-            raise ConflictError(f"{prefix}key={spec.key!r} was already submitted with other content")
+    def create_record(self) -> Accepted:
+        """The caller appends it before its next `await`."""
+        next_id = self._queue.next_id
+        runs = [(first + next_id * is_new, size, count) for first, size, count, is_new in self._runs]
+        return Accepted(StoredReceipt(self.validated.key, self.validated.digest, runs), self._blocks)
 
-
-def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
-    if not spec.command or not spec.command[0]:
-        raise InvalidInputError(f"{prefix}command={list(spec.command)} names no program")
-    arguments = "".join(spec.command)
-    if "\0" in arguments:
-        raise InvalidInputError(f"{prefix}command={list(spec.command)} contains a NUL character")
-    length = (
-        len(arguments) + shared_length + _validate_context(prefix, spec.working_directory, spec.environment)
-    )
-    if length > MAX_COMMAND_LENGTH:
-        raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
-    if (byte_count := len(spec.worker_request or b"")) > MAX_WORKER_REQUEST_BYTES:
-        raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
-    if spec.key is not None:
-        _validate_key(f"{prefix}key", spec.key)
-    if spec.array:
-        _validate_array(f"{prefix}array", spec)
-
-
-def _validate_array(parameter: str, spec: TaskSpec) -> None:
-    if len(spec.array) > MAX_ARRAY_RANGES:
-        raise RefusedError(f"{parameter} has {len(spec.array)} ranges, above {MAX_ARRAY_RANGES=}")
-    for first, last, step in spec.array:
-        if first > last or step < 1:
-            raise InvalidInputError(
-                f"{parameter} contains ({first=}, {last=}, {step=}); expected first <= last and step >= 1"
-            )
-    for earlier, later in pairwise(sorted(list_index_ranges(spec), key=lambda indexes: indexes.start)):
-        if later.start in earlier:
-            raise InvalidInputError(f"{parameter} contains the index {later.start} twice")
-
-
-def _validate_context(prefix: str, working_directory: str | None, environment: dict[str, str]) -> int:
-    """Return the length of `environment` in characters."""
-    if working_directory is not None and "\0" in working_directory:
-        raise InvalidInputError(f"{prefix}{working_directory=} contains a NUL character")
-    for name, value in environment.items():
-        if not name or "=" in name or "\0" in name or "\0" in value:
-            raise InvalidInputError(
-                f"{prefix}environment has the invalid variable {name!r}; a name is not empty and has no '=', "
-                "and neither a name nor a value has a NUL character"
-            )
-    return sum(len(name) + len(value) for name, value in environment.items())
-
-
-def _validate_key(parameter: str, key: str) -> None:
-    if not 1 <= len(key) <= MAX_KEY_LENGTH:
+    async def _resolve_dependency(self, dependency: int | str, block_offset: int) -> StoredDependency:
+        if isinstance(dependency, int):
+            if 1 <= dependency < self._queue.next_id:
+                return (dependency, dependency, False)
+            problem = "a task's id"
+        elif (new := self._new_keys.get(dependency)) is not None:
+            return (new[0] - block_offset, new[1] - block_offset, True)
+        elif entry := await _find_entry(self._queue, dependency):
+            return (entry.ids.start, entry.ids[-1], False)
+        else:
+            problem = "the key of an earlier entry"
         raise InvalidInputError(
-            f"{parameter}={key[:64]!r} has {len(key)} characters; use 1 to {MAX_KEY_LENGTH}"
+            f"tasks[{self._entry_count}].after contains {dependency!r}, which is not {problem}"
         )
+
+    async def _add_known_entry(self, key: str, spec: TaskSpec, encoded: bytes) -> bool:
+        """Add the entry that already has `key` to the receipt, and return whether there is one."""
+        if (new := self._new_keys.get(key)) is not None:
+            is_same, ids = new[2] == encoded, range(new[0], new[1] + 1)
+        elif entry := await _find_entry(self._queue, key):
+            commands = (
+                create_command(spec, context) for context in (entry.submission, self.validated.context)
+            )
+            is_same, ids = entry.spec == spec and next(commands) == next(commands), entry.ids
+        else:
+            return False
+        if not is_same:
+            raise ConflictError(f"tasks[{self._entry_count}].{key=} was already submitted with other content")
+        self._add_run(ids.start, len(ids), 1, is_new=new is not None)
+        return True
+
+    def _add_new_entries(self, size: int, count: int) -> None:
+        self._add_run(self._task_count, size, count, is_new=True)
+        self._task_count += size * count
+
+    def _add_run(self, first: int, size: int, count: int, *, is_new: bool) -> None:
+        self._entry_count += count
+        if self._runs:
+            last_first, last_size, last_count, was_new = self._runs[-1]
+            if (last_first + last_size * last_count, last_size, was_new) == (first, size, is_new):
+                self._runs[-1] = (last_first, size, last_count + count, is_new)
+                return
+        self._runs.append((first, size, count, is_new))
+
+
+def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> None:
+    for shape, index in validated.shapes.items():
+        if conditions.capacities and not any(node.count_tasks(shape) for node in conditions.capacities):
+            raise InvalidInputError(_describe_oversized_task(index, shape, conditions.capacities))
+    require_few_shapes(len(validated.shapes.keys() | queue.groups))
+    unfinished_count = queue.counts["queued"] + queue.counts["running"] + validated.task_count
+    if unfinished_count > MAX_UNFINISHED_TASKS:
+        raise RefusedError(
+            f"the queue would have {unfinished_count=}, above {MAX_UNFINISHED_TASKS=}; "
+            "wait, or use another pilot"
+        )
+    if (byte_count := queue.blocks.resident_byte_count) > MAX_RESIDENT_BYTES:
+        raise RefusedError(
+            f"the compressed specs of unfinished tasks have {byte_count=}, above {MAX_RESIDENT_BYTES=}; "
+            "wait, or use another pilot"
+        )
+    require_store_space(conditions.store_usage_fraction)
+
+
+def _describe_oversized_task(index: int, shape: Shape, capacities: Sequence[Capacity]) -> str:
+    requested = {name: value for name, value in zip(Capacity._fields, shape, strict=False) if value}
+    for name, value in requested.items():
+        limits = [getattr(node, name) for node in capacities]
+        if value > max(limits) and (name != "memory_mb" or all(limits)):
+            return (
+                f"tasks[{index}].{name}={value} fits no node: the largest registered node has "
+                f"{name}={max(limits)}; request less, or start the agent of a larger node first"
+            )
+    nodes = " or ".join(
+        f"(slots={node.slots}, memory_mb={node.memory_mb}, gpus={node.gpus})" for node in capacities
+    )
+    values = ", ".join(f"{name}={value}" for name, value in requested.items())
+    return (
+        f"tasks[{index}] with {values} fits no node: the largest registered nodes have {nodes}; "
+        "request less, or start the agent of a larger node first"
+    )
+
+
+async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:
+    if index.unindexed_batches:
+        await queue.finish_key_index(index)
+    return index.list_candidates(key)
+
+
+async def _find_entry(queue: TaskQueue, key: str) -> Entry | None:
+    """A purge of all tasks of an entry releases its key."""
+    for task_id in await _list_candidates(queue, queue.entry_keys, key):
+        entry = await queue.blocks.load_entry(task_id)
+        if entry and entry.spec.key == key and queue.states.find_id(entry.ids, states.IS_UNPURGED):
+            return entry
+    return None
+
+
+async def _find_receipt(queue: TaskQueue, key: str) -> StoredReceipt | None:
+    """None is current until the caller's next `await`. A purge of all its tasks releases a receipt's key."""
+    checked_indexes: set[int] = set()
+    while indexes := set(await _list_candidates(queue, queue.submission_keys, key)) - checked_indexes:
+        checked_indexes.add(index := max(indexes))
+        found_index, receipts = await queue.receipts.read_items(index, 1)
+        if found_index == index and receipts[0].key == key:
+            id_ranges = (range(first, first + size * count) for first, size, count in receipts[0].runs)
+            if any(queue.states.find_id(ids, states.IS_UNPURGED) for ids in id_ranges):
+                return receipts[0]
+    return None
+
+
+async def _expand_receipt(queue: TaskQueue, stored: StoredReceipt, *, is_duplicate: bool) -> Receipt:
+    id_ranges: list[IdRange] = []
+    for first, size, count in stored.runs:
+        for start in range(0, count, ENTRIES_PER_STEP):
+            first_ids = range(first, first + size * count, size)[start : start + ENTRIES_PER_STEP]
+            id_ranges += [(first_id, first_id + size - 1) for first_id in first_ids]
+            await queue.source.yield_control()
+    return Receipt(sum(size * count for _, size, count in stored.runs), id_ranges, is_duplicate)

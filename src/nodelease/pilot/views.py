@@ -1,9 +1,10 @@
-"""Answers to queries about tasks."""
+"""Answers to queries about tasks. They read the pages of finished tasks that have left memory."""
 
 from msgspec.structs import asdict
 
+from nodelease.pilot import states
 from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.entries import Entry, TaskStatus, compute_shape
+from nodelease.pilot.entries import Entry, TaskStatus
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS, TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import (
@@ -17,80 +18,115 @@ from nodelease.protocol.tasks import (
     TaskSummary,
 )
 
-MAX_SCANNED_TASKS = 50_000  # For one page, so that a filter cannot block the dispatcher for long.
 MAX_RESULT_COUNT = 1_000  # For one page.
+MAX_RESULT_BYTES = 16 * 2**20  # Of inline output in one page.
+SCAN_ID_COUNT = 2**20  # For one step of a listing.
+
+_MASKS: dict[TaskState | None, bytes] = {
+    None: states.IS_UNPURGED,
+    "queued": states.IS_UNFINISHED,
+    "running": states.create_mask([states.ACTIVE]),
+    "succeeded": states.IS_SUCCEEDED,
+    "failed": states.IS_FAILED,
+    "cancelled": states.IS_CANCELLED,
+}
 
 
 def summarize_tasks(dispatcher: Dispatcher) -> TaskSummary:
     return TaskSummary(dict(dispatcher.queue.counts), dispatcher.is_active)
 
 
-def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState | None) -> TaskPage:
-    """Return up to `limit` tasks with ids above `after`. With a `state`, even a middle page may be empty."""
+async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState | None) -> TaskPage:
+    """Return up to `limit` tasks with ids above `after`."""
     if state is not None and not queue.counts[state]:
         return TaskPage([], None)
     tasks: list[Task] = []
     task_id = max(after, 0) + 1
-    for _ in range(MAX_SCANNED_TASKS):
-        if task_id >= queue.next_id or len(tasks) == limit:
-            break
-        if state is None or queue.get_state(task_id) == state:
-            tasks.append(describe_task(queue, task_id))
-        elif task_id not in queue.tasks and (ids := queue.get_entry(task_id).get_pending_range(task_id)):
-            task_id = ids[-1]
-        task_id += 1
+    while task_id < queue.next_id and len(tasks) < limit:
+        ids = range(task_id, min(task_id + SCAN_ID_COUNT, queue.next_id))
+        if (found_id := queue.states.find_id(ids, _MASKS[state])) is not None:
+            status = await find_status(queue, found_id)
+            if status is not None and state in (None, queue.get_state(found_id)):
+                tasks.append(_describe_status(queue, status))
+        task_id = ids.stop if found_id is None else found_id + 1
+        await queue.source.yield_control()
     return TaskPage(tasks, task_id - 1 if task_id < queue.next_id else None)
 
 
-def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
-    """Return the tasks that finished after `cursor`. None is the present."""
+async def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
+    """Return the tasks that finished after `cursor`, except purged ones. None is the present."""
     if cursor is None:
         cursor = len(queue.finished_ids)
     elif cursor > len(queue.finished_ids):
         raise NotFoundError(f"{cursor=} is beyond the last result, {len(queue.finished_ids)}")
-    page = ResultPage([], [], min(cursor + MAX_RESULT_COUNT, len(queue.finished_ids)))
-    for item in queue.finished_ids[cursor : page.next_cursor]:
-        if isinstance(item, range):
-            page.cancelled_id_ranges.append((item[0], item[-1]))
-        else:
-            output = get_task_status(queue, item).history[-1].outcome.stdout
+    cursor, items = await queue.finished_ids.read_items(cursor, MAX_RESULT_COUNT)
+    page, byte_count = ResultPage([], [], cursor), 0
+    for item in items:
+        page.next_cursor += 1
+        if not isinstance(item, int):
+            runs = queue.states.list_runs(range(item[0], item[1] + 1), states.IS_CANCELLED)
+            page.cancelled_id_ranges += [(ids.start, ids[-1]) for ids in runs]
+        elif (status := await find_status(queue, item)) is not None:
+            output = status.history[-1].outcome.stdout
             stdout = b"" if output is None else None if output.path else output.inline
-            page.results.append(TaskResult(describe_task(queue, item), stdout))
+            page.results.append(TaskResult(_describe_status(queue, status), stdout))
+            if (byte_count := byte_count + len(stdout or b"")) >= MAX_RESULT_BYTES:
+                break
+        await queue.source.yield_control()
     return page
 
 
-def get_task_status(queue: TaskQueue, task_id: int) -> TaskStatus:
-    if not 1 <= task_id < queue.next_id:
-        raise NotFoundError(f"{task_id=} does not exist; the highest task id is {queue.next_id - 1}")
+async def find_status(queue: TaskQueue, task_id: int) -> TaskStatus | None:
+    """Return None for a purged task. The result is current until the caller's next `await`."""
+    if queue.get_state(task_id) is None:
+        return None
     if (status := queue.tasks.get(task_id)) is not None:
         return status
-    return TaskStatus(task_id, queue.get_entry(task_id), queue.get_state(task_id))
+    if queue.states.get_code(task_id) == states.PENDING:
+        return TaskStatus(task_id, queue.blocks.get_entry(task_id))
+    entry = await queue.blocks.load_entry(task_id)
+    history, unlocated_attempt_count = await queue.results.load_row(task_id)
+    if entry is None or (state := queue.get_state(task_id)) is None:
+        return None
+    return TaskStatus(task_id, entry, state, history=history, unlocated_attempt_count=unlocated_attempt_count)
 
 
-def describe_task(queue: TaskQueue, task_id: int) -> Task:
-    status, state = get_task_status(queue, task_id), queue.get_state(task_id)
-    attempt_count = len(status.history) + status.unlocated_attempt_count
-    task = Task(task_id, state, None, attempt_count, None, status.entry.get_array_index(task_id))
+async def load_status(queue: TaskQueue, task_id: int) -> TaskStatus:
+    if not 1 <= task_id < queue.next_id:
+        raise NotFoundError(f"{task_id=} does not exist; the highest task id is {queue.next_id - 1}")
+    if (status := await find_status(queue, task_id)) is None:
+        raise NotFoundError(f"{task_id=} was purged")
+    return status
+
+
+def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
+    entry, attempt_count = status.entry, len(status.history) + status.unlocated_attempt_count
+    state = "queued" if status.phase == "admitted" else status.phase
+    task = Task(status.id, state, None, attempt_count, None, entry.get_array_index(status.id))
     if status.placement is not None:
         task.attempt_count += 1
         task.node = status.placement[0]
     elif state == "cancelled":
-        dependency = status.entry.failed_dependency
-        task.reason = None if dependency is None else f"dependency {dependency!r} did not succeed"
+        code = queue.states.get_code(status.id)
+        if code == states.MAX_CODE:
+            task.reason = f"a dependency after the first {code - states.ABANDONED} did not succeed"
+        elif code >= states.ABANDONED:
+            task.reason = f"dependency {entry.spec.after[code - states.ABANDONED]!r} did not succeed"
     elif state != "queued":
         task.node, outcome = status.history[-1].node, status.history[-1].outcome
         task.duration_s = outcome.duration_s
         if outcome.kind == "exited":
             task.exit_code = outcome.exit_code
         elif outcome.kind == "timed_out":
-            task.reason = f"killed at time_limit_s={status.entry.spec.time_limit_s}"
+            task.reason = f"killed at time_limit_s={entry.spec.time_limit_s}"
         else:
             task.reason = f"lost with its node {MAX_LOST_ATTEMPTS} times"
     return task
 
 
-def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
-    status, task = get_task_status(dispatcher.queue, task_id), describe_task(dispatcher.queue, task_id)
+async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
+    status = await load_status(dispatcher.queue, task_id)
+    task = _describe_status(dispatcher.queue, status)
     attempts = [
         Attempt(
             record.outcome.attempt_id.attempt,
@@ -115,17 +151,24 @@ def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
     return TaskDetail(**asdict(task), spec=status.entry.spec, attempts=attempts, explanation=explanation)
 
 
+def _count_blocking_dependencies(queue: TaskQueue, entry: Entry) -> int:
+    return sum(
+        queue.states.find_id(range(first, last + 1), states.IS_UNFINISHED) is not None
+        for first, last in entry.dependencies
+    )
+
+
 def _explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
     spec = entry.spec
     sessions = dispatcher.granted_sessions.values()
-    if entry.blocking_count:
-        return f"waiting for {entry.blocking_count} of its dependencies, after={list(spec.after)}"
+    if blocking_count := _count_blocking_dependencies(dispatcher.queue, entry):
+        return f"waiting for {blocking_count} of its dependencies, after={list(spec.after)}"
     if task_id in dispatcher.held_task_ids:
         return "the pilot restarted, and waits for its nodes to report whether they started this task"
     if not dispatcher.is_active:
         return "the pilot is not running; start a pilot of this name to resume its tasks"
     if not sessions:
         return "the pilot holds no nodes"
-    if not any(session.capacity.count_tasks(compute_shape(spec)) for session in sessions):
+    if not any(session.capacity.count_tasks(entry.shape) for session in sessions):
         return f"no node of the pilot has slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
     return "waiting for a free slot on a node that the pilot keeps long enough"

@@ -3,8 +3,9 @@
 from bisect import insort
 from dataclasses import dataclass, field
 
-from nodelease.pilot.entries import Rank, Shape, TaskGroup
+from nodelease.pilot.entries import Rank, Shape
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.ready import TaskGroup
 from nodelease.pilot.records import Admitted, Withdrawn
 
 MIN_WINDOW_SIZE = 4  # For each shape.

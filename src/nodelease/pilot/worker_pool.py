@@ -12,10 +12,12 @@ from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.entries import Shape, TaskStatus, compute_shape
+from nodelease.pilot.pages import NoPages, run_synchronously
 from nodelease.pilot.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.records import Admitted, Cancelled, Withdrawn
 from nodelease.pilot.session import Capacity, Session
-from nodelease.pilot.submissions import validate_submission
+from nodelease.pilot.submissions import append_tasks
+from nodelease.pilot.validation import validate_submission
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
@@ -80,7 +82,9 @@ class WorkerPool:
                 f"memory_mb={spec.memory_mb} and gpus={spec.gpus} need slots; without it a worker gets the "
                 "whole node"
             )
-        validate_submission(_create_submission(spec, "validation", [Capacity(1, 0, 0)]))
+        run_synchronously(
+            validate_submission(_create_submission(spec, "validation", [Capacity(1, 0, 0)]), NoPages())
+        )
         if self.spec is not None:
             if self.spec.lease_s is None or self.silence_s < REPORT_TIMEOUT_S:
                 raise ConflictError(
@@ -201,7 +205,7 @@ class WorkerPool:
         queue = self._dispatcher.queue
         first_id = queue.next_id
         submission = _create_submission(spec, f"workers-{spec.id}-{first_id}", resources)
-        queue.append(validate_submission(submission).record)
+        append_tasks(queue, submission)
         for task_id, task_spec in enumerate(submission.tasks, start=first_id):
             # These two records put the task in `unfinished_tasks`, where the next incarnation looks for it.
             queue.append(Admitted(task_id))

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from nodelease.pilot.core import PilotCore
-from nodelease.pilot.log import QueueLog
+from nodelease.pilot.storage import SiteStorage
 from nodelease.pilot.worker_advice import AdvisedWorkload
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, NodeleaseError, UnavailableError
@@ -27,8 +27,8 @@ STORE_TIMEOUT_S = 10.0
 RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started again.
 
 
-async def read_pool_spec(log: QueueLog) -> WorkerPoolSpec | None:
-    if (value := await log.read_value(SPEC_NAME)) is None:
+async def read_pool_spec(storage: SiteStorage) -> WorkerPoolSpec | None:
+    if (value := await storage.read_value(SPEC_NAME)) is None:
         return None
     if value[0] != SPEC_FORMAT_VERSION:
         raise NodeleaseError(
@@ -51,7 +51,7 @@ class WorkerService:
         self._wait_for_commit = wait_for_commit
         self._is_storing = False
 
-    async def store_specs(self, log: QueueLog) -> None:
+    async def store_specs(self, storage: SiteStorage) -> None:
         pool = self._get_workload().pool
         while True:
             await self._wait_until(lambda: pool.spec is not pool.stored_spec, None)
@@ -61,7 +61,7 @@ class WorkerService:
                 self._is_storing = True
             if self._is_storing:
                 value = None if spec is None else bytes([SPEC_FORMAT_VERSION]) + msgspec.msgpack.encode(spec)
-                await log.write_value(SPEC_NAME, value)
+                await storage.write_value(SPEC_NAME, value)
                 pool.stored_spec, self._is_storing = spec, False
 
     async def start_pool(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:

@@ -3,6 +3,7 @@
 import msgspec
 from ClusterShell.NodeSet import NodeSet
 
+from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError
 from nodelease.protocol.identifiers import format_owner, validate_name
 from nodelease.protocol.message import Command
@@ -18,16 +19,10 @@ OPEN_RANK_STATES = ("starting", "running")
 
 
 def validate_command(command: Command) -> None:
-    if not command.argv or not command.argv[0]:
-        raise InvalidInputError(f"command={list(command.argv)} is empty; name the program to run")
     if (byte_count := len(msgspec.msgpack.encode(command))) > MAX_COMMAND_BYTES:
         raise InvalidInputError(f"command and environment have {byte_count=}, above {MAX_COMMAND_BYTES=}")
-    for text in (*command.argv, command.working_directory, *command.environment.values()):
-        if "\0" in text:
-            raise InvalidInputError(f"command contains a NUL character in {text[:100]!r}")
-    for name in command.environment:
-        if not name or "=" in name or "\0" in name:
-            raise InvalidInputError(f"environment variable name {name!r} is empty or contains '=' or NUL")
+    validate_arguments("", command.argv)
+    validate_context("", command.working_directory, command.environment)
 
 
 def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:

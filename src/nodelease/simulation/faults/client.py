@@ -1,13 +1,15 @@
 """Clients' calls. A call may be lost, delayed or served by a deposed process, and is then sent again."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.scheduler.core import Scheduler
 from nodelease.simulation.faults.cluster import Cluster
 from nodelease.simulation.faults.event_loop import Future, Machine, Process
+from nodelease.simulation.faults.evidence import ViolationError
 from nodelease.simulation.faults.pilot import PilotProcess
 from nodelease.simulation.faults.scheduler import SimulatedLeader
 
@@ -44,18 +46,25 @@ class Client(Process):
         self._repeat_until_done(response, send_request)
         return response
 
-    def call_pilot(self, name: str, operation: Callable[[Dispatcher], ValueT]) -> Future[ValueT]:
+    def call_pilot(self, name: str, operation: Callable[[Dispatcher], Awaitable[ValueT]]) -> Future[ValueT]:
         response: Future[ValueT] = Future()
 
         def send_request() -> None:
             if pilots := [pilot for pilot in self._cluster.list_pilots() if pilot.pilot_id.name == name]:
                 pilot = self.loop.random.choice(pilots)
-                pilot.call_later(self._draw_latency_s(), lambda: serve_request(pilot))
+                pilot.call_later(self._draw_latency_s(), lambda: pilot.start_task(serve_request(pilot)))
 
-        def serve_request(pilot: PilotProcess) -> None:
-            if (dispatcher := pilot.core.dispatcher) is not None:
-                value = operation(dispatcher)
-                pilot.call_after_commit(dispatcher, lambda: self._respond(response, value))
+        async def serve_request(pilot: PilotProcess) -> None:
+            if (dispatcher := pilot.core.dispatcher) is None:
+                return
+            try:
+                value = await operation(dispatcher)
+            except UnavailableError:
+                return
+            except NodeleaseError as error:  # Only a replaced incarnation may fail, and it cannot respond.
+                pilot.call_after_commit(dispatcher, partial(_report_error, pilot, error))
+                return
+            pilot.call_after_commit(dispatcher, lambda: self._respond(response, value))
 
         self._repeat_until_done(response, send_request)
         return response
@@ -70,3 +79,7 @@ class Client(Process):
         if not response.is_done:
             send_request()
             self.call_later(RETRY_INTERVAL_S, lambda: self._repeat_until_done(response, send_request))
+
+
+def _report_error(pilot: PilotProcess, error: NodeleaseError) -> None:
+    raise ViolationError("accepted_task", f"{pilot.name} responded with the error: {error}")

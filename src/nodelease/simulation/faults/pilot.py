@@ -1,30 +1,27 @@
 """A pilot incarnation: the production `PilotCore`, with a model of its I/O."""
 
 import contextlib
-import itertools
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
+from nodelease.pilot.log import QueueLog
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Record
 from nodelease.protocol.allocation import Accept, Allocation, OfferOutcome, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.service_host import PilotProcess as PilotId
 from nodelease.simulation.faults.event_loop import Future, Machine, Process
 from nodelease.simulation.faults.network import Dialer, SimulatedLeaderLink
+from nodelease.simulation.faults.queue_storage import SimulatedStorage
 from nodelease.simulation.faults.site import Site
 from nodelease.simulation.faults.store import Guard, Writer
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 
 SLOW_RECOVERY_PROBABILITY = 0.1  # Of a replay of the log during which only the leader renews node leases.
-
-_DECODER = msgspec.msgpack.Decoder(list[Record])
+SNAPSHOT_LOG_BYTES = (200, 2000, 20_000)
 
 
 class PilotProcess(Process):
@@ -127,7 +124,7 @@ class PilotProcess(Process):
     async def _serve_queue(self) -> None:
         await self._wait_until(lambda: self.core.negotiator.allocation is not None)
         with contextlib.suppress(UnavailableError):  # A later incarnation has fenced this one.
-            await self._write_log(f"queues/{self._get_allocation().queue_id}/")
+            await self._write_log(self._get_allocation().queue_id)
         self.kill()
 
     async def _acquire_writer(self, key: str) -> Writer:
@@ -142,26 +139,33 @@ class PilotProcess(Process):
             raise UnavailableError(f"{incarnation=} cannot acquire {key=}, which has {guard.incarnation=}")
         return Writer(store, self, key, guard)
 
-    async def _write_log(self, prefix: str) -> None:
+    async def _write_log(self, queue_id: str) -> None:
         site = self._site
-        writer = await self._acquire_writer(prefix)
-        batches = await site.store.call(self, lambda: site.store.get_prefix(prefix))
-        queue = TaskQueue()
-        for batch in batches.values():
-            queue.replay(_DECODER.decode(batch))
+        storage = SimulatedStorage(site, self, await self._acquire_writer(f"queues/{queue_id}/writer"))
+        log = QueueLog(storage, queue_id, self.loop.random.choice(SNAPSHOT_LOG_BYTES))
+        try:
+            queue = await log.recover_queue()
+        except NodeleaseError:
+            await storage.commit({})  # Only a successor may have deleted a segment.
+            raise
         if self.pilot_id.incarnation > 1 and self.loop.is_drawn(SLOW_RECOVERY_PROBABILITY):
             await self.sleep(site.config.timeouts.node_lease_s)
         dispatcher = self.core.adopt_queue(queue, self._get_allocation(), self.machine.read_clock_s())
         site.checker.counts["pilot_incarnations"] += 1
-        for sequence in itertools.count(len(batches)):
+        self.start_task(self._save_snapshots(log, queue))
+        while True:
             await self._wait_until(lambda: self.core.is_commit_due(dispatcher))
             records, position = self.core.start_commit(queue)
-            site.on_step(self)
-            await writer.commit(
-                {f"{prefix}{sequence:08d}": msgspec.msgpack.encode(records)},
-                (),
-                partial(site.checker.record_log_batch, self.pilot_id.name, records),
-            )
-            site.on_step(self)
-            await self.sleep(0)
+            storage.on_batch_applied = partial(site.checker.record_log_batch, self.pilot_id.name, records)
+            log.capture_if_due(queue)
+            await log.write_batch(records)
             dispatcher.handle_commit(position)
+
+    async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
+        with contextlib.suppress(UnavailableError):
+            while True:
+                await self._wait_until(lambda: log.has_capture)
+                await log.save_snapshot()
+                self._site.checker.counts["snapshots"] += 1
+                queue.append_barrier()
+        self.kill()

@@ -2,10 +2,11 @@
 
 from functools import partial
 
-from nodelease.pilot import submissions, views
+from nodelease.pilot import selections, submissions, views
 from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.pilot.validation import validate_submission
 from nodelease.protocol.resources import PilotResize, PilotSpec, PilotState
-from nodelease.protocol.tasks import Submission, Task, TaskSelection, TaskSpec
+from nodelease.protocol.tasks import Receipt, Submission, Task, TaskSelection, TaskSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
 from nodelease.simulation.faults.commands import draw_argv
@@ -23,6 +24,7 @@ class PilotUser:
         self._tasks: dict[int, TaskSpec] = {}  # The accepted ones, by id.
         self._cancelled_ids: set[int] = set()
         self._unfinished_ids: list[int] = []
+        self._purged_count = 0
         self._state: PilotState | None = None
 
     def __repr__(self) -> str:
@@ -58,6 +60,17 @@ class PilotUser:
             )
         elif draw > 0.91:
             await client.call_scheduler(self._stop_pilot)
+        elif draw > 0.85 and (last_id := self._find_purgeable_id()):
+            await client.call_pilot(self._name, partial(_purge_tasks, last_id))
+            self._purged_count = last_id
+
+    def _find_purgeable_id(self) -> int:
+        """Return the last of the leading tasks whose results are checked, sparing the latest submission.
+
+        A delayed copy of a submission would be a new one once all of its tasks are purged.
+        """
+        unfinished_id = min(self._unfinished_ids, default=len(self._tasks))
+        return max(self._purged_count, min(unfinished_id, len(self._tasks) - MAX_BACKLOG_TASKS) - 1)
 
     async def _submit_tasks(self) -> None:
         random, task_count = self._random, len(self._tasks)
@@ -71,17 +84,16 @@ class PilotUser:
             )
             for task_id in range(task_count + 1, task_count + random.randint(2, 15))
         ]
-        submission = submissions.validate_submission(Submission(key=str(task_count), tasks=specs))
-        receipt = await self._client.call_pilot(
-            self._name, lambda dispatcher: submissions.submit_tasks(dispatcher.queue, submission)
-        )
+        submission = Submission(key=str(task_count), tasks=specs)
+        receipt = await self._client.call_pilot(self._name, partial(_submit_tasks, submission))
         self._tasks.update(zip((first for first, _ in receipt.id_ranges), specs, strict=True))
 
     async def _read_tasks(self) -> None:
         tasks = await self._client.call_pilot(self._name, _list_tasks)
-        if len(tasks) != len(self._tasks):
+        if (task_ids := [task.id for task in tasks]) != list(self._tasks)[self._purged_count :]:
             raise ViolationError(
-                "accepted_task", f"{self._name} lists {len(tasks)} tasks and accepted {len(self._tasks)}"
+                "accepted_task",
+                f"{self._name} lists {task_ids=} of {len(self._tasks)}, and purged {self._purged_count}",
             )
         self._unfinished_ids = [task.id for task in tasks if task.state in ("queued", "running")]
         for task in tasks:
@@ -103,12 +115,24 @@ class PilotUser:
         return scheduler.get_pilot(self._name).record.state
 
 
-def _cancel_task(task_id: int, dispatcher: Dispatcher) -> None:
-    if task_id < dispatcher.queue.next_id:  # Otherwise this incarnation is replaced, and cannot respond.
-        selection = TaskSelection(id_ranges=[(task_id, task_id)])
-        for record in submissions.plan_cancellation(dispatcher.queue, selection):
-            dispatcher.cancel_tasks(record)
+async def _submit_tasks(submission: Submission, dispatcher: Dispatcher) -> Receipt:
+    validated = await validate_submission(submission, dispatcher.queue.source)
+    return await submissions.submit_tasks(dispatcher.queue, validated, submissions.Conditions())
 
 
-def _list_tasks(dispatcher: Dispatcher) -> list[Task]:
-    return views.list_tasks(dispatcher.queue, 0, dispatcher.queue.next_id, None).tasks
+async def _cancel_task(task_id: int, dispatcher: Dispatcher) -> None:
+    for record in selections.plan_cancellation(
+        dispatcher.queue, TaskSelection(id_ranges=[(task_id, task_id)])
+    ):
+        dispatcher.cancel_tasks(record)
+
+
+async def _purge_tasks(last_id: int, dispatcher: Dispatcher) -> None:
+    async def reject_outputs(paths: list[str]) -> None:
+        raise ViolationError("true_result", f"no attempt wrote the output files {paths}")
+
+    await selections.purge_tasks(dispatcher.queue, TaskSelection(id_ranges=[(1, last_id)]), reject_outputs)
+
+
+async def _list_tasks(dispatcher: Dispatcher) -> list[Task]:
+    return (await views.list_tasks(dispatcher.queue, 0, dispatcher.queue.next_id, None)).tasks

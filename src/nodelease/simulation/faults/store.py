@@ -9,6 +9,7 @@ from nodelease.simulation.faults.network import Network
 
 STORE_MACHINE = "store"
 RETRY_INTERVAL_S = 0.25
+ARCHIVE_PROBABILITY = 0.7
 
 ValueT = TypeVar("ValueT")
 
@@ -25,6 +26,8 @@ class Store:
     def __init__(self, network: Network) -> None:
         self.guards: dict[str, Guard] = {}
         self.values: dict[str, bytes] = {}
+        self.has_archive = network.loop.is_drawn(ARCHIVE_PROBABILITY)
+        self.archive: dict[str, bytes] = {}  # The files of `archive_directory`.
         self.delay_probability = self.loss_probability = 0.0
         self.outage_count = 0  # The number of outages that are in progress.
         self._revision = 0

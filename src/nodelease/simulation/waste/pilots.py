@@ -7,7 +7,7 @@ from functools import partial
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
 from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.submissions import submit_tasks, validate_submission
+from nodelease.pilot.submissions import append_tasks
 from nodelease.protocol.allocation import PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, ReadOutput
 from nodelease.protocol.resources import PilotSpec
@@ -103,4 +103,4 @@ class SimulatedPilot:
             for index in range(first, self._submitted_count)
         ]
         if tasks:
-            submit_tasks(dispatcher.queue, validate_submission(Submission(key=str(first), tasks=tasks)))
+            append_tasks(dispatcher.queue, Submission(key=str(first), tasks=tasks))

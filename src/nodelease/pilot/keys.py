@@ -1,0 +1,69 @@
+"""An index from idempotency keys to task ids or receipt numbers, at 10 bytes for each key.
+
+It holds only hashes, so the caller compares each candidate with the key itself.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from hashlib import blake2b
+from typing import NamedTuple
+
+SHARD_BYTES = 2  # The start of a hash selects its shard.
+HASH_BYTES = 7
+VALUE_BYTES = 5
+ITEM_BYTES = HASH_BYTES + VALUE_BYTES
+_SHARD_ITEM_BYTES = ITEM_BYTES - SHARD_BYTES
+
+
+class KeyBatch(NamedTuple):
+    """The stored form of some keys."""
+
+    is_for_submission: bool
+    base: int  # Added to the value of each item.
+    items: bytes  # Results of `create_item`.
+    start_id: int  # The keys concern only tasks in `range(start_id, stop_id)`.
+    stop_id: int
+
+
+def create_item(key: str, value: int) -> bytes:
+    return _hash_key(key) + value.to_bytes(VALUE_BYTES)
+
+
+def _hash_key(key: str) -> bytes:
+    return blake2b(key.encode(), digest_size=HASH_BYTES).digest()
+
+
+class KeyIndex:
+    def __init__(self) -> None:
+        self.unindexed_batches: deque[KeyBatch] = deque()  # `list_candidates` does not see them.
+        self._shards: dict[bytes, bytes] = {}
+
+    def index_batches(self) -> Iterator[int]:
+        """Yield the approximate microseconds of each batch."""
+        shards = self._shards
+        while self.unindexed_batches:
+            _, base, items, _, _ = self.unindexed_batches.popleft()
+            for start in range(0, len(items), ITEM_BYTES):
+                item = (int.from_bytes(items[start : start + ITEM_BYTES]) + base).to_bytes(ITEM_BYTES)
+                prefix = item[:SHARD_BYTES]
+                shards[prefix] = shards.get(prefix, b"") + item[SHARD_BYTES:]
+            yield 1 + len(items) // ITEM_BYTES
+
+    def list_candidates(self, key: str) -> list[int]:
+        digest, values = _hash_key(key), []
+        shard, fingerprint = self._shards.get(digest[:SHARD_BYTES], b""), digest[SHARD_BYTES:]
+        start = shard.find(fingerprint)
+        while start >= 0:
+            if start % _SHARD_ITEM_BYTES == 0:
+                values.append(int.from_bytes(shard[start + len(fingerprint) : start + _SHARD_ITEM_BYTES]))
+            start = shard.find(fingerprint, start + 1)
+        return values
+
+    def prune_values(self, is_kept: Callable[[int], bool]) -> Iterator[None]:
+        """Delete the other values. Yield after each shard."""
+        for prefix in list(self._shards):
+            shard = self._shards.pop(prefix)
+            items = [shard[i : i + _SHARD_ITEM_BYTES] for i in range(0, len(shard), _SHARD_ITEM_BYTES)]
+            if kept := [item for item in items if is_kept(int.from_bytes(item[-VALUE_BYTES:]))]:
+                self._shards[prefix] = b"".join(kept)
+            yield

@@ -1,0 +1,223 @@
+"""The order in which queued tasks start, and their dependencies.
+
+All of it derives from the blocks and the states. It is never stored, and long updates run as `Job`s.
+"""
+
+import heapq
+from array import array
+from bisect import bisect_left, bisect_right, insort
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+from nodelease.pilot.blocks import Block, resolve_dependencies, unpack_lanes
+from nodelease.pilot.entries import IdRange, Rank, Shape, TaskStatus
+from nodelease.pilot.records import Abandoned
+from nodelease.pilot.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
+
+Job = Iterator[int]  # Yields the approximate microseconds of each step.
+LANE_COST_US = 5
+ABANDONMENT_COST_US = 30
+
+
+class Lane(Struct, eq=False, gc=False):
+    """A `StoredLane` with a pending task. It is counted in its group once `blocking_count` is 0."""
+
+    shape: Shape
+    first_id: int
+    runs: "array[int]"
+    blocking_count: int = 1  # Dependencies that have not succeeded yet.
+    position: int = 0  # In `runs`. The earlier runs have no pending task.
+    is_dropped: bool = False
+
+    def list_ranges(self) -> list[range]:
+        first_id, runs = self.first_id, self.runs
+        return [
+            range(first_id + runs[index + 1], first_id + runs[index + 2])
+            for index in range(self.position, len(runs), 3)
+        ]
+
+
+@dataclass(slots=True, eq=False)
+class TaskGroup:
+    """The unfinished tasks of one shape whose dependencies have succeeded."""
+
+    shape: Shape
+    # (rank, tiebreaker, lane). Without a lane it is a requeued task. Stale items are dropped at the top.
+    heap: list[tuple[Rank, int, Lane | None]] = field(default_factory=list)
+    waiting_count: int = 0  # Queued or admitted.
+    running_count: int = 0
+    dropped_lane_count: int = 0
+
+
+class _Dependency(Struct, gc=False):
+    ids: range  # One task, or the tasks of one entry.
+    unfinished_count: int
+    lanes: list[tuple[Lane, int]]  # With the index of this dependency in each.
+
+
+class ReadyIndex:
+    def __init__(self, states: StateColumn, jobs: deque[Job], append: Callable[[Abandoned], None]) -> None:
+        self.groups: dict[Shape, TaskGroup] = {}
+        self._states, self._jobs, self._append = states, jobs, append
+        self._lanes: dict[Block, list[Lane]] = {}
+        self._task_dependencies: dict[int, _Dependency] = {}
+        self._array_dependencies: dict[int, _Dependency] = {}  # By first id.
+        self._array_first_ids: list[int] = []
+
+    @property
+    def has_dependencies(self) -> bool:
+        return bool(self._task_dependencies or self._array_dependencies)
+
+    def get_group(self, shape: Shape) -> TaskGroup:
+        return self.groups.get(shape) or self.groups.setdefault(shape, TaskGroup(shape))
+
+    def discard_if_empty(self, group: TaskGroup) -> None:
+        if group.waiting_count == group.running_count == 0:
+            del self.groups[group.shape]
+
+    def requeue_task(self, task: TaskStatus) -> None:
+        heapq.heappush(self.get_group(task.entry.shape).heap, (task.get_rank(), 0, None))
+
+    def get_next_rank(self, group: TaskGroup, tasks: dict[int, TaskStatus]) -> Rank | None:
+        heap = group.heap
+        while heap:
+            rank, tiebreaker, lane = heap[0]
+            if lane is None:
+                if (task := tasks.get(rank[2])) is not None and task.phase == "queued":
+                    return rank
+            elif not lane.is_dropped:
+                if self._states.get_code(rank[2]) == PENDING:
+                    return rank
+                if next_rank := self._advance_lane(lane, rank[2] + 1):
+                    heapq.heapreplace(heap, (next_rank, tiebreaker, lane))
+                    continue
+            heapq.heappop(heap)
+        return None
+
+    def add_block(self, block: Block) -> int:
+        """Index the pending tasks of `block`, and return the approximate microseconds that it took."""
+        lanes: list[Lane] = []
+        shapes: dict[Shape, Shape] = {}
+        cost_us = LANE_COST_US
+        for stored in unpack_lanes(block.packed):
+            lane = Lane(
+                shapes.setdefault(stored.shape, stored.shape), block.ids.start, array("q", stored.runs)
+            )
+            cost_us += LANE_COST_US * (1 + len(stored.dependencies)) + len(stored.runs)
+            if self._advance_lane(lane):
+                lanes.append(lane)
+                self._add_dependencies(lane, resolve_dependencies(stored.dependencies, block.ids.start))
+        self._lanes[block] = lanes
+        return cost_us
+
+    def remove_block(self, block: Block) -> None:
+        for lane in self._lanes.pop(block, ()):
+            self._subtract_tasks(lane, self._count_ready(lane), is_dropped=True)
+
+    def count_ready_tasks(self, blocks: list[Block]) -> list[tuple[Lane, int]]:
+        """Return the argument for `recount_ready_tasks`, which follows a cancellation in `blocks`."""
+        lanes = (lane for block in blocks for lane in self._lanes.get(block, ()))
+        return [(lane, count) for lane in lanes if (count := self._count_ready(lane))]
+
+    def recount_ready_tasks(self, counts: list[tuple[Lane, int]]) -> None:
+        for lane, former_count in counts:
+            count = self._count_ready(lane)
+            self._subtract_tasks(lane, former_count - count, is_dropped=count == 0)
+
+    def record_success(self, task: TaskStatus) -> None:
+        if dependency := self._task_dependencies.pop(task.id, None):
+            self._jobs.appendleft(self._unblock_lanes(dependency.lanes))
+        if dependency := self._array_dependencies.get(task.entry.ids.start):
+            dependency.unfinished_count -= 1
+            if dependency.unfinished_count == 0:
+                del self._array_dependencies[dependency.ids.start]
+                del self._array_first_ids[bisect_left(self._array_first_ids, dependency.ids.start)]
+                self._jobs.appendleft(self._unblock_lanes(dependency.lanes))
+
+    def record_failure(self, ids: range) -> None:
+        """The tasks `ids` will never succeed."""
+        by_task, by_array, first_ids = (
+            self._task_dependencies,
+            self._array_dependencies,
+            self._array_first_ids,
+        )
+        task_ids = (
+            filter(by_task.__contains__, ids)
+            if len(ids) < len(by_task)
+            else filter(ids.__contains__, by_task)
+        )
+        failed = [by_task.pop(task_id) for task_id in sorted(task_ids)]
+        start = bisect_right(first_ids, ids.start, key=lambda first_id: by_array[first_id].ids.stop)
+        stop = bisect_left(first_ids, ids.stop)
+        failed += [by_array.pop(first_id) for first_id in first_ids[start:stop]]
+        del first_ids[start:stop]
+        if failed:
+            self._jobs.appendleft(self._abandon_lanes(item for each in failed for item in each.lanes))
+
+    def _add_dependencies(self, lane: Lane, id_ranges: tuple[IdRange, ...]) -> None:
+        for index, (first, last) in enumerate(id_ranges):
+            ids, table = (
+                range(first, last + 1),
+                self._task_dependencies if first == last else self._array_dependencies,
+            )
+            if (dependency := table.get(first)) is None:
+                if self._states.find_id(ids, IS_UNSUCCESSFUL) is not None:
+                    self._jobs.appendleft(self._abandon_lanes(iter([(lane, index)])))
+                    return
+                if not (unfinished_count := self._states.count_ids(ids, IS_UNFINISHED)):
+                    continue
+                dependency = table[first] = _Dependency(ids, unfinished_count, [])
+                if first != last:
+                    insort(self._array_first_ids, first)
+            dependency.lanes.append((lane, index))
+            lane.blocking_count += 1
+        self._unblock_lane(lane)
+
+    def _unblock_lanes(self, lanes: list[tuple[Lane, int]]) -> Job:
+        for lane, _ in lanes:
+            self._unblock_lane(lane)
+            yield LANE_COST_US
+
+    def _unblock_lane(self, lane: Lane) -> None:
+        lane.blocking_count -= 1
+        if (task_count := self._count_ready(lane)) and (rank := self._advance_lane(lane)):
+            group = self.get_group(lane.shape)
+            group.waiting_count += task_count
+            heapq.heappush(group.heap, (rank, id(lane), lane))
+
+    def _abandon_lanes(self, lanes: Iterator[tuple[Lane, int]]) -> Job:
+        for lane, index in lanes:
+            if not lane.is_dropped and self._advance_lane(lane):
+                self._append(Abandoned(sorted((ids.start, ids[-1]) for ids in lane.list_ranges()), index))
+                yield ABANDONMENT_COST_US * len(lane.runs) // 3
+            yield LANE_COST_US
+
+    def _count_ready(self, lane: Lane) -> int:
+        if lane.blocking_count or lane.is_dropped:
+            return 0
+        return sum(self._states.count_ids(ids, IS_PENDING) for ids in lane.list_ranges())
+
+    def _subtract_tasks(self, lane: Lane, task_count: int, *, is_dropped: bool) -> None:
+        lane.is_dropped = is_dropped
+        if (group := self.groups.get(lane.shape)) is None:
+            return
+        group.waiting_count -= task_count
+        group.dropped_lane_count += is_dropped
+        if 2 * group.dropped_lane_count > len(group.heap):  # Popping them all at once could take seconds.
+            group.heap = [item for item in group.heap if item[2] is None or not item[2].is_dropped]
+            heapq.heapify(group.heap)
+            group.dropped_lane_count = 0
+        self.discard_if_empty(group)
+
+    def _advance_lane(self, lane: Lane, start_id: int = 0) -> Rank | None:
+        """Return the rank of the lane's next pending task. `start_id` skips ids of its current run."""
+        first_id, runs = lane.first_id, lane.runs
+        while (position := lane.position) < len(runs):
+            ids = range(start_id or first_id + runs[position + 1], first_id + runs[position + 2])
+            if (task_id := self._states.find_id(ids, IS_PENDING)) is not None:
+                return (runs[position], 1, task_id)
+            lane.position, start_id = position + 3, 0
+        return None

@@ -1,0 +1,88 @@
+"""The requests that take a `TaskSelection`: cancellation and purge."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+
+from nodelease.pilot import states
+from nodelease.pilot.entries import IdRange
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Cancelled, Purged
+from nodelease.pilot.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
+from nodelease.protocol.tasks import TaskSelection
+
+CANCELLATION_BLOCK_COUNT = 8  # For one record.
+PURGE_ID_COUNT = 4 * states.CHUNK_SIZE  # For one record.
+
+
+def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:
+    """Return records that are each quick to apply, highest ids first so that no freed slot starts one."""
+    start_ids = [block.ids.start for block in queue.blocks.resident[::CANCELLATION_BLOCK_COUNT]]
+    start_ids = [1, *start_ids[1:], queue.next_id]
+    ranges_by_record: dict[int, list[IdRange]] = defaultdict(list)
+    for first, last in _merge_ranges(queue, selection):
+        for index in range(bisect_right(start_ids, first) - 1, bisect_right(start_ids, last)):
+            ranges_by_record[index].append(
+                (max(first, start_ids[index]), min(last, start_ids[index + 1] - 1))
+            )
+    return [Cancelled(id_ranges) for id_ranges in reversed(ranges_by_record.values())]
+
+
+def _plan_purge(queue: TaskQueue, selection: TaskSelection) -> Iterator[Purged]:
+    """Yield records that are each quick to apply, with the tasks that have finished by then, if any."""
+    for first, last in _merge_ranges(queue, selection):
+        for start in range(first, last + 1, PURGE_ID_COUNT):
+            runs = queue.states.list_runs(
+                range(start, min(start + PURGE_ID_COUNT, last + 1)), states.IS_FINISHED
+            )
+            yield Purged([(ids.start, ids[-1]) for ids in runs])
+
+
+async def purge_tasks(
+    queue: TaskQueue, selection: TaskSelection, delete_outputs: Callable[[list[str]], Awaitable[None]]
+) -> None:
+    """Purge the finished tasks of `selection`. The next snapshot deletes their pages.
+
+    Output files go first, so that a repeat of an interrupted purge still finds those that remain.
+    """
+    for record in _plan_purge(queue, selection):
+        if paths := await _list_output_files(queue, record):
+            await delete_outputs(paths)
+        if record.id_ranges:
+            queue.append(record)
+        await queue.source.yield_control()
+    queue.is_cleanup_requested = True
+
+
+async def _list_output_files(queue: TaskQueue, record: Purged) -> list[str]:
+    """Return the paths of the outputs of the tasks of `record` that are not inline."""
+    paths = []
+    for first, last in record.id_ranges:
+        for bucket in range(first // BUCKET_SIZE, last // BUCKET_SIZE + 1):
+            bucket_ids = get_bucket_ids(bucket)
+            for task_id in range(max(first, bucket_ids.start), min(last + 1, bucket_ids.stop)):
+                if (task := queue.tasks.get(task_id)) is not None:
+                    paths += list_output_paths(task.history)
+                elif bucket in queue.results.buckets_with_files:
+                    paths += list_output_paths((await queue.results.load_row(task_id))[0])
+        await queue.source.yield_control()
+    return paths
+
+
+def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
+    """Ids in a range that no task has are ignored, unless the range has no task."""
+    last_id = queue.next_id - 1
+    id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []
+    merged_ranges: list[IdRange] = []
+    for first, last in sorted(id_ranges):
+        if first > last:
+            raise InvalidInputError(f"id_ranges contains {first}-{last}, whose first id exceeds its last")
+        if first > last_id or last < 1:
+            raise NotFoundError(f"id_ranges contains {first}-{last}, but the highest task id is {last_id}")
+        first, last = max(first, 1), min(last, last_id)
+        if merged_ranges and first <= merged_ranges[-1][1] + 1:
+            first, previous_last = merged_ranges.pop()
+            last = max(last, previous_last)
+        merged_ranges.append((first, last))
+    return merged_ranges

@@ -1,0 +1,183 @@
+"""The checks of a submission that do not depend on a queue, and its conversion to blocks."""
+
+import hashlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Raw
+
+from nodelease.pilot.blocks import (
+    MAX_BLOCK_BYTES,
+    MAX_BLOCK_ENTRIES,
+    NewEntry,
+    PackedBlock,
+    encode_spec,
+    pack_block,
+)
+from nodelease.pilot.entries import Shape, SubmissionContext, compute_shape, count_tasks, list_index_ranges
+from nodelease.pilot.pages import PageSource
+from nodelease.protocol.commands import validate_arguments, validate_context
+from nodelease.protocol.errors import InvalidInputError, RefusedError
+from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.protocol.validation import describe_validation_error
+
+MAX_SUBMISSION_TASKS = 100_000_000
+MAX_SUBMISSION_ENTRIES = 1_000_000
+MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
+MAX_ARRAY_RANGES = 10_000
+MAX_KEY_LENGTH = 1024
+MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
+MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
+
+_JSON_DECODER = msgspec.json.Decoder(TaskSpec)
+
+
+class EncodedSubmission(Submission, frozen=True, kw_only=True):
+    """A JSON body whose entries are decoded block by block. A million at once would stop the event loop."""
+
+    tasks: list[Raw]  # type: ignore[assignment]
+
+
+class Chunk(NamedTuple):
+    """The entries of one future block."""
+
+    encoded_specs: bytes  # Concatenated.
+    lengths: list[int]  # Of each encoded spec.
+    sizes: list[int]  # The task count of each entry.
+    packed: PackedBlock | None  # None if an entry has `key` or `after`, whose meaning depends on the queue.
+
+
+@dataclass(slots=True)
+class ValidatedSubmission:
+    key: str
+    context: SubmissionContext
+    digest: bytes = b""
+    chunks: list[Chunk] = field(default_factory=list)
+    shapes: dict[Shape, int] = field(default_factory=dict)  # With the index of the first entry of each.
+    task_count: int = 0
+
+    @property
+    def has_references(self) -> bool:
+        return any(chunk.packed is None for chunk in self.chunks)
+
+
+async def validate_submission(submission: Submission, source: PageSource) -> ValidatedSubmission:
+    _validate_key("key", submission.key)
+    if not submission.tasks:
+        raise InvalidInputError("tasks=[] is empty; submit at least one task")
+    if (entry_count := len(submission.tasks)) > MAX_SUBMISSION_ENTRIES:
+        raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
+    if not submission.working_directory.startswith("/"):
+        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
+    context = SubmissionContext(submission.working_directory, submission.environment)
+    validated = ValidatedSubmission(submission.key, context)
+    head, tail = _encode_frame(submission)
+    digest = hashlib.sha256(head)
+    for entries in _split_entries(submission, validated):
+        await source.yield_control()
+        encoded_specs = [entry.encoded_spec for entry in entries]
+        has_references = any(entry.spec.key is not None or entry.spec.after for entry in entries)
+        chunk = Chunk(
+            b"".join(encoded_specs),
+            list(map(len, encoded_specs)),
+            [count_tasks(entry.spec) for entry in entries],
+            None if has_references else pack_block(entries),
+        )
+        validated.chunks.append(chunk)
+        validated.task_count += sum(chunk.sizes)
+        digest.update(chunk.encoded_specs)
+    if (task_count := validated.task_count) > MAX_SUBMISSION_TASKS:
+        raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
+    digest.update(tail)
+    validated.digest = digest.digest()
+    return validated
+
+
+def require_few_shapes(shape_count: int) -> None:
+    if shape_count > MAX_SHAPE_COUNT:
+        raise RefusedError(
+            f"unfinished tasks would have {shape_count} combinations of slots, memory_mb, gpus and "
+            f"estimate_s, above {MAX_SHAPE_COUNT=}; round memory_mb to fewer distinct values"
+        )
+
+
+def _encode_frame(submission: Submission) -> tuple[bytes, bytes]:
+    """Return what precedes and follows the entries in the deterministic MessagePack of `submission`."""
+    entry_count = len(submission.tasks)
+    array_header = msgspec.msgpack.encode([None] * entry_count)[:-entry_count]
+    head = msgspec.msgpack.encode(Submission(key=submission.key, tasks=[]))[1:-1]
+    empty = msgspec.msgpack.encode(msgspec.structs.replace(submission, tasks=[]), order="deterministic")
+    return empty[:1] + head + array_header, empty[len(head) + 2 :]
+
+
+def _split_entries(submission: Submission, validated: ValidatedSubmission) -> Iterator[list[NewEntry]]:
+    """Validate the entries, record their shapes, and yield them block by block."""
+    shared_length = validate_context("", submission.working_directory, submission.environment)
+    entries: list[NewEntry] = []
+    byte_count = 0
+    for index, item in enumerate(submission.tasks):
+        spec = _decode_spec(index, item)
+        _validate_spec(f"tasks[{index}].", spec, shared_length)
+        if (shape := compute_shape(spec)) not in validated.shapes:
+            validated.shapes[shape] = index
+            require_few_shapes(len(validated.shapes))
+        entries.append(NewEntry(spec, encode_spec(spec), validated.context))
+        byte_count += len(entries[-1].encoded_spec)
+        if len(entries) == MAX_BLOCK_ENTRIES or byte_count >= MAX_BLOCK_BYTES:
+            yield entries
+            entries, byte_count = [], 0
+    if entries:
+        yield entries
+
+
+def _decode_spec(index: int, item: TaskSpec | Raw) -> TaskSpec:
+    if isinstance(item, TaskSpec):
+        return item
+    try:
+        return _JSON_DECODER.decode(item)
+    except msgspec.ValidationError as error:
+        try:
+            document = msgspec.json.decode(item)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            document = msgspec.UNSET
+        raise InvalidInputError(
+            describe_validation_error(error, document, TaskSpec, f"tasks[{index}]")
+        ) from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"tasks[{index}] is not valid JSON: {error}") from None
+
+
+def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
+    length = shared_length + validate_arguments(prefix, spec.command)
+    length += validate_context(prefix, spec.working_directory, spec.environment)
+    if length > MAX_COMMAND_LENGTH:
+        raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
+    if (byte_count := len(spec.worker_request or b"")) > MAX_WORKER_REQUEST_BYTES:
+        raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
+    if spec.key is not None:
+        _validate_key(f"{prefix}key", spec.key)
+    if spec.array:
+        _validate_array(f"{prefix}array", spec)
+
+
+def _validate_array(parameter: str, spec: TaskSpec) -> None:
+    if len(spec.array) > MAX_ARRAY_RANGES:
+        raise RefusedError(f"{parameter} has {len(spec.array)} ranges, above {MAX_ARRAY_RANGES=}")
+    for first, last, step in spec.array:
+        if first > last or step < 1:
+            raise InvalidInputError(
+                f"{parameter} contains ({first=}, {last=}, {step=}); expected first <= last and step >= 1"
+            )
+    for earlier, later in pairwise(sorted(list_index_ranges(spec), key=lambda indexes: indexes.start)):
+        if later.start in earlier:
+            raise InvalidInputError(f"{parameter} contains the index {later.start} twice")
+
+
+def _validate_key(parameter: str, key: str) -> None:
+    if not 1 <= len(key) <= MAX_KEY_LENGTH:
+        raise InvalidInputError(
+            f"{parameter}={key[:64]!r} has {len(key)} characters; use 1 to {MAX_KEY_LENGTH}"
+        )
