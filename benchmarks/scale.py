@@ -193,8 +193,11 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
             faults.result()
     verdict = workload.finish(PHASE_TIMEOUT_S)
     if options.collector:
+        record_count = len(workload.evidence.records)
         wait_for_last_records(site.evidence_directory)
-        verdict = check_gate(workload.evidence, workload.history)
+        workload.evidence.read_new_records()
+        if len(workload.evidence.records) > record_count:
+            verdict = check_gate(workload.evidence, workload.history)
         verdict.violations.extend(check_remote_attempts(workload.evidence))
     print(f"gate: {verdict.format_summary()}")
     if not verdict.is_passed:

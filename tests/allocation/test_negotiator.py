@@ -141,7 +141,7 @@ def test_stale_allocation_is_ignored():
 
 def test_recovering_pilot_renews_and_keeps_its_nodes():
     negotiator = create_negotiator(None, create_allocation("ab", is_contended=True))
-    assert advance(negotiator, 0.0, object) == [Renew(0.0, 2)]
+    assert advance(negotiator, 0.0, object) == [Renew(0.0, 2, accepts_deltas=True)]
 
 
 def test_new_leader_gets_every_cost():

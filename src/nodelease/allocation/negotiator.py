@@ -10,6 +10,7 @@ from nodelease.config import Policy, Timeouts
 from nodelease.protocol.allocation import (
     Accept,
     Allocation,
+    AllocationDelta,
     LeaseRenewed,
     NodeGrant,
     Offer,
@@ -82,6 +83,9 @@ class Negotiator:
                     # It answers the hello, so node leases can be renewed even if no `LeaseRenewed` follows.
                     if self._first_tick_s is not None:
                         self.lease_renewed_at_s = max(self.lease_renewed_at_s, self._first_tick_s)
+            case AllocationDelta():
+                if self.allocation is not None and self.allocation.version == message.base_version:
+                    self.handle_message(message.apply_to(self.allocation), now_s)
             case OfferOutcome():
                 self._pending_accepts.pop(message.offer_id, None)
             case LeaseRenewed():
@@ -161,7 +165,9 @@ class Negotiator:
     def _renew_lease(self, now_s: float) -> None:
         desired_node_count, progress = self._get_desired_node_count(), self._get_progress()
         self._reported_demand = (desired_node_count, progress.is_settled)
-        renew = Renew(now_s, desired_node_count, is_idle=self.is_idle, **progress._asdict())
+        renew = Renew(
+            now_s, desired_node_count, is_idle=self.is_idle, accepts_deltas=True, **progress._asdict()
+        )
         if self.workload is not None:
             nodes = self.workload.take_changed_nodes()
             if self._needs_all_costs:

@@ -7,6 +7,8 @@ A pilot repeats `Accept` until its `OfferOutcome` arrives, and `Release` until t
 import math
 from typing import Literal
 
+from msgspec.structs import replace
+
 from nodelease.protocol.message import LeaderAnnouncement, Message, Part
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.resources import PilotSpec
@@ -64,6 +66,7 @@ class Renew(Message):
     is_idle: bool = False  # No client has called for a while, so an ended pilot's process may exit.
     killed_slot_s: float = 0.0  # Totals over the life of the queue.
     completed_slot_s: float = 0.0
+    accepts_deltas: bool = False  # The pilot understands `AllocationDelta`.
 
 
 class Release(Message):
@@ -127,6 +130,20 @@ class Allocation(Message):
     are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
 
 
+class AllocationDelta(Message):
+    """The next `Allocation` on the connection that carried `base_version`. After another one it is stale."""
+
+    base_version: tuple[int, int]
+    allocation: Allocation  # Its `nodes` are only the new and the changed grants.
+    removed_nodes: list[str]
+
+    def apply_to(self, base: Allocation) -> Allocation:
+        grants = {grant.node: grant for grant in (*base.nodes, *self.allocation.nodes)}
+        for node in self.removed_nodes:
+            grants.pop(node, None)
+        return replace(self.allocation, nodes=list(grants.values()))
+
+
 class OfferOutcome(Message):
     """The single, committed outcome of each node of an answered offer: Confirm or Rescind."""
 
@@ -145,4 +162,6 @@ class PilotFenced(Message):
 
 
 PilotToScheduler = PilotHello | Renew | Release | Propose | Accept
-SchedulerToPilot = LeaderAnnouncement | Allocation | OfferOutcome | LeaseRenewed | PilotFenced
+SchedulerToPilot = (
+    LeaderAnnouncement | Allocation | AllocationDelta | OfferOutcome | LeaseRenewed | PilotFenced
+)

@@ -54,7 +54,7 @@ def _count_supply(ledger: Ledger) -> tuple[int, int]:
     reserved, promised = (reservation.nodes, reservation.surplus_nodes) if reservation else ({}, {})
     nodes = [node for node in ledger.unowned_nodes.values() if node.is_usable]
     for pilot in ledger.running_pilots.values():
-        nodes += [node for node in pilot.nodes.values() if node.record.reclaim_time_s is not None]
+        nodes += pilot.list_reclaimed_nodes()
     names = [node.name for node in nodes if node.record.claimant is None and node.record.home is None]
     surplus_count = sum(allowance for _, allowance in list_reclaimable_nodes(ledger, is_urgent=False))
     unreserved_surplus_count = sum(

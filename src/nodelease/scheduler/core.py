@@ -26,7 +26,8 @@ from nodelease.scheduler.ledger import Ledger, PeerRole
 from nodelease.scheduler.records import Record
 
 # Changes within one interval share one plan of the queue and the offers. A plan costs up to 5 microseconds
-# a node, so the interval grows with the cluster. Its maximum stays well below `start_margin_s`.
+# for each node that it reads: all of them while a job waits, and otherwise the unowned ones. The maximum
+# stays well below `start_margin_s`.
 PLAN_INTERVAL_PER_NODE_S = 20e-6
 MIN_PLAN_INTERVAL_S = 0.02
 MAX_PLAN_INTERVAL_S = 0.5
@@ -76,7 +77,7 @@ class Scheduler:
                 ledger.send("agent", node.name, nodes.build_node_message(ledger, node))
         for pilot in ledger.changed_pilots.values():
             if pilot.endpoint is not None:
-                ledger.send("pilot", pilot.name, pilots.build_allocation(ledger, pilot))
+                ledger.send("pilot", pilot.name, pilots.build_allocation_update(ledger, pilot))
         for name in ledger.changed_service_hosts:
             if host := ledger.service_hosts.get(name):
                 ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
@@ -101,8 +102,9 @@ class Scheduler:
         ledger.set_timer("plan", self._compute_next_plan_time(), lambda: None)
 
     def _compute_next_plan_time(self) -> float:
-        interval_s = PLAN_INTERVAL_PER_NODE_S * len(self.ledger.nodes)
-        return self.ledger.now_s + min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
+        ledger = self.ledger
+        interval_s = PLAN_INTERVAL_PER_NODE_S * len(ledger.nodes if ledger.waiting else ledger.unowned_nodes)
+        return ledger.now_s + min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
 
     def _set_time(self, now_s: float) -> Ledger:
         self.ledger.now_s = max(self.ledger.now_s, now_s)
@@ -141,7 +143,7 @@ class Scheduler:
             return
         match message:
             case PilotHello():
-                pilot.endpoint = message.endpoint
+                pilot.endpoint, pilot.sent_version = message.endpoint, None
                 ledger.send("pilot", pilot.name, LeaderAnnouncement(ledger.term))
                 ledger.changed_pilots[pilot.name] = pilot
                 ledger.changed_topics[pilot.owner] = None

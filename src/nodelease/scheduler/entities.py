@@ -29,8 +29,6 @@ class Node:
     offer: "OpenOffer | None" = None
     cost: NodeCost | None = None
     notice_s: float = 0.0  # Of the pilot that reported `cost`.
-    credential: bytes = b""  # A cache, which is valid at `credential_epoch`.
-    credential_epoch: int | None = None
     leave_time_s: float = math.inf  # When a holder's agent kills every process.
 
     @property
@@ -46,6 +44,11 @@ class Node:
     @property
     def is_usable(self) -> bool:
         return self.problem is None and self.record.drain_reason is None
+
+    @property
+    def is_kept(self) -> bool:
+        """Whether a pilot's node is neither a loan nor named by a reclaim."""
+        return self.record.loan_id is None and self.record.reclaim_time_s is None
 
     def has_labels(self, labels: dict[str, str]) -> bool:
         return not labels or labels.items() <= self.record.description.labels.items()
@@ -65,17 +68,48 @@ class Pilot:
     desired_node_count: int = 0
     next_offer_times_s: dict[OfferKind, float] = field(default_factory=dict)
     offer_backoffs_s: dict[OfferKind, float] = field(default_factory=dict)
+    accepts_deltas: bool = False
+    sent_version: tuple[int, int] | None = None  # Of the latest `Allocation` on its connection.
+    unsent_names: dict[str, None] = field(default_factory=dict)  # Of the grants that have changed since.
+    unchecked_nodes: dict[str, Node] = field(default_factory=dict)  # A superset of the irregular nodes.
 
     def __post_init__(self) -> None:
         self.owner = format_owner("pilot", self.name)
 
+    def note_change(self, node: Node) -> None:
+        """Every change of one of its nodes calls this, before or after the change."""
+        self.unsent_names[node.name] = None
+        self.unchecked_nodes[node.name] = node
+
+    def list_irregular_nodes(self) -> list[Node]:
+        """Return its nodes that are loans, reclaimed or not usable, without reading the others."""
+        self.unchecked_nodes = {
+            name: node
+            for name, node in self.unchecked_nodes.items()
+            if name in self.nodes and not (node.is_kept and node.is_usable)
+        }
+        return list(self.unchecked_nodes.values())
+
+    def list_reclaimed_nodes(self) -> list[Node]:
+        return [node for node in self.list_irregular_nodes() if node.record.reclaim_time_s is not None]
+
+    def list_loaned_nodes(self) -> list[Node]:
+        return [node for node in self.list_irregular_nodes() if node.record.loan_id is not None]
+
+    def list_regular_nodes(self) -> list[Node]:
+        nodes = self.nodes.copy()
+        for node in self.list_irregular_nodes():
+            del nodes[node.name]
+        return list(nodes.values())
+
+    def count_regular_nodes(self) -> int:
+        return len(self.nodes) - len(self.list_irregular_nodes())
+
+    def count_kept_nodes(self) -> int:
+        return len(self.nodes) - sum(not node.is_kept for node in self.list_irregular_nodes())
+
     def list_kept_nodes(self) -> list[Node]:
-        """Return its nodes that are neither loans nor named by a reclaim."""
-        return [
-            node
-            for node in self.nodes.values()
-            if node.record.loan_id is None and node.record.reclaim_time_s is None
-        ]
+        return [node for node in self.nodes.values() if node.is_kept]
 
 
 @dataclass(slots=True, eq=False)

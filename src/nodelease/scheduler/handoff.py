@@ -106,7 +106,7 @@ def take_nodes(ledger: Ledger, claim: Claim, selection: Selection) -> None:
     recipient = claim.recipient
     latest_kill_time_s = max(claim.kill_time_s, ledger.now_s)
     pilots = {pilot: None for node in selection.nodes if (pilot := ledger.get_pilot_of(node))}
-    surplus_counts = {pilot: len(pilot.list_kept_nodes()) - pilot.record.spec.nodes for pilot in pilots}
+    surplus_counts = {pilot: pilot.count_kept_nodes() - pilot.record.spec.nodes for pilot in pilots}
     for node in selection.nodes:
         record = node.record
         ledger.claim_node(node, claim)
@@ -302,11 +302,11 @@ def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
     failed_nodes = []
     for node in claim.nodes.values():
         if node.name in claim.asked:
-            node.problem = node.problem or SILENT
+            ledger.set_problem(node, node.problem or SILENT)
         elif node.name in claim.ready or node.name in claim.failed:
             continue
         elif node.record.owner is None and _compute_clean_time(ledger, claim, node) <= overdue_time_s:
-            node.problem = NOT_CLEAN
+            ledger.set_problem(node, NOT_CLEAN)
         else:
             continue
         failed_nodes.append(node)

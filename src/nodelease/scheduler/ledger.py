@@ -20,7 +20,16 @@ from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
 from nodelease.protocol.resources import Work
 from nodelease.protocol.service_host import PilotProcess
-from nodelease.scheduler.entities import Claim, Node, OpenOffer, Pilot, Reservation, Run, ServiceHost
+from nodelease.scheduler.entities import (
+    DISCONNECTED,
+    Claim,
+    Node,
+    OpenOffer,
+    Pilot,
+    Reservation,
+    Run,
+    ServiceHost,
+)
 from nodelease.scheduler.records import (
     OWNERSHIP_END_KINDS,
     CounterRecord,
@@ -111,6 +120,7 @@ class Ledger:
                     node = self.nodes[record.name] = Node(record.name, record)
                     holder = self.owners[record.owner].nodes if record.owner else self.unowned_nodes
                     holder[node.name] = node
+                    self.set_problem(node, DISCONNECTED)
                     self.unreported_names.add(node.name)
                     if record.home:
                         self.pilots[record.home].home_nodes[node.name] = node
@@ -221,7 +231,14 @@ class Ledger:
         self.changed_nodes[node.name] = node
         self.needs_plan = True
         if pilot := self.get_pilot_of(node):
+            pilot.note_change(node)
             self.changed_pilots[pilot.name] = pilot
+
+    def set_problem(self, node: Node, problem: str | None) -> None:
+        """The node's pilot learns of it with its next `Allocation`."""
+        node.problem = problem
+        if pilot := self.get_pilot_of(node):
+            pilot.note_change(node)
 
     def mark_pilot(self, pilot: Pilot) -> None:
         self.save(pilot.record)
@@ -236,6 +253,13 @@ class Ledger:
             self.pool_version += 1
             self.changed_topics[POOL_TOPIC] = None
         self.needs_plan = True
+
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether the next step can have an output that no timer causes."""
+        return bool(
+            self.messages or self.changed_nodes or self.changed_records or self.claims or self.needs_plan
+        )
 
     def set_home(self, node: Node, pilot: Pilot | None) -> None:
         if node.record.home:

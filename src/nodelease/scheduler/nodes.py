@@ -53,7 +53,7 @@ def _quarantine_node(ledger: Ledger, node: Node, problem: str) -> None:
     """Give the node to nobody until it reports. Silence ends no ownership: its owner may still reach it."""
     if node.problem is None:
         ledger.record_event("quarantined", node.record.owner, [node], detail=problem)
-    node.problem = problem
+    ledger.set_problem(node, problem)
     ledger.heard_nodes.pop(node.name, None)
     ledger.rescind_offer(node)
     ledger.request_plan()
@@ -97,7 +97,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if report.state == "faulty":
         _quarantine_node(ledger, node, report.detail or NOT_CLEAN)
     elif node.problem is not None and not (node.problem == NOT_CLEAN and report.state == "draining"):
-        node.problem = None
+        ledger.set_problem(node, None)
         ledger.request_plan()
 
     if report.epoch > record.epoch:

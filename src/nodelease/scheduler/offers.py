@@ -26,9 +26,8 @@ def _count_offered_nodes(pilot: Pilot, *kinds: OfferKind) -> int:
 
 def _count_missing_nodes(pilot: Pilot, target_count: int, *, with_loans: bool) -> int:
     """Return how many more nodes bring `pilot` to `target_count`, within its maximum."""
-    count = len(pilot.list_kept_nodes()) + _count_offered_nodes(pilot, "regrow", "grow")
-    loan_count = sum(node.record.loan_id is not None for node in pilot.nodes.values())
-    loan_count += _count_offered_nodes(pilot, "loan")
+    count = pilot.count_kept_nodes() + _count_offered_nodes(pilot, "regrow", "grow")
+    loan_count = len(pilot.list_loaned_nodes()) + _count_offered_nodes(pilot, "loan")
     room = pilot.record.spec.node_limit - count - loan_count
     return max(0, min(room, target_count - count - (loan_count if with_loans else 0)))
 
@@ -144,7 +143,7 @@ def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) ->
         return_time_s = min(reservation.return_time_s, pilot.record.end_time_s or 0.0)
         loaned_nodes = [
             node
-            for node in pilot.nodes.values()
+            for node in pilot.list_loaned_nodes()
             if _is_extendable(ledger, node)
             and node.offer is None
             and node.name in reservation.nodes

@@ -1,5 +1,7 @@
 """A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
 
+import itertools
+
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
@@ -12,6 +14,8 @@ from nodelease.transport.tls import Identity
 # Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
 AGENT_READ_BUDGET = 30
 SERVICE_READ_BUDGET = 500
+# Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
+ANNOUNCEMENT_BATCH_SIZE = 200
 
 Hello = AgentHello | ServiceHello | PilotHello
 PeerKey = tuple[str, str]  # (role, name)
@@ -21,6 +25,7 @@ class Peers:
     def __init__(self) -> None:
         self._leader: Leader | None = None
         self._hellos: dict[Connection, Hello] = {}
+        self._unannounced: dict[Connection, AgentHello] = {}  # The leader gets these next, the last first.
         self._connections: dict[PeerKey | PilotProcess, Connection] = {}
         self._handlers = {
             role: Handler(message_type, lambda _: None, self._handle_message, self._handle_close, read_budget)
@@ -34,8 +39,26 @@ class Peers:
         return self._handlers.get(peer.role)
 
     def set_leader(self, leader: Leader | None) -> None:
-        self._leader = leader
+        self._leader, self._unannounced = leader, {}
         for connection, hello in self._hellos.items():
+            if leader is not None and isinstance(hello, AgentHello):
+                self._unannounced[connection] = hello
+            else:
+                self._dispatch(connection, hello, hello)
+        if leader is not None:  # Handoffs that are in progress need their nodes first.
+            ledger = leader.scheduler.ledger
+            groups = [
+                ledger.unowned_nodes,
+                *(run.nodes for run in ledger.open_runs.values() if run.starting_rank_count),
+            ]
+            for name in itertools.chain(*groups, *(claim.nodes for claim in ledger.claims.values())):
+                if (agent := self._connections.get(("agent", name))) in self._unannounced:
+                    self._unannounced[agent] = self._unannounced.pop(agent)
+        self._announce_leader()
+
+    def _announce_leader(self) -> None:
+        for _ in range(min(ANNOUNCEMENT_BATCH_SIZE, len(self._unannounced))):
+            connection, hello = self._unannounced.popitem()
             self._dispatch(connection, hello, hello)
 
     def deliver(self, output: Output) -> None:
@@ -51,6 +74,7 @@ class Peers:
         for process in output.fenced_pilots:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
+        self._announce_leader()
 
     def _handle_message(self, connection: Connection, message: Message) -> None:
         hello = self._hellos.get(connection)
@@ -63,13 +87,14 @@ class Peers:
             self._dispatch(connection, message, message)
         elif hello is None or isinstance(message, Hello):
             connection.close()
-        else:
+        elif connection not in self._unannounced:  # Otherwise the agent reports again after the announcement.
             self._dispatch(connection, hello, message)
 
     def _handle_close(self, connection: Connection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
             del self._connections[_get_key(connection, hello)]
-            self._dispatch(connection, hello, None)
+            if self._unannounced.pop(connection, None) is None:
+                self._dispatch(connection, hello, None)
 
     def _dispatch(self, connection: Connection, hello: Hello, message: Message | None) -> None:
         """Give the leader a message, or None for the end of the connection."""
@@ -80,6 +105,8 @@ class Peers:
         if isinstance(hello, AgentHello):
             if isinstance(message, AgentToScheduler):
                 scheduler.handle_agent_message(name, message, now_s)
+                if not scheduler.ledger.has_pending_work:  # A heartbeat.
+                    return
             else:
                 scheduler.handle_agent_disconnect(name, now_s)
         elif isinstance(hello, PilotHello):

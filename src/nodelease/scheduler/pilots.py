@@ -1,11 +1,13 @@
 """Pilot allocations: their life from submission to end, and what each pilot is told."""
 
 import hashlib
+from collections.abc import Iterable
 
 import msgspec
 
 from nodelease.protocol.allocation import (
     Allocation,
+    AllocationDelta,
     LeaseRenewed,
     NodeGrant,
     Offer,
@@ -148,9 +150,9 @@ def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize) -> None:
 
 def enforce_node_limit(ledger: Ledger, pilot: Pilot) -> None:
     """Reclaim what the pilot holds above its maximum. Loans are firm, and end by themselves."""
-    nodes = pilot.list_kept_nodes()
-    excess_count = len(nodes) - pilot.record.spec.node_limit
+    excess_count = pilot.count_kept_nodes() - pilot.record.spec.node_limit
     if excess_count > 0:
+        nodes = pilot.list_kept_nodes()
         reclaim_cheapest_nodes(ledger, [(nodes, excess_count)], excess_count, "above max_nodes")
 
 
@@ -185,7 +187,7 @@ def reclaim_nodes(
 
 def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     record = pilot.record
-    pilot.renewed_time_s = ledger.now_s
+    pilot.renewed_time_s, pilot.accepts_deltas = ledger.now_s, renew.accepts_deltas
     set_lease_timer(ledger, pilot)
     ledger.send("pilot", pilot.name, LeaseRenewed(renew.clock_s, ledger.now_s))
     desired_node_count = min(renew.desired_node_count, record.spec.node_limit)
@@ -221,15 +223,21 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> None:
 
 
 def derive_credential(pilot: Pilot, node: Node) -> bytes:
-    """`pilot` owns `node`. The result is cached, because each `Allocation` repeats every credential."""
-    if node.credential_epoch != node.record.epoch:
-        text = f"{node.name}/{node.record.epoch}"
-        node.credential = hashlib.blake2b(text.encode(), key=pilot.record.secret, digest_size=16).digest()
-        node.credential_epoch = node.record.epoch
-    return node.credential
+    text = f"{node.name}/{node.record.epoch}"
+    return hashlib.blake2b(text.encode(), key=pilot.record.secret, digest_size=16).digest()
 
 
-def build_allocation(ledger: Ledger, pilot: Pilot) -> Allocation:
+def build_allocation_update(ledger: Ledger, pilot: Pilot) -> Allocation | AllocationDelta:
+    """Return what the pilot has not been sent yet."""
+    base_version, pilot.sent_version = pilot.sent_version, (ledger.term, ledger.step)
+    names, pilot.unsent_names = pilot.unsent_names, {}
+    if base_version is None or not pilot.accepts_deltas:
+        return build_allocation(ledger, pilot, pilot.nodes.values())
+    allocation = build_allocation(ledger, pilot, [pilot.nodes[name] for name in names if name in pilot.nodes])
+    return AllocationDelta(base_version, allocation, [name for name in names if name not in pilot.nodes])
+
+
+def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> Allocation:
     record = pilot.record
     phase: PilotPhase = "active"
     if record.state == "stopping" or record.state == "ended":
@@ -248,7 +256,7 @@ def build_allocation(ledger: Ledger, pilot: Pilot) -> Allocation:
             node.record.drain_reason is not None,
             ledger.claims[node.record.claimant].start_time_s if node.record.claimant else 0.0,
         )
-        for node in pilot.nodes.values()
+        for node in nodes
     ]
     offers = [
         Offer(offer.id, offer.kind, list(offer.nodes), offer.expiry_time_s, offer.return_time_s)

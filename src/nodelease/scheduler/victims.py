@@ -37,8 +37,10 @@ def list_reclaimable_nodes(ledger: Ledger, *, is_urgent: bool, promised: Collect
     for pilot in ledger.running_pilots.values():
         spec = pilot.record.spec
         floor = spec.min_nodes if is_urgent else spec.nodes
-        if len(pilot.nodes) > floor:
-            nodes = [node for node in pilot.list_kept_nodes() if node.is_usable and node.name not in promised]
+        if pilot.count_regular_nodes() > floor:
+            nodes = pilot.list_regular_nodes()
+            if promised:
+                nodes = [node for node in nodes if node.name not in promised]
             if len(nodes) > floor:
                 groups.append((nodes, len(nodes) - floor))
     return groups
@@ -156,10 +158,8 @@ def select_nodes(
         nodes += [
             node
             for pilot in ledger.running_pilots.values()
-            for node in pilot.nodes.values()
-            if node.record.reclaim_time_s is not None
-            and is_candidate(node)
-            and (claim.is_urgent or node.record.home is None)
+            for node in pilot.list_reclaimed_nodes()
+            if is_candidate(node) and (claim.is_urgent or node.record.home is None)
         ]
     if len(nodes) >= count:
         return Selection(nodes[:count], earliest_s, earliest_s)
@@ -194,11 +194,11 @@ def count_urgent_available_nodes(ledger: Ledger) -> int:
         return node.is_usable and (claimant is None or not ledger.claims[claimant].is_urgent)
 
     pilots: Collection[Pilot] = ledger.running_pilots.values()
-    reclaimed = (n for pilot in pilots for n in pilot.nodes.values() if n.record.reclaim_time_s is not None)
+    reclaimed = (node for pilot in pilots for node in pilot.list_reclaimed_nodes())
     return (
         sum(map(is_available, ledger.unowned_nodes.values()))
         + sum(map(is_available, reclaimed))
-        + sum(allowance for _, allowance in list_reclaimable_nodes(ledger, is_urgent=True))
+        + sum(max(pilot.count_regular_nodes() - pilot.record.spec.min_nodes, 0) for pilot in pilots)
     )
 
 

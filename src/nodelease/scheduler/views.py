@@ -54,6 +54,17 @@ class LedgerView:
             return "offered"
         return "reserved" if record.claimant or (reservation and node.name in reservation.nodes) else "free"
 
+    def _count_node_states(self) -> dict[str, int]:
+        """It does not read the nodes that pilots hold in the ordinary way."""
+        ledger = self._ledger
+        counts: Counter[str] = Counter(map(self._get_node_state, ledger.unowned_nodes.values()))
+        for run in ledger.open_runs.values():
+            counts.update(map(self._get_node_state, run.nodes.values()))
+        for pilot in ledger.running_pilots.values():
+            counts.update(map(self._get_node_state, pilot.list_irregular_nodes()))
+        counts["owned"] += len(ledger.nodes) - counts.total()
+        return dict(+counts)
+
     def build_node(self, node: Node) -> resources.Node:
         record = node.record
         return resources.Node(
@@ -82,7 +93,7 @@ class LedgerView:
             spec=record.spec,
             node_count=len(pilot.nodes),
             nodes=sorted(pilot.nodes),
-            loaned_node_count=sum(node.record.loan_id is not None for node in pilot.nodes.values()),
+            loaned_node_count=len(pilot.list_loaned_nodes()),
             incarnation=record.incarnation_number,
             service_host=record.incarnation.service_host if record.incarnation else None,
             endpoint=pilot.endpoint,
@@ -200,10 +211,10 @@ class LedgerView:
             leader=leader_name,
             term=ledger.term,
             node_count=len(ledger.nodes),
-            node_counts=dict(Counter(map(self._get_node_state, ledger.nodes.values()))),
+            node_counts=self._count_node_states(),
             urgent_available_node_count=count_urgent_available_nodes(ledger),
             urgent_headroom_nodes=ledger.policy.get_headroom(len(ledger.nodes)),
-            loaned_node_count=sum(node.record.loan_id is not None for node in ledger.nodes.values()),
+            loaned_node_count=sum(len(pilot.list_loaned_nodes()) for pilot in ledger.running_pilots.values()),
             service_host_count=len(ledger.service_hosts),
             pilot_counts=dict(Counter(pilot.record.state for pilot in ledger.pilots.values())),
             urgent_counts=dict(Counter(record.state for record in records if record.urgent)),

@@ -5,7 +5,7 @@ import random
 from typing import cast
 
 from nodelease.allocation.negotiator import Negotiator
-from nodelease.protocol.allocation import Allocation, NodeGrant, PilotHello, SchedulerToPilot
+from nodelease.protocol.allocation import Allocation, AllocationDelta, NodeGrant, PilotHello, SchedulerToPilot
 from nodelease.protocol.message import Message
 from nodelease.protocol.resources import PilotSpec
 from nodelease.protocol.service_host import PilotProcess
@@ -68,7 +68,8 @@ class Workflow:
     def handle_message(self, message: Message) -> None:
         self._negotiator.handle_message(cast(SchedulerToPilot, message), self._loop.now_s)
         self._negotiate()
-        has_ended = isinstance(message, Allocation) and message.phase != "active"
+        allocation = message.allocation if isinstance(message, AllocationDelta) else message
+        has_ended = isinstance(allocation, Allocation) and allocation.phase != "active"
         if has_ended and self._loop.now_s < self._scenario.summary.duration_s:
             self.submit_pilot()
 
