@@ -1,7 +1,6 @@
 """`concurrent.futures.Executor` on a pilot's task queue."""
 
 import concurrent.futures
-import contextlib
 import os
 import sys
 import threading
@@ -17,15 +16,19 @@ from typing import Any, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from nodelease.client.client import Client
+from nodelease.client.config import load_client_config
 from nodelease.client.specs import PathLike, create_spec, resolve_directory
-from nodelease.client.tasks import OutputStream
+from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
+from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import TaskResult, TaskSpec
 
 TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s")
 MAX_BATCH_CALLS = 500  # For one submission.
 RESULT_WAIT_S = 1.0  # A paused pilot process is noticed only after this long poll.
+# Between two reads of results while a backlog keeps the slots busy. Each read costs the pilot a commit.
+BACKLOG_READ_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.5
 MAX_LOG_EXCERPT_BYTES = 2000
 
@@ -67,10 +70,16 @@ class Executor(concurrent.futures.Executor):
         self._command = (sys.executable, "-P", "-m", "nodelease.functions.worker", os.urandom(8).hex())
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory)
-        self._payload_directory = Path(resolve_directory(payload_directory or self._working_directory))
         self._environment = add_module_path(environment)
         self._client = Client(config_path)
         self._cursor = self._client.read_task_results(pilot).next_cursor
+        self._payload_files = PayloadFiles(
+            Path(resolve_directory(payload_directory or self._working_directory)),
+            f"{load_client_config(config_path).endpoints}/{pilot}",
+        )
+        self._payload_files.delete_abandoned_files(
+            lambda: count_unfinished_tasks(self._client.get_task_summary(pilot)) > 0
+        )
         # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
         slots = max((node.slots for node in self._client.list_nodes()), default=1)
         self._max_workers = 2 * max(slots, 1) * self._client.get_pilot(pilot).spec.node_limit
@@ -105,14 +114,14 @@ class Executor(concurrent.futures.Executor):
     ) -> Future[ValueT]:
         """Like `submit`, with `task_options` that override those of the executor."""
         spec = self._create_spec(task_options) if task_options else self._default_spec
-        request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_directory)
+        request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_files.write_file)
         call = _Call(Future(), replace(spec, worker_request=request), payload_path)
         with self._condition:
             if self._error is None and not self._is_shut_down:
                 self._unsent_calls.append(call)
                 self._condition.notify_all()
                 return call.future
-        _delete_payload(call)
+        self._payload_files.delete_file(call.payload_path)
         if self._error is not None:
             raise BrokenExecutor(f"the executor of pilot {self.pilot} has failed: {self._error}")
         raise RuntimeError("cannot schedule new futures after shutdown")
@@ -150,13 +159,15 @@ class Executor(concurrent.futures.Executor):
             with self._condition:
                 self._error = self._error or error
                 self._condition.notify_all()
-                unsent_calls = [call for call in self._unsent_calls if _start_call(call)]
+                unsent_calls = [call for call in self._unsent_calls if self._start_call(call)]
                 self._unsent_calls.clear()
             self._wait_for_batch()
             with self._condition:
                 calls, self._sent_calls = [*unsent_calls, *self._sent_calls.values()], {}
             for call in calls:
-                _fail_call(call, BrokenExecutor(f"the executor of pilot {self.pilot} has failed: {error!r}"))
+                self._fail_call(
+                    call, BrokenExecutor(f"the executor of pilot {self.pilot} has failed: {error!r}")
+                )
 
     def _send_calls(self) -> None:
         while True:
@@ -171,7 +182,7 @@ class Executor(concurrent.futures.Executor):
                 if self._is_cancel_requested:
                     for call in calls:
                         call.future.cancel()
-                batch = self._batch_in_flight = [call for call in calls if _start_call(call)]
+                batch = self._batch_in_flight = [call for call in calls if self._start_call(call)]
             self._send_batch(batch)
 
     def _send_batch(self, batch: list[_Call]) -> None:
@@ -196,7 +207,7 @@ class Executor(concurrent.futures.Executor):
             self._condition.notify_all()
         if failure is not None:
             for call in batch:
-                _fail_call(call, failure)
+                self._fail_call(call, failure)
 
     def _wait_for_batch(self) -> None:
         """Return once `_sent_calls` has the ids of every task that the queue has accepted until now."""
@@ -205,7 +216,11 @@ class Executor(concurrent.futures.Executor):
             self._condition.wait_for(lambda: batch is None or self._batch_in_flight is not batch)
 
     def _receive_results(self) -> None:
+        next_read_s = 0.0
         while True:
+            if len(self._sent_calls) > max(MAX_BATCH_CALLS, 2 * self._max_workers):
+                time.sleep(max(0.0, next_read_s - time.monotonic()))
+            next_read_s = time.monotonic() + BACKLOG_READ_INTERVAL_S
             with self._condition:
                 self._condition.wait_for(lambda: self._sent_calls or self._is_sender_finished)
                 if not self._sent_calls:
@@ -228,9 +243,20 @@ class Executor(concurrent.futures.Executor):
                     )
                 for task_id in candidate_ids:
                     if task_id in task_ids and (call := self._take_call(task_id)):
-                        _fail_call(
+                        self._fail_call(
                             call, CancelledError(f"task {task_id} of pilot {self.pilot} was cancelled")
                         )
+
+    def _start_call(self, call: _Call) -> bool:
+        """Return False if the call's future is cancelled. Otherwise it can no longer be."""
+        if call.future.set_running_or_notify_cancel():
+            return True
+        self._payload_files.delete_file(call.payload_path)
+        return False
+
+    def _fail_call(self, call: _Call, error: BaseException) -> None:
+        self._payload_files.delete_file(call.payload_path)
+        call.future.set_exception(error)
 
     def _take_call(self, task_id: int) -> _Call | None:
         with self._condition:
@@ -248,9 +274,9 @@ class Executor(concurrent.futures.Executor):
                 raise self._create_error(result)
             value = payloads.decode_value(output)
         except BaseException as error:
-            _fail_call(call, error)
+            self._fail_call(call, error)
         else:
-            _delete_payload(call)
+            self._payload_files.delete_file(call.payload_path)
             call.future.set_result(value)
 
     def _create_error(self, result: TaskResult) -> TaskFailedError:
@@ -281,22 +307,3 @@ def retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:
             return request()
         except UnavailableError:
             time.sleep(RETRY_INTERVAL_S)
-
-
-def _start_call(call: _Call) -> bool:
-    """Return False if the call's future is cancelled. Otherwise it can no longer be."""
-    if call.future.set_running_or_notify_cancel():
-        return True
-    _delete_payload(call)
-    return False
-
-
-def _fail_call(call: _Call, error: BaseException) -> None:
-    _delete_payload(call)
-    call.future.set_exception(error)
-
-
-def _delete_payload(call: _Call) -> None:
-    if call.payload_path is not None:
-        with contextlib.suppress(OSError):
-            call.payload_path.unlink()

@@ -2,8 +2,8 @@
 
 import os
 import pickle
-import tempfile
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,19 +18,13 @@ class RemoteTraceback(Exception):
     """The `__cause__` of an exception that a function raised. Its text is the traceback on the worker."""
 
 
-def encode_call(call: tuple[Any, Any, Any], payload_directory: Path) -> tuple[bytes, Path | None]:
+def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path]) -> tuple[bytes, Path | None]:
     """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
     data: bytes = cloudpickle.dumps(call)
     if len(data) <= MAX_INLINE_CALL_BYTES:
         return _INLINE_CALL + data, None
-    descriptor, path = tempfile.mkstemp(prefix=".nodelease-call-", dir=payload_directory)
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(data)
-    except BaseException:
-        os.unlink(path)
-        raise
-    return _FILE_CALL + os.fsencode(path), Path(path)
+    path = write_file(data)
+    return _FILE_CALL + os.fsencode(path), path
 
 
 def run_call(request: bytes) -> tuple[bytes, int]:
