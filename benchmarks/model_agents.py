@@ -37,7 +37,7 @@ from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
-from nodelease.verify.evidence import CLOCK_RESOLUTION_S, Record, RecordKind
+from nodelease.verify.evidence import Record, RecordKind
 
 TIMER_RESOLUTION_S = 0.001
 FINISH_POLL_INTERVAL_S = 0.5
@@ -61,8 +61,9 @@ class RecordWriter:
     def add_record(self, template: Record, kind: RecordKind, detail: str) -> None:
         if not self._records:
             asyncio.get_running_loop().call_soon(self._write_records)
-        time_s = round(read_clock_s() // CLOCK_RESOLUTION_S * CLOCK_RESOLUTION_S, 6)
-        self._records.append(msgspec.structs.replace(template, kind=kind, time_s=time_s, detail=detail))
+        self._records.append(
+            msgspec.structs.replace(template, kind=kind, time_s=read_clock_s(), detail=detail)
+        )
 
     async def wait_for_finish(self) -> None:
         while not (self._directory / "finished").exists():

@@ -170,8 +170,9 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
     print(
         f"{options.nodes} nodes, {real_count} of them real agents, connected in {connect_s:.1f} s", flush=True
     )
+    duration_s = options.task_duration
     workload = stack.enter_context(
-        Workload(site.config_path, site.evidence_directory, task_duration_s=options.task_duration)
+        Workload(site.config_path, site.evidence_directory, task_duration_s=duration_s, estimate_s=duration_s)
     )
     if options.collector:
         collector = functools.partial(run_collector, options.collector, site.evidence_directory)

@@ -177,8 +177,9 @@ class Evidence:
         return running_count
 
     def group_attempts(self) -> dict[TaskKey, list[Execution]]:
+        """Order them by their start, because the records of separate machines arrive in batches."""
         attempts: dict[TaskKey, list[Execution]] = {}
-        for execution in self.executions:
+        for execution in sorted(self.executions, key=lambda execution: execution.started_at_s):
             if execution.is_task:
                 attempts.setdefault((execution.owner, execution.task_id), []).append(execution)
         return attempts
