@@ -14,6 +14,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 from nodelease import Client
@@ -85,10 +86,9 @@ def test_status_watch_repeats_until_interrupted(cluster):
 
 
 def open_browser():
-    playwright_api = pytest.importorskip("playwright.sync_api", reason="needs the playwright package")
     if shutil.which("chromium") is None:
-        pytest.skip("needs chromium on PATH")
-    return playwright_api.sync_playwright()
+        pytest.skip("needs chromium on PATH; .ci/run installs it")
+    return sync_playwright()
 
 
 def test_page_shows_users_text_as_text_and_survives_a_failover(request):
@@ -99,6 +99,10 @@ def test_page_shows_users_text_as_text_and_survives_a_failover(request):
         follower = next(replica for replica in replicas if replica.name != leader.name)
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         page = browser.new_page(ignore_https_errors=True)
+        page.set_default_timeout(120_000)
+        requested_urls, errors = [], []
+        page.on("request", lambda request: requested_urls.append(request.url))
+        page.on("pageerror", lambda error: errors.append(error))
         page.goto(f"https://{follower.http_address}/")
         page.fill("#token", cluster.tokens["viewer"])
         page.click("button")
@@ -107,3 +111,5 @@ def test_page_shows_users_text_as_text_and_survives_a_failover(request):
         assert page.query_selector("#injected") is None
         os.kill(leader.pid, signal.SIGKILL)
         page.locator("#connection", has_text=re.compile(rf"^leader (?!{leader.name})")).wait_for()
+        assert errors == []
+        assert all(url.startswith(f"https://{follower.http_address}/") for url in requested_urls)

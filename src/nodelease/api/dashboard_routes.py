@@ -1,5 +1,6 @@
 """The dashboard and the metrics, which every replica serves."""
 
+import asyncio
 import math
 import ssl
 import time
@@ -21,6 +22,7 @@ from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
 
 OVERVIEW_LIFETIME_S = 1.0  # All viewers share one overview, so their number does not load the leader.
+METRICS_LIFETIME_S = 0.1  # So a flood of scrapes does not load it either.
 FORWARD_TIMEOUT_S = 2.0
 FORWARDED_HEADER = "X-Nodelease-Forwarded"
 STATIC_FILES = {
@@ -34,6 +36,8 @@ class DashboardRoutes:
     def __init__(self, replica: Replica, store_client: StoreClient) -> None:
         self._replica, self._store_client = replica, store_client
         self._overview, self._overview_at_s = b"", -math.inf
+        self._overview_lock = asyncio.Lock()
+        self._metrics, self._metrics_at_s = b"", -math.inf
         context = ssl.create_default_context(cafile=Path(replica.config.tls_directory, "ca.pem"))
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(FORWARD_TIMEOUT_S)
@@ -57,13 +61,13 @@ class DashboardRoutes:
         return leader if leader is not None and leader.has_authority else None
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        status = usage_fraction = None
-        if leader := self._find_leader():
-            usage_fraction = await self._store_client.get_usage_fraction()
-            status = _create_view(leader).build_status(self._replica.name)
-        return web.Response(
-            body=render_metrics(status, usage_fraction), headers={"Content-Type": METRICS_CONTENT_TYPE}
-        )
+        if read_clock_s() > self._metrics_at_s + METRICS_LIFETIME_S:
+            status = usage_fraction = None
+            if leader := self._find_leader():
+                usage_fraction = await self._store_client.get_usage_fraction(METRICS_LIFETIME_S)
+                status = _create_view(leader).build_status(self._replica.name)
+            self._metrics, self._metrics_at_s = render_metrics(status, usage_fraction), read_clock_s()
+        return web.Response(body=self._metrics, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _get_overview(self, request: web.Request) -> web.Response:
         if (role := get_principal(request).role) not in ("viewer", "admin"):
@@ -71,13 +75,11 @@ class DashboardRoutes:
         leader = self._find_leader()
         if leader is None:
             return await self._forward_request(request)
-        if read_clock_s() > self._overview_at_s + OVERVIEW_LIFETIME_S:
-            overview = msgspec.json.encode(_create_view(leader).build_overview(self._replica.name))
-            self._overview_at_s = read_clock_s()
-            await leader.wait_for_commit()
-            self._overview = overview
-        elif not self._overview:
-            raise UnavailableError("the first overview is not committed yet")
+        async with self._overview_lock:
+            if read_clock_s() > self._overview_at_s + OVERVIEW_LIFETIME_S:
+                overview = await _create_view(leader).build_overview(self._replica.name)
+                await leader.wait_for_commit()
+                self._overview, self._overview_at_s = msgspec.json.encode(overview), read_clock_s()
         return web.Response(body=self._overview, content_type="application/json")
 
     async def _forward_request(self, request: web.Request) -> web.Response:

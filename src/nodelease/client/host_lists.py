@@ -10,14 +10,22 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
+_RANGE_PATTERN = re.compile(r" *([0-9]{1,64})(?:-([0-9]{1,64})(?:/[0-9]{1,64})?)? *")
+
 
 def expand_host_list(parameter: str, host_list: str) -> list[str]:
+    # NodeSet stores every number of a range, so their sizes are checked first.
+    number_count = 0
+    for item in (item for group in re.findall(r"\[([^\]]*)", host_list) for item in group.split(",")):
+        if (match := _RANGE_PATTERN.fullmatch(item)) is None:
+            raise InvalidInputError(
+                f"{parameter}={host_list!r} is not a host list such as node[0001-0300]: bad range {item!r}"
+            )
+        number_count += abs(int(match[2] or match[1]) - int(match[1]))
+    if number_count > MAX_NODE_COUNT:
+        raise InvalidInputError(f"{parameter}={host_list!r} does not name 1 to {MAX_NODE_COUNT} nodes")
     if re.search(r"\d{65}", host_list):
         raise InvalidInputError(f"{parameter}={host_list[:100]!r} has a number with more than 64 digits")
-    # NodeSet stores every number of a range, so their sizes are checked first.
-    ranges = re.findall(r"(\d+)-(\d+)", ",".join(re.findall(r"\[([^\[\]]*)", host_list)))
-    if sum(abs(int(last) - int(first)) for first, last in ranges) > MAX_NODE_COUNT:
-        raise InvalidInputError(f"{parameter}={host_list!r} does not name 1 to {MAX_NODE_COUNT} nodes")
     try:
         node_set = NodeSet(",".join(host_list.replace(", ", ",").split()), resolver=RESOLVER_NOGROUP)
     except (NodeSetException, RangeSetException) as error:

@@ -10,6 +10,7 @@ from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.victims import count_urgent_available_nodes
 
@@ -149,12 +150,11 @@ class LedgerView:
     def list_loans(self) -> list[resources.Loan]:
         loans: dict[str, resources.Loan] = {}
         for pilot in self._ledger.running_pilots.values():
-            for name, node in sorted(pilot.nodes.items()):
-                if (loan_id := node.record.loan_id) is None:
-                    continue
+            loan_ids = {name: id for name, node in pilot.nodes.items() if (id := node.record.loan_id)}
+            for name, loan_id in sorted(loan_ids.items()):
                 if loan_id not in loans:
                     outcome = self._ledger.offer_outcomes.get(loan_id)
-                    return_time = self._convert_time(node.record.end_time_s)
+                    return_time = self._convert_time(pilot.nodes[name].record.end_time_s)
                     waiting_owner = outcome.waiting_owner if outcome else None
                     loans[loan_id] = resources.Loan(loan_id, pilot.name, [], return_time, waiting_owner)
                 loans[loan_id].nodes.append(name)
@@ -180,24 +180,27 @@ class LedgerView:
             record.work,
         )
 
-    def build_overview(self, leader_name: str) -> resources.Overview:
+    async def build_overview(self, leader_name: str) -> resources.Overview:
+        """It pauses for other work, so its parts may be some milliseconds apart."""
         ledger = self._ledger
 
-        def list_newest_runs(*, is_urgent: bool) -> list[resources.Run]:
+        async def list_newest_runs(*, is_urgent: bool) -> list[resources.Run]:
             runs = (run for run in reversed(ledger.runs.values()) if bool(run.record.urgent) == is_urgent)
-            newest = itertools.islice(runs, OVERVIEW_RUN_COUNT)
-            return [replace(self.build_run(run, with_ranks=False), nodes=[]) for run in newest]
+            newest = iterate_paced(list(itertools.islice(runs, OVERVIEW_RUN_COUNT)))
+            return [replace(self.build_run(run, with_ranks=False), nodes=[]) async for run in newest]
 
-        pilots = (pilot for _, pilot in sorted(ledger.pilots.items()) if pilot.record.state != "ended")
+        rows = [
+            (name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None)
+            async for name in iterate_paced(sorted(ledger.nodes))
+            if (node := ledger.nodes.get(name))
+        ]
+        pilots = [pilot for _, pilot in sorted(ledger.pilots.items()) if pilot.record.state != "ended"]
         return resources.Overview(
             self.build_status(leader_name),
-            [
-                (name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None)
-                for name, node in sorted(ledger.nodes.items())
-            ],
-            [replace(self.build_pilot(pilot), nodes=[]) for pilot in pilots],
-            list_newest_runs(is_urgent=True),
-            list_newest_runs(is_urgent=False),
+            rows,
+            [replace(self.build_pilot(pilot), nodes=[]) async for pilot in iterate_paced(pilots)],
+            await list_newest_runs(is_urgent=True),
+            await list_newest_runs(is_urgent=False),
             self.list_loans(),
         )
 

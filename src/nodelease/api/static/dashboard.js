@@ -3,6 +3,7 @@
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_SAMPLE_COUNT = 900;
+const MAX_BAR_COUNT = 150;
 const MAX_LEGEND_OWNERS = 30;
 const STATE_COLORS = {
   free: "#dfe4ea", offered: "#b8c2cc", reserved: "#8793a1", draining: "#f4a300", drained: "#6b5b4d", quarantined: "#111",
@@ -61,7 +62,9 @@ function drawMap(nodes) {
 }
 
 function drawLegend(counts) {
-  const owners = [...counts.keys()].slice(0, MAX_LEGEND_OWNERS).map((owner) => [owner, getOwnerColor(owner)]);
+  // Urgent requests and jobs come first, so that many pilots do not hide them.
+  const isPilot = (owner) => owner.startsWith("pilot:");
+  const owners = [...counts.keys()].sort((a, b) => isPilot(a) - isPilot(b)).slice(0, MAX_LEGEND_OWNERS).map((owner) => [owner, getOwnerColor(owner)]);
   const items = [...owners, ...Object.entries(STATE_COLORS)].map(([label, color]) => {
     const swatch = createElement("i");
     swatch.style.background = color;
@@ -72,13 +75,16 @@ function drawLegend(counts) {
 
 function drawSizes(nodeCount) {
   const { context, width, height } = resetCanvas("sizes");
-  const sampleWidth = width / Math.max(samples.length, 30);
-  samples.forEach(({ counts }, index) => {
+  // The number of bars is bounded, because each has a rectangle for every owner.
+  const stride = Math.ceil(samples.length / MAX_BAR_COUNT);
+  const bars = samples.filter((_, index) => (samples.length - 1 - index) % stride === 0);
+  const sampleWidth = width / Math.max(bars.length, 30);
+  bars.forEach(({ counts }, index) => {
     let y = height - 16;
     for (const [owner, count] of counts) {
       const barHeight = (count / nodeCount) * (height - 32);
       context.fillStyle = getOwnerColor(owner);
-      context.fillRect(Math.floor(index * sampleWidth), (y -= barHeight), Math.ceil(sampleWidth), barHeight);
+      context.fillRect(Math.floor(index * sampleWidth), (y -= barHeight), Math.ceil(sampleWidth), barHeight + 0.5);
     }
   });
   context.fillStyle = "#5b6675";
