@@ -54,3 +54,8 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     outputs = {row["id"]: row["stdout"] for row in rows}
     assert [outputs[id] for id in ("10", "11", "12")] == ["-1", "-2", "'=2\n" + 9000 * "x"]
     assert json.loads(run_command(*export, "--json"))[-1]["stdout"].startswith("=2\n")
+
+    run_command("task", "purge", "--pilot", "p", exit_code=2)
+    assert json.loads(run_command("task", "purge", "--pilot", "p", "1-8", "--json"))["counts"]["failed"] == 0
+    run_command("task", "wait", "--pilot", "p")
+    assert run_command("task", "purge", "--pilot", "p", "--all") == "remaining: no tasks\n"

@@ -148,9 +148,9 @@ class Run:
 
     async def save_snapshots(self, queue_log):
         while True:
-            has_capture = queue_log.has_capture
-            await queue_log.save_snapshot()
-            self.counts["snapshots"] += has_capture
+            if queue_log.has_capture:
+                await queue_log.save_snapshot()
+                self.counts["snapshots"] += 1
             await Step()
 
     async def wait_for_commit(self, task_queue):

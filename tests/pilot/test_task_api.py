@@ -3,10 +3,12 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from nodelease import Client
+from nodelease.config import load_site_config
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import TaskSpec
 
@@ -68,6 +70,24 @@ def test_results_and_output_survive_the_pilot_process(cluster, client):
     assert client.read_task_logs("p", 5, offset=300_000) == b""
     with pytest.raises(NotFoundError, match="task_id=8"):
         client.get_task("p", 8)
+
+    output_directory = Path(load_site_config(cluster.site_config_path).output_directory)
+    assert len(list(output_directory.glob("tasks/*/*"))) == 1
+    assert client.purge_tasks("p", [1, (4, 6)]).counts == {
+        "succeeded": 2,
+        "cancelled": 1,
+        "queued": 0,
+        "running": 0,
+        "failed": 0,
+    }
+    assert not list(output_directory.glob("tasks/*/*"))
+    with pytest.raises(NotFoundError, match="task_id=5 was purged"):
+        client.read_task_logs("p", 5)
+    assert [task.id for task in client.list_tasks("p")] == [2, 3, 7]
+    assert client.read_task_logs("p", 3) == b"9 a\n"  # From a page of the snapshot that the purge took.
+    assert client.submit_tasks("p", tasks, key="first").is_duplicate
+    client.purge_tasks("p", None)
+    assert client.submit_tasks("p", tasks[:1], key="first").id_ranges == [(8, 10)]
 
 
 def test_restarted_pilot_resumes_its_unfinished_tasks(client, tmp_path):

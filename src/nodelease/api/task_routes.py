@@ -52,6 +52,7 @@ class TaskRoutes:
             self._create_route("GET", "/results", self._list_results),
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
+            self._create_route("POST", "/purge", self._purge_tasks),
             self._create_route("POST", "/workers", self._start_workers),
             self._create_route("GET", "/workers", self._get_workers),
             self._create_route("POST", "/workers/report", self._report_workers),
@@ -99,6 +100,9 @@ class TaskRoutes:
 
     async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
         return await self._service.cancel_tasks(body)
+
+    async def _purge_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
+        return await self._service.purge_tasks(body)
 
     async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
         return await self._service.workers.start_pool(body)

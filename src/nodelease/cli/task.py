@@ -45,6 +45,9 @@ MAX_DEPENDENCY_IDS = 100_000
 app = typer.Typer()
 
 IdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of the task.")]
+IdRangesArgument = Annotated[
+    list[str] | None, typer.Argument(metavar="ID...", help="Such as 7 or 1-100,205.")
+]
 
 
 @app.command("submit")
@@ -236,13 +239,32 @@ def print_logs(
 @app.command("cancel")
 def cancel_tasks(
     pilot: PilotOption,
-    task_ids: Annotated[
-        list[str] | None, typer.Argument(metavar="ID...", help="Such as 7 or 1-100,205.")
-    ] = None,
+    task_ids: IdRangesArgument = None,
     is_all: Annotated[bool, typer.Option("--all", help="Cancel every unfinished task.")] = False,
     config: ConfigOption = None,
 ) -> None:
     """Cancel queued and running tasks."""
+    id_ranges = _parse_selection(task_ids, is_all=is_all)
+    with open_client(config) as client:
+        summary = client.cancel_tasks(pilot, id_ranges)
+    print_result(summary, _describe_summary(pilot, summary))
+
+
+@app.command("purge")
+def purge_tasks(
+    pilot: PilotOption,
+    task_ids: IdRangesArgument = None,
+    is_all: Annotated[bool, typer.Option("--all", help="Purge every finished task.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Delete finished tasks for good, with their output and their keys."""
+    id_ranges = _parse_selection(task_ids, is_all=is_all)
+    with open_client(config) as client:
+        summary = client.purge_tasks(pilot, id_ranges)
+    print_result(summary, f"remaining: {_describe_summary(pilot, summary)}")
+
+
+def _parse_selection(task_ids: list[str] | None, *, is_all: bool) -> list[tuple[int, int]] | None:
     if bool(task_ids) == is_all:
         raise InvalidInputError(
             f"expected either task ids or --all, and got ID={task_ids or None} and --all={is_all}"
@@ -255,9 +277,7 @@ def cancel_tasks(
                     f"ID={text!r} has a step; write ids and ranges such as 7 or 1-100,205"
                 )
             id_ranges.append((first, last))
-    with open_client(config) as client:
-        summary = client.cancel_tasks(pilot, None if is_all else id_ranges)
-    print_result(summary, _describe_summary(pilot, summary))
+    return None if is_all else id_ranges
 
 
 def _parse_dependencies(texts: list[str]) -> list[int | str]:

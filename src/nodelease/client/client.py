@@ -102,6 +102,7 @@ class Client:
     iterate_task_results = _create_iterator(Methods.iterate_task_results)
     wait_for_tasks = _create_method(Methods.wait_for_tasks)
     cancel_tasks = _create_method(Methods.cancel_tasks)
+    purge_tasks = _create_method(Methods.purge_tasks)
     read_task_logs = _create_method(Methods.read_task_logs)
 
     start_workers = _create_method(Methods.start_workers)

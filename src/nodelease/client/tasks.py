@@ -169,11 +169,18 @@ class TaskMethods(PilotMethods):
         self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None = None
     ) -> TaskSummary:
         """Cancel tasks by id or by inclusive (first, last) range. None cancels every unfinished task."""
-        ranges = (
-            None if task_ids is None else [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
+        return await self._session.request(
+            "POST", "/cancel", TaskSummary, _select_tasks(task_ids), pilot=pilot
         )
-        selection = create_spec(TaskSelection, id_ranges=ranges)
-        return await self._session.request("POST", "/cancel", TaskSummary, selection, pilot=pilot)
+
+    async def purge_tasks(self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSummary:
+        """Delete finished tasks for good, with their output and keys. None purges every finished task.
+
+        `task_ids` is as for `cancel_tasks`. Unfinished tasks among them are left alone.
+        """
+        return await self._session.request(
+            "POST", "/purge", TaskSummary, _select_tasks(task_ids), pilot=pilot
+        )
 
     async def read_task_logs(
         self,
@@ -187,6 +194,11 @@ class TaskMethods(PilotMethods):
         """Return the next chunk of an attempt's output from `offset`, or no bytes at its end."""
         query = {"stream": stream, "attempt": attempt, "offset": offset}
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
+
+
+def _select_tasks(task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSelection:
+    ranges = None if task_ids is None else [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
+    return create_spec(TaskSelection, id_ranges=ranges)
 
 
 def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSpec:

@@ -52,7 +52,6 @@ class QueueLog:
     def __init__(
         self, storage: QueueStorage, queue_id: str, snapshot_log_bytes: int = SNAPSHOT_LOG_BYTES
     ) -> None:
-        self.snapshot_position = 0  # The records up to this position are in a stored snapshot.
         self._storage, self._segments = storage, SegmentStore(storage, queue_id)
         self._snapshot_log_bytes = snapshot_log_bytes
         self._prefix = f"queues/{queue_id}/log/"
@@ -113,10 +112,10 @@ class QueueLog:
             self._capture, self._uncommitted_writer = _Capture(writer, self._next_sequence - 1), None
             self._byte_count = self._key_count = 0
 
-    async def save_snapshot(self) -> None:
-        """Store the captured queue, if there is one. Batches are written meanwhile."""
+    async def save_snapshot(self) -> int:
+        """Store the captured queue, and return its position. Batches are written meanwhile."""
         if (capture := self._capture) is None:
-            return
+            raise RuntimeError("save_snapshot needs has_capture")
         segment = self._segments.create_builder()
         snapshot = await capture.writer.build_snapshot(segment)
         locations = await self._segments.write_pages(
@@ -132,7 +131,8 @@ class QueueLog:
         await capture.writer.release_memory(snapshot)
         if capture.writer.is_cleanup:
             await self._segments.delete_unused()
-        self.snapshot_position, self._capture = capture.writer.position, None
+        self._capture = None
+        return capture.writer.position
 
     async def _write_parts(self, records: list[Record]) -> None:
         encoded = ENCODER.encode(records)

@@ -47,7 +47,7 @@ async def purge_tasks(
     Output files go first, so that a repeat of an interrupted purge still finds those that remain.
     """
     for record in _plan_purge(queue, selection):
-        if paths := await _list_output_files(queue, record):
+        if paths := await list_output_files(queue, record.id_ranges):
             await delete_outputs(paths)
         if record.id_ranges:
             queue.append(record)
@@ -55,10 +55,10 @@ async def purge_tasks(
     queue.is_cleanup_requested = True
 
 
-async def _list_output_files(queue: TaskQueue, record: Purged) -> list[str]:
-    """Return the paths of the outputs of the tasks of `record` that are not inline."""
+async def list_output_files(queue: TaskQueue, id_ranges: list[IdRange]) -> list[str]:
+    """Return the paths of the outputs that are not inline. All tasks of `id_ranges` are finished."""
     paths = []
-    for first, last in record.id_ranges:
+    for first, last in id_ranges:
         for bucket in range(first // BUCKET_SIZE, last // BUCKET_SIZE + 1):
             bucket_ids = get_bucket_ids(bucket)
             for task_id in range(max(first, bucket_ids.start), min(last + 1, bucket_ids.stop)):
@@ -66,7 +66,7 @@ async def _list_output_files(queue: TaskQueue, record: Purged) -> list[str]:
                     paths += list_output_paths(task.history)
                 elif bucket in queue.results.buckets_with_files:
                     paths += list_output_paths((await queue.results.load_row(task_id))[0])
-        await queue.source.yield_control()
+            await queue.source.yield_control()
     return paths
 
 

@@ -13,7 +13,7 @@ from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
 from nodelease.pilot.log import QueueLog
-from nodelease.pilot.output import read_output
+from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.storage import SiteStorage, retry_call
@@ -56,6 +56,7 @@ class PilotService:
         self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
         self._is_advance_scheduled = False
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
+        self._snapshot_position = 0
         self._call_count = 0
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -129,6 +130,14 @@ class PilotService:
             await dispatcher.queue.finish_jobs()  # They cancel the dependents.
             return views.summarize_tasks(dispatcher)
 
+    async def purge_tasks(self, selection: TaskSelection) -> TaskSummary:
+        """Return once a snapshot has deleted the tasks' pages."""
+        async with self.read_queue() as dispatcher:
+            await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs)
+            position = self._core.request_commit(dispatcher.queue)
+        await self._wait_until(lambda: self._snapshot_position >= position)
+        return await self.summarize_tasks()
+
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._get_dispatcher().queue.counts
         await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
@@ -163,6 +172,10 @@ class PilotService:
             raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
         return await read_output(output, offset, self._config.output_directory)
+
+    async def _delete_outputs(self, paths: list[str]) -> None:
+        await self._wait_for_commit(self._get_dispatcher().queue)  # Of the results that name the files.
+        await delete_outputs(paths, self._config.output_directory)
 
     async def _read_conditions(self) -> submissions.Conditions:
         return submissions.Conditions(await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S))
@@ -275,5 +288,5 @@ class PilotService:
     async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
         while True:
             await self._wait_until(lambda: log.has_capture)
-            await log.save_snapshot()
+            self._snapshot_position = await log.save_snapshot()
             queue.append_barrier()  # The next snapshot may be due already.
