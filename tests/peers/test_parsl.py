@@ -28,8 +28,6 @@ def create_provider_config(launch_cmd=None, strategy="none", **options):
         provider=NodeleaseProvider("peers", **options),
         address="127.0.0.1",
         launch_cmd=launch_cmd,
-        cores_per_worker=0.01,
-        max_workers_per_node=2,
         heartbeat_period=1,
         heartbeat_threshold=8,
     )
@@ -110,6 +108,10 @@ def test_managers_follow_the_backlog(client, tmp_path):
     command = ("sh", "-c", f"until test -e {tmp_path}/finish; do sleep 0.1; done")
     with parsl.load(create_provider_config(strategy="simple", slots=2, init_blocks=0, max_blocks=3)):
         assert square(2).result() == 4
+        (executor,) = [
+            e for e in parsl.dfk().executors.values() if isinstance(e, parsl.HighThroughputExecutor)
+        ]
+        assert [manager["worker_count"] for manager in executor.connected_managers()] == [2]
         assert len(client.list_tasks("peers")) == 1
         squares = [square(value, command) for value in range(40)]
         wait_until(lambda: len(client.list_tasks("peers", state="running")) == 3, 120, "three managers")

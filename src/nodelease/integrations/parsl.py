@@ -104,7 +104,10 @@ class NodeleaseProvider(ExecutionProvider):
     def submit(self, command: str, tasks_per_node: int, job_name: str = "parsl") -> str:
         if self._executor is None:
             self._attach_to_kernel()
-        script = f"{command.rstrip()} --uid={self.pilot}.$NODELEASE_TASK_ID"
+        # Without PARSL_CORES a manager starts a worker for each core of the machine, whatever its slots.
+        script = (
+            f"export PARSL_CORES=$NODELEASE_SLOTS; {command.rstrip()} --uid={self.pilot}.$NODELEASE_TASK_ID"
+        )
         self._allocations[job_name] = Allocation(
             self.pilot,
             ["sh", "-c", script],
