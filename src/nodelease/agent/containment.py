@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable
 
 from nodelease.agent.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
-from nodelease.agent.effects import CloseContainment
+from nodelease.agent.effects import CloseContainment, StartProcess
 from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.keeper_handle import KeeperHandle
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
@@ -46,8 +46,11 @@ class Containment:
             self._loop.call_later(CLOSE_TIMEOUT_S, self.kill)
         if self._channel is None:
             self._early_commands.append(command)
+            return
+        self._channel.enqueue(command)
+        if isinstance(command, StartProcess) and command.start_by_s is None:
+            self._loop.call_soon(self._flush_commands)  # The launches of one frame wake the init once.
         else:
-            self._channel.enqueue(command)
             self._flush_commands()
 
     def set_kill_timer(self, kill_at_s: float) -> None:

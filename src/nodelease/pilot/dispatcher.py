@@ -203,8 +203,11 @@ class Dispatcher:
     def dispatch(self, now_s: float) -> None:
         """Send what waited for a commit, fill free slots, and refill the launch window."""
         queue = self.queue
+        confirmed_ids: dict[str, list[AttemptId]] = {}
         while self._confirmations and self._confirmations[0][0] <= queue.committed_position:
             _, node, attempt_ids = self._confirmations.popleft()
+            confirmed_ids.setdefault(node, []).extend(attempt_ids)
+        for node, attempt_ids in confirmed_ids.items():
             self._effects.append(Send(node, ConfirmOutcomes(self._queue_id, attempt_ids)))
         while self._cancellations and self._cancellations[0][0] <= queue.committed_position:
             self._send_cancel(self._cancellations.popleft()[1])
