@@ -35,6 +35,10 @@ class _WorkerTask:
     shape: Shape
     session: Session | None = None  # Set while it runs.
 
+    @property
+    def has_ended_attempt(self) -> bool:
+        return bool(self.status.history or self.status.unlocated_attempt_count)
+
 
 class WorkerPool:
     """Every `now_s` is the local clock. Call `advance` before each `Dispatcher.dispatch`.
@@ -168,7 +172,7 @@ class WorkerPool:
                     self.failure_count, self.last_failed_id = self.failure_count + 1, task_id
                 if status.phase != "cancelled":
                     self._delay_restart(status.history[-1].node, status.history[-1].outcome.duration_s)
-            elif task.session is None and status.history:
+            elif task.session is None and task.has_ended_attempt:
                 requeued_ids.append(task_id)
         self._cancel_tasks(requeued_ids)
 
@@ -231,7 +235,7 @@ class WorkerPool:
             return True
         return (
             self.spec is not None
-            and not task.status.history
+            and not task.has_ended_attempt
             and task.shape[:3] == _get_resources(self.spec, session.capacity)
             and self._count_vacancies(self.spec, session) > 0
         )

@@ -5,11 +5,11 @@ Reports and status reads need no commit, so a program gets its reclaims during a
 
 import contextlib
 from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 import msgspec
 
 from nodelease.pilot.core import PilotCore
-from nodelease.pilot.storage import SiteStorage
 from nodelease.pilot.worker_advice import AdvisedWorkload
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, NodeleaseError, UnavailableError
@@ -27,7 +27,13 @@ STORE_TIMEOUT_S = 10.0
 RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started again.
 
 
-async def read_pool_spec(storage: SiteStorage) -> WorkerPoolSpec | None:
+class ValueStorage(Protocol):
+    async def read_value(self, name: str) -> bytes | None: ...
+
+    async def write_value(self, name: str, value: bytes | None) -> None: ...
+
+
+async def read_pool_spec(storage: ValueStorage) -> WorkerPoolSpec | None:
     if (value := await storage.read_value(SPEC_NAME)) is None:
         return None
     if value[0] != SPEC_FORMAT_VERSION:
@@ -51,7 +57,7 @@ class WorkerService:
         self._wait_for_commit = wait_for_commit
         self._is_storing = False
 
-    async def store_specs(self, storage: SiteStorage) -> None:
+    async def store_specs(self, storage: ValueStorage) -> None:
         pool = self._get_workload().pool
         while True:
             await self._wait_until(lambda: pool.spec is not pool.stored_spec, None)

@@ -46,6 +46,10 @@ class Checker:
 
     def _check_attempt_start(self, execution: Execution) -> None:
         self.counts["attempts"] += 1
+        if execution.is_worker:
+            self.counts["workers"] += 1
+            if others := self.occupants[execution.node] + self._executions[execution.key]:
+                raise ViolationError("one_worker", f"{execution} started beside or after {others[0]}")
         if execution.key in self.results:
             raise ViolationError("one_result", f"{execution} started after {self.results[execution.key]}")
         for earlier in self._executions[execution.key]:

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.message import Command
 
+WORKER_KEY = "worker"  # The first argument of every worker's command.
+
 
 class ViolationError(Exception):
     """A promise is broken. `check` is its name in docs/fault-simulator.md."""
@@ -37,7 +39,11 @@ class Execution:
     @property
     def key(self) -> str:
         """The workload's name of the task, or the owner of the rank."""
-        return self.command.argv[0]
+        return f"{self.owner}/{self.attempt_id.task_id}" if self.is_worker else self.command.argv[0]
+
+    @property
+    def is_worker(self) -> bool:
+        return self.command.argv[0] == WORKER_KEY
 
     @property
     def owner(self) -> str:

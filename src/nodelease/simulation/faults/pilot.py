@@ -1,6 +1,7 @@
 """A pilot incarnation: the production `PilotCore`, with a model of its I/O."""
 
 import contextlib
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -8,6 +9,7 @@ from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
 from nodelease.pilot.log import QueueLog
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Accept, Allocation, OfferOutcome, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
@@ -30,6 +32,9 @@ class PilotProcess(Process):
         self.pilot_id = pilot_id
         self.core = PilotCore(pilot_id.incarnation, site.config.timeouts, site.config.policy)
         self.unanswered_offer_ids: set[str] = set()
+        self.workers = WorkerService(
+            self.core, pilot_id.incarnation, self._wait_with_timeout, self._wait_for_commit
+        )
         self._site = site
         self._identity = Identity("service", machine.name)
         self._connections: dict[str, Connection] = {}
@@ -121,6 +126,17 @@ class PilotProcess(Process):
         self._schedule_advance()
         return future
 
+    async def _wait_with_timeout(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
+        deadline_s = math.inf if timeout_s is None else self.loop.now_s + timeout_s
+        if not condition():
+            await self._wait_until(lambda: condition() or self.loop.now_s >= deadline_s)
+        return condition()
+
+    def _wait_for_commit(self) -> Future[None]:
+        future: Future[None] = Future()
+        self.call_after_commit(self._get_dispatcher(), lambda: future.resolve(None))
+        return future
+
     async def _serve_queue(self) -> None:
         await self._wait_until(lambda: self.core.negotiator.allocation is not None)
         with contextlib.suppress(UnavailableError):  # A later incarnation has fenced this one.
@@ -141,7 +157,9 @@ class PilotProcess(Process):
 
     async def _write_log(self, queue_id: str) -> None:
         site = self._site
-        storage = SimulatedStorage(site, self, await self._acquire_writer(f"queues/{queue_id}/writer"))
+        storage = SimulatedStorage(
+            site, self, await self._acquire_writer(f"queues/{queue_id}/writer"), queue_id
+        )
         log = QueueLog(storage, queue_id, self.loop.random.choice(SNAPSHOT_LOG_BYTES))
         try:
             queue = await log.recover_queue()
@@ -150,7 +168,11 @@ class PilotProcess(Process):
             raise
         if self.pilot_id.incarnation > 1 and self.loop.is_drawn(SLOW_RECOVERY_PROBABILITY):
             await self.sleep(site.config.timeouts.node_lease_s)
-        dispatcher = self.core.adopt_queue(queue, self._get_allocation(), self.machine.read_clock_s())
+        pool_spec = await read_pool_spec(storage)
+        dispatcher = self.core.adopt_queue(
+            queue, self._get_allocation(), self.machine.read_clock_s(), pool_spec
+        )
+        self.start_task(self._store_pool_specs(storage))
         site.checker.counts["pilot_incarnations"] += 1
         self.start_task(self._save_snapshots(log, queue))
         while True:
@@ -160,6 +182,11 @@ class PilotProcess(Process):
             log.capture_if_due(queue)
             await log.write_batch(records)
             dispatcher.handle_commit(position)
+
+    async def _store_pool_specs(self, storage: SimulatedStorage) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self.workers.store_specs(storage)
+        self.kill()
 
     async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
         with contextlib.suppress(UnavailableError):

@@ -41,7 +41,7 @@ class PilotUser:
             await client.sleep(POLL_INTERVAL_S)
             await self._read_tasks()
         while self._state != "ended":
-            self._state = await client.call_scheduler(self._stop_pilot)
+            self._state = await client.call_scheduler(partial(stop_pilot, client, self._name))
             await client.sleep(POLL_INTERVAL_S)
         await self._read_tasks()
 
@@ -59,7 +59,7 @@ class PilotUser:
                 lambda s, now_s: s.resize_pilot(s.get_pilot(self._name), resize, now_s)
             )
         elif draw > 0.91:
-            await client.call_scheduler(self._stop_pilot)
+            await client.call_scheduler(partial(stop_pilot, client, self._name))
         elif draw > 0.85 and (last_id := self._find_purgeable_id()):
             await client.call_pilot(self._name, partial(_purge_tasks, last_id))
             self._purged_count = last_id
@@ -105,14 +105,15 @@ class PilotUser:
     def _submit_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
         return scheduler.submit_pilot(self._spec, USER, self._secret, now_s).record.state
 
-    def _stop_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
-        pilot = scheduler.get_pilot(self._name)
-        self._checker.ledger.abandoned_grants.update((n.name, n.record.epoch) for n in pilot.nodes.values())
-        scheduler.stop_pilot(pilot, now_s)
-        return pilot.record.state
-
     def _get_state(self, scheduler: Scheduler, now_s: float) -> PilotState:
         return scheduler.get_pilot(self._name).record.state
+
+
+def stop_pilot(client: Client, name: str, scheduler: Scheduler, now_s: float) -> PilotState:
+    pilot = scheduler.get_pilot(name)
+    client.site.checker.ledger.abandoned_grants.update((n.name, n.record.epoch) for n in pilot.nodes.values())
+    scheduler.stop_pilot(pilot, now_s)
+    return pilot.record.state
 
 
 async def _submit_tasks(submission: Submission, dispatcher: Dispatcher) -> Receipt:

@@ -15,12 +15,20 @@ ValueT = TypeVar("ValueT")
 
 
 class SimulatedStorage:
-    def __init__(self, site: Site, process: Process, writer: Writer) -> None:
+    def __init__(self, site: Site, process: Process, writer: Writer, queue_id: str) -> None:
         self.term = writer.term
         self.has_archive = site.store.has_archive
         self.on_batch_applied: Callable[[], None] = lambda: None
         self._site, self._store, self._process, self._writer = site, site.store, process, writer
+        self._prefix = f"queues/{queue_id}/"
         self._turns: deque[Future[None]] = deque()  # Like `FencedWriter`, it commits one change at a time.
+
+    async def read_value(self, name: str) -> bytes | None:
+        return (await self.read_keys([self._prefix + name]))[0]
+
+    async def write_value(self, name: str, value: bytes | None) -> None:
+        key = self._prefix + name
+        await (self.commit({}, [(key, key + "\0")]) if value is None else self.commit({key: value}))
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         return await self._store.call(self._process, lambda: self._store.get_prefix(prefix))

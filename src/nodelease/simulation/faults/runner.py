@@ -73,7 +73,9 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     failed_check, detail = None, ""
     try:
         _run_phases(
-            Cluster(Site(config, loop, network, Store(network), checker), loop.random.randint(4, 7)), profile
+            Cluster(Site(config, loop, network, Store(network), checker), loop.random.randint(4, 7)),
+            profile,
+            has_workers=seed % 4 == 1,
         )
     except ViolationError as error:
         failed_check, detail = error.check, str(error)
@@ -83,11 +85,11 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     return SeedResult(seed, profile, failed_check, detail, loop.now_s, checker.counts)
 
 
-def _run_phases(cluster: Cluster, profile: Profile) -> None:
+def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> None:
     loop = cluster.site.loop
     workload, injector = Workload(cluster, HEAL_TIME_S), Injector(cluster, profile)
     loop.run_until(STARTUP_S)
-    workload.start()
+    workload.start(has_workers=has_workers)
     injector.start()
     loop.run_until(HEAL_TIME_S)
     injector.heal()

@@ -12,6 +12,7 @@ from nodelease.simulation.faults.commands import Program, draw_argv
 from nodelease.simulation.faults.evidence import ViolationError
 from nodelease.simulation.faults.pilot_user import PilotUser
 from nodelease.simulation.faults.run_user import RunUser
+from nodelease.simulation.faults.worker_user import WorkerUser
 
 UserFunction = Callable[[], Coroutine[Any, None, None]]
 
@@ -29,7 +30,7 @@ class Workload:
         self._run_users: list[RunUser] = []
         self._protected_node_count = 0  # Pilots' minimums, and the node that is drained.
 
-    def start(self) -> None:
+    def start(self, *, has_workers: bool) -> None:
         random, span_s = self._random, self._end_time_s - self._loop.now_s
         needs_loans = self._loop.is_drawn(0.5)
         for index in range(random.randint(1, 3)):
@@ -45,6 +46,12 @@ class Workload:
         if self._loop.is_drawn(0.3):
             self._protected_node_count += 1
             self._start_user("drain", random.uniform(0, span_s), self._drain_node)
+        if has_workers:
+            spec = PilotSpec(
+                name="w", nodes=1, max_nodes=self._node_count, notice_s=random.choice((0.0, 2.0))
+            )
+            user = WorkerUser(self._cluster, self._client, spec, self._end_time_s)
+            self._start_user(user, random.uniform(0, 1), user.run)
 
     def start_final_check(self) -> None:
         self._start_user("final check", 0.0, self._check_idle_cluster)
