@@ -171,6 +171,16 @@ def test_task_that_would_outlast_a_holder_is_not_started():
     assert world.queue.get_state(1) == "queued"
 
 
+def test_silence_does_not_count_while_handshakes_are_queued():
+    world = start_world(create_task(100), node_count=1)
+    world.nodes["n0"].is_cut_off = world.dispatcher.has_queued_handshakes = True
+    world.run_for(2 * TIMEOUTS.node_timeout_s)
+    assert world.list_messages(Release) == []
+    world.dispatcher.has_queued_handshakes = False
+    world.run_for(TIMEOUTS.node_timeout_s + 2)
+    assert world.list_messages(Release)[0].reason == "unreachable"
+
+
 def test_pause_of_the_pilot_releases_no_node():
     world = start_world(create_task(100, 4))
     for _ in range(12):  # Covers every phase of the probe interval.

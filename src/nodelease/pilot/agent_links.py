@@ -37,7 +37,7 @@ class AgentLinks:
         self._on_connection = on_connection
         self._on_message = on_message
         self._handler = Handler(AgentToPilot, self._handle_open, self._handle_message, self._handle_close)
-        self._handshakes = HandshakePool()
+        self.handshakes = HandshakePool()
         self._links: dict[str, _Link] = {}
         self._connections: dict[str, Connection] = {}
 
@@ -51,7 +51,7 @@ class AgentLinks:
             self._close_link(node)
         if node not in self._links:
             peer = Identity("agent", node)
-            dialer = maintain_connection(address, self._context, peer, self._handler, self._handshakes)
+            dialer = maintain_connection(address, self._context, peer, self._handler, self.handshakes)
             self._links[node] = _Link(address, self._task_group.create_task(dialer))
 
     def close_later(self, node: str) -> None:

@@ -61,6 +61,7 @@ class Dispatcher:
         self.capacities: set[Capacity] = set()  # Of the latest grants, kept while there are none.
         self.changed_nodes: set[str] = set()
         self.is_active = False
+        self.has_queued_handshakes = False  # An agent may then be silent because this process is busy.
         # Admitted by an earlier incarnation, and not located yet.
         self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
         self.window = LaunchWindow(queue)
@@ -190,7 +191,7 @@ class Dispatcher:
         # Without the scheduler, this process may be the one that is cut off.
         is_isolated = now_s - lease_renewed_at_s > 3 * timeouts.pilot_renewal_interval_s
         for session in self._list_sessions():
-            if is_isolated and session.unanswered_since_active_s is not None:
+            if (is_isolated or self.has_queued_handshakes) and session.unanswered_since_active_s is not None:
                 session.unanswered_since_active_s = self._active_s
             stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
             # Both stop times are rounded down to a tick.

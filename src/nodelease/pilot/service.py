@@ -73,6 +73,8 @@ class PilotService:
                 while not self._core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self._core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
+                    if self._core.dispatcher is not None:
+                        self._core.dispatcher.has_queued_handshakes = self._agents.handshakes.is_backlogged
                     self._advance()
                     await asyncio.sleep(TICK_INTERVAL_S)
                 raise FencedError("the scheduler has ended this incarnation")
