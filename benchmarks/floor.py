@@ -24,6 +24,7 @@ from figures import Samples, parse_count, publish_samples
 from nodelease.agent import linux
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence, find_memory_directory
+from nodelease.verify.waiting import wait_until
 
 PREPARE, REVOKE, GRANT, ACKNOWLEDGEMENT = b"p", b"r", b"g", b"a"
 SETTLE_TIME_S = 0.5  # After the starts, so that the processes have loaded and sleep.
@@ -119,7 +120,11 @@ def broadcast_command(connections: list[socket.socket], command: bytes) -> None:
 
 
 def measure_rounds(
-    nodes: list[str], slots: int, round_count: int, create_launch: LaunchFactory
+    nodes: list[str],
+    slots: int,
+    round_count: int,
+    create_launch: LaunchFactory,
+    evidence: Evidence | None = None,
 ) -> list[tuple[float, float, float]]:
     """Return when each round began, had all proofs and had all execs. The first round is a warm-up."""
     with socket.create_server(("127.0.0.1", 0), backlog=len(nodes)) as listener:
@@ -129,15 +134,25 @@ def measure_rounds(
         ]
         connections = [listener.accept()[0] for _ in pids]
     rounds = []
-    for _ in range(round_count + 1):
-        broadcast_command(connections, PREPARE)
+
+    def settle(started_count: int) -> None:
+        def have_probes_started() -> bool:
+            evidence.read_new_records()
+            return len(evidence.executions) >= started_count * len(nodes)
+
+        if evidence is not None:
+            wait_until(have_probes_started, DURATION_S, "the start records")
         time.sleep(SETTLE_TIME_S)
+
+    for index in range(round_count + 1):
+        broadcast_command(connections, PREPARE)
+        settle(index * (slots + 1) + slots)
         times_s = [read_clock_s()]
         for command in (REVOKE, GRANT):
             broadcast_command(connections, command)
             times_s.append(read_clock_s())
         rounds.append(tuple(times_s))
-        time.sleep(SETTLE_TIME_S)
+        settle((index + 1) * (slots + 1))
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
@@ -158,8 +173,7 @@ def measure_probe_floor(nodes: list[str], slots: int, round_count: int) -> Sampl
 
     with tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory()) as directory:
         evidence = Evidence(Path(directory), nodes)
-        rounds = measure_rounds(nodes, slots, round_count, create_launch)
-        evidence.read_new_records()
+        rounds = measure_rounds(nodes, slots, round_count, create_launch, evidence)
         evidence.close()
     if len(evidence.records) != len(rounds) * len(nodes) * (slots + 1):
         raise SystemExit(f"floor: expected one start record for each probe, not {len(evidence.records)=}")
