@@ -1,0 +1,92 @@
+"""Prints each pooled latency figure beside its target, the floor and stock Slurm's figure."""
+
+import argparse
+import json
+import math
+import statistics
+from pathlib import Path
+
+from rich.console import Console
+from rich.table import Table
+
+from nodelease.verify.metrics import compute_percentile
+
+from figures import MIN_P99_SAMPLE_COUNT, Samples, read_samples
+
+TARGETS_S = {  # Of the p99, or of the maximum of fewer than `MIN_P99_SAMPLE_COUNT` samples.
+    "start latency": 0.5,
+    "frozen-pilots": 1.0,
+    "floods": 1.0,
+    "silent-nodes": 2.0,
+    "scheduler-death": 5.0,
+    "store-death": 5.0,
+    "refusal": 0.05,
+    "regrowth": 1.0,
+}
+STORM_FIGURES = {*TARGETS_S, "concurrent"} - {"refusal", "regrowth"}  # They hand over the floor's nodes.
+MAX_FLOOR_RATIO = 2.0
+MIN_SLURM_RATIO = 10.0
+
+
+def compute_tail(values_s: list[float]) -> float:
+    return compute_percentile(values_s, 0.99) if len(values_s) >= MIN_P99_SAMPLE_COUNT else max(values_s)
+
+
+def read_slurm_latency(path: Path | None) -> float:
+    """Return the median of the faster kind of pilot in the output of slurm_preemption.py, or NaN."""
+    lines = path.read_text().splitlines() if path is not None and path.exists() else []
+    return min(result["p50_s"] for result in json.loads(lines[-1]).values()) if lines else math.nan
+
+
+def format_verdict(is_met: bool) -> str:
+    return "met" if is_met else "MISSED"
+
+
+def format_ratio(ratio: float) -> str:
+    return "" if math.isnan(ratio) else f"{ratio:.1f}x"
+
+
+def print_report(samples: Samples, slurm_s: float) -> None:
+    floor_s = statistics.median(samples.get("floor", [math.nan]))
+    table = Table("Figure, in seconds", "Count", "p50", "p99", "Max", "Target", box=None)
+    table.add_column("p50 / floor")
+    table.add_column("Slurm / p50")
+    for name, values_s in samples.items():
+        p50_s, tail_s = compute_percentile(values_s, 0.5), compute_tail(values_s)
+        p99 = f"{tail_s:.3f}" if len(values_s) >= MIN_P99_SAMPLE_COUNT else ""
+        target = (
+            f"{TARGETS_S[name]:g} {format_verdict(tail_s <= TARGETS_S[name])}" if name in TARGETS_S else ""
+        )
+        ratios = (p50_s / floor_s, slurm_s / p50_s) if name in STORM_FIGURES else ()
+        cells = (str(len(values_s)), f"{p50_s:.3f}", p99, f"{max(values_s):.3f}", target)
+        table.add_row(name, *cells, *map(format_ratio, ratios))
+    Console(width=120).print(table)
+    if "start latency" not in samples:
+        return
+    floor_ratio = compute_tail(samples["start latency"]) / floor_s
+    slurm_ratio = slurm_s / compute_percentile(samples["start latency"], 0.5)
+    for description, ratio, is_met in (
+        (
+            f"tail / floor ({floor_s:.3f} s) <= {MAX_FLOOR_RATIO:g}",
+            floor_ratio,
+            floor_ratio <= MAX_FLOOR_RATIO,
+        ),
+        (
+            f"Slurm ({slurm_s:.2f} s) / p50 >= {MIN_SLURM_RATIO:g}",
+            slurm_ratio,
+            slurm_ratio >= MIN_SLURM_RATIO,
+        ),
+    ):
+        result = "not measured" if math.isnan(ratio) else f"{ratio:.2f}, {format_verdict(is_met)}"
+        print(f"start latency, {description}: {result}")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("samples", type=Path, help="the file that the benchmarks got as --samples")
+    parser.add_argument("--slurm", type=Path, help="the output of slurm_preemption.py")
+    options = parser.parse_args()
+    try:
+        print_report(read_samples(options.samples), read_slurm_latency(options.slurm))
+    except (OSError, ValueError) as error:
+        parser.error(f"cannot read the results: {error}")
