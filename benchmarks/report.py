@@ -6,12 +6,11 @@ import math
 import statistics
 from pathlib import Path
 
+from figures import MIN_P99_SAMPLE_COUNT, Samples, read_samples
 from rich.console import Console
 from rich.table import Table
 
 from nodelease.verify.metrics import compute_percentile
-
-from figures import MIN_P99_SAMPLE_COUNT, Samples, read_samples
 
 TARGETS_S = {  # Of the p99, or of the maximum of fewer than `MIN_P99_SAMPLE_COUNT` samples.
     "start latency": 0.5,

@@ -10,11 +10,6 @@ import sys
 import tomllib
 from pathlib import Path
 
-from nodelease.protocol.clock import read_clock_s
-from nodelease.verify.history import UrgentCall
-from nodelease.verify.metrics import measure_start_latency
-from nodelease.verify.workload import Workload
-
 from busy_cluster import (
     COMMAND_DURATION_S,
     DEADLINE_S,
@@ -24,6 +19,11 @@ from busy_cluster import (
     wait_for_regrowth,
 )
 from figures import parse_count, publish_samples
+
+from nodelease.protocol.clock import read_clock_s
+from nodelease.verify.history import UrgentCall
+from nodelease.verify.metrics import measure_start_latency
+from nodelease.verify.workload import Workload
 
 INTERFACES = ("SDK", "HTTP", "CLI")
 WALLTIME_S = 60

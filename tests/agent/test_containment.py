@@ -1,6 +1,7 @@
 """A real agent with real processes. A task's lock on a file is the independent evidence that it lives."""
 
 import asyncio
+import contextlib
 import fcntl
 import functools
 import inspect
@@ -15,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from nodelease.agent.output import MAX_INLINE_BYTES
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.spool import Spool
 from nodelease.protocol.attempts import (
     AttemptId,
@@ -338,6 +340,27 @@ async def test_renewal_moves_the_kernel_timer(site):
     await site.wait_for_files("task")
     await wait_until(lambda: read_clock_s() > lease_until_s + 0.3)
     assert is_alive(site, "task")
+
+
+@pytest.mark.parametrize("keeper_signal", [0, signal.SIGSTOP, signal.SIGKILL], ids=["idle", "stop", "kill"])
+@with_agent
+async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
+    pilot = await site.grant_to_pilot(1)
+    pilot.launch(1, SLEEPER.format("first"))
+    await site.wait_for_files("first")
+    keeper_pidfd = os.pidfd_open(find_containment(site)["keeper"])
+    await site.revoke(2)
+    with contextlib.suppress(ProcessLookupError):  # Under load, its timer may have fired already.
+        signal.pidfd_send_signal(keeper_pidfd, keeper_signal)
+    os.close(keeper_pidfd)
+    site.send_grant(3)  # It takes the spare, so the next grant gets the former keeper.
+    await site.revoke(4)
+    pilot = await site.grant_to_pilot(5)
+    pilot.launch(2, SLEEPER.format("second"))
+    await site.wait_for_files("second")
+    await asyncio.sleep(CLOSE_TIMEOUT_S + 0.2)  # Past the kernel timers of the earlier grants.
+    assert is_alive(site, "second")
+    assert not is_alive(site, "first")
 
 
 @pytest.mark.parametrize("victim", ["keeper", "init"])

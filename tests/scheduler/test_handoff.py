@@ -76,6 +76,17 @@ def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault):
     assert "n00" in cluster.list_nodes_of("pilot:a")
 
 
+def test_silent_substitute_costs_no_second_timeout():
+    cluster = Cluster(12)
+    cluster.start_pilot("a", 12)
+    cluster.publish_costs("a", {name: index + 1 for index, name in enumerate(cluster.agents)})
+    for name in ("n00", "n01", "n02", "n06"):
+        cluster.agents[name].is_muted = True
+    request_id = cluster.request_urgent(6)
+    cluster.advance_time(0.8)
+    assert cluster.get_run(request_id).nodes == ["n03", "n04", "n05", "n07", "n08", "n09"]
+
+
 def test_request_without_substitutes_is_refused_before_its_deadline(cluster):
     cluster.agents["n00"].is_muted = True
     request_id = cluster.request_urgent(6, deadline_s=20)
