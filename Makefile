@@ -52,8 +52,22 @@ lint: .venv/installed
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# About 25 minutes on 32 cores. NODES and REQUEST_NODES scale it; Slurm's figure needs root.
+NODES ?= 1000
+REQUEST_NODES ?= $(shell echo $$((3 * $(NODES) / 10)))
+RESULTS := build/benchmark
+CLUSTER_OPTIONS = --nodes $(NODES) --request-nodes $(REQUEST_NODES) --pilots $(shell echo $$((($(NODES) + 39) / 40)))
+
 benchmark: install
-	$(BIN)/python benchmarks/storm.py $(ARGS)
+	rm -rf $(RESULTS) && mkdir -p $(RESULTS)
+	$(BIN)/python benchmarks/floor.py --request-nodes $(REQUEST_NODES) --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl $(ARGS)
+	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/waste.py --nodes $(NODES) equal log-normal > $(RESULTS)/waste.txt
+	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) > $(RESULTS)/slurm.json
+	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl --slurm $(RESULTS)/slurm.json
+	@cat $(RESULTS)/waste.txt
 
 check-install:
 	PYTHON=$(PYTHON) bash .ci/check-install
