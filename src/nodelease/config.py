@@ -185,6 +185,8 @@ def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
         return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
     except msgspec.ValidationError as error:
         cause = str(error) if error.__cause__ else describe_validation_error(error, table, section_type)
+    except tomllib.TOMLDecodeError as error:
+        cause = f"it is not valid TOML: {error}"
     except RecursionError:
         cause = "its values are nested deeper than any key's type"
     except (OSError, ValueError, InvalidInputError) as error:
@@ -201,6 +203,8 @@ def _resolve_values(table: dict[str, Any], base_directory: Path) -> dict[str, An
     for key, value in table.items():
         if isinstance(value, dict):
             resolved[key] = _resolve_values(value, base_directory)
+        elif isinstance(value, list):
+            resolved[key] = [_resolve_values(v, base_directory) if isinstance(v, dict) else v for v in value]
         elif isinstance(value, str) and key.endswith("_s"):
             resolved[key] = parse_duration(key, value)
         elif isinstance(value, str) and key.endswith(("_directory", "_file")):

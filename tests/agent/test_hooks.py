@@ -55,7 +55,9 @@ def cluster(start_cluster, tmp_path):
     (tmp_path / "control").mkdir()
     command = json.dumps(["sh", "-c", HOOK_SCRIPT, str(tmp_path / "control")])
     with cluster.site_config_path.open("a") as file:
-        file.write(f'\n[[hook]]\nname = "gpu"\ncommand = {command}\ntimeout_s = 5\nretry_interval_s = 0.2\n')
+        file.write(
+            f'\n[[hook]]\nname = "gpu"\ncommand = {command}\ntimeout_s = "5s"\nretry_interval_s = 0.2\n'
+        )
     return cluster.create(cluster.state_directory)
 
 

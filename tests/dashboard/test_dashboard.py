@@ -79,8 +79,8 @@ def test_status_watch_repeats_until_interrupted(cluster):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, preexec_fn=restore_sigint) as process:
-        leader_lines = (line for line in process.stdout if "leader" in line)
-        assert all("scheduler" in next(leader_lines) for _ in range(2))
+        lines = (line for line in process.stdout if line.startswith(("leader", "tomo")))
+        assert all(text in next(lines) for text in ("scheduler", "running") * 2)
         process.send_signal(signal.SIGINT)
         assert process.wait(30) == 0
 

@@ -11,11 +11,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from nodelease.api.endpoints import get_principal
+from nodelease.api.endpoints import Endpoint, get_principal
 from nodelease.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from nodelease.api.server import PUBLIC_ROUTE_PREFIX
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ForbiddenError, UnavailableError
+from nodelease.protocol.resources import Overview
 from nodelease.scheduler.leader import Leader
 from nodelease.scheduler.replica import Replica
 from nodelease.scheduler.views import LedgerView
@@ -46,10 +47,10 @@ class DashboardRoutes:
     async def close(self) -> None:
         await self._session.close()
 
-    def list_routes(self) -> list[web.RouteDef]:
+    def list_routes(self) -> list[web.AbstractRouteDef]:
         return [
             web.get("/metrics", self._get_metrics),
-            web.get("/v1/overview", self._get_overview),
+            Endpoint("GET", "/v1/overview", "viewer", self._build_overview, self._serve_overview),
             *(
                 web.get(f"/{path}", _get_static_file, name=f"{PUBLIC_ROUTE_PREFIX}{index}")
                 for index, path in enumerate(STATIC_FILES)
@@ -69,7 +70,13 @@ class DashboardRoutes:
             self._metrics, self._metrics_at_s = render_metrics(status, usage_fraction), read_clock_s()
         return web.Response(body=self._metrics, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
-    async def _get_overview(self, request: web.Request) -> web.Response:
+    async def _build_overview(self, leader: Leader) -> Overview:
+        """What the dashboard shows, at most a second old. Only for the roles `viewer` and `admin`."""
+        overview = await _create_view(leader).build_overview(self._replica.name)
+        await leader.wait_for_commit()
+        return overview
+
+    async def _serve_overview(self, _: Endpoint, request: web.Request) -> web.Response:
         if (role := get_principal(request).role) not in ("viewer", "admin"):
             raise ForbiddenError(f"the overview shows every user's work; {role=} is neither viewer nor admin")
         leader = self._find_leader()
@@ -77,9 +84,8 @@ class DashboardRoutes:
             return await self._forward_request(request)
         async with self._overview_lock:
             if read_clock_s() > self._overview_at_s + OVERVIEW_LIFETIME_S:
-                overview = await _create_view(leader).build_overview(self._replica.name)
-                await leader.wait_for_commit()
-                self._overview, self._overview_at_s = msgspec.json.encode(overview), read_clock_s()
+                self._overview = msgspec.json.encode(await self._build_overview(leader))
+                self._overview_at_s = read_clock_s()
         return web.Response(body=self._overview, content_type="application/json")
 
     async def _forward_request(self, request: web.Request) -> web.Response:

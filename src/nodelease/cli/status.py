@@ -7,15 +7,17 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import ConfigOption, is_json_output, print_fields, print_result
+from nodelease.cli.common import ConfigOption, is_json_output, print_fields, print_result, print_table
 from nodelease.cli.connection import open_client
-from nodelease.cli.display import format_counts
-from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.resources import Status
+from nodelease.cli.display import format_counts, format_time
+from nodelease.client.client import Client
+from nodelease.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
+from nodelease.protocol.resources import Overview, Status
 
 app = typer.Typer()
 
 WATCH_INTERVAL_S = 1.0
+WATCH_ROW_COUNT = 8  # Of each table.
 
 
 @app.command()
@@ -28,14 +30,58 @@ def show_status(
         raise InvalidInputError("--watch cannot be combined with --json, which prints one value")
     with open_client(config) as client:
         status = client.get_status()
-        print_result(status, lambda: _print_status(status))
+        if not is_watching:
+            print_result(status, lambda: _print_status(status))
+            return
         with contextlib.suppress(KeyboardInterrupt):
-            while is_watching:
-                time.sleep(WATCH_INTERVAL_S)
-                status = client.get_status()
-                print("\x1b[H\x1b[2J" if sys.stdout.isatty() else "")
-                _print_status(status)
+            while True:
+                _print_frame(client)
                 sys.stdout.flush()
+                time.sleep(WATCH_INTERVAL_S)
+
+
+def _print_frame(client: Client) -> None:
+    """A token that may not see every user's work gets only the status."""
+    overview = None
+    try:
+        with contextlib.suppress(ForbiddenError):
+            overview = client.get_overview()
+        status = client.get_status() if overview is None else overview.status
+    except UnavailableError as error:
+        print(f"not current: {error}")
+        return
+    print("\x1b[H\x1b[2J" if sys.stdout.isatty() else "")
+    _print_status(status)
+    if overview is not None:
+        _print_allocations(overview)
+
+
+def _print_allocations(overview: Overview) -> None:
+    tables: dict[tuple[str, ...], list[tuple[object, ...]]] = {
+        ("URGENT", "USER", "STATE", "NODES", "LOST SLOT-S", "TIMELINE"): [
+            (
+                request.id,
+                request.user,
+                request.state,
+                request.secured_node_count,
+                round(request.estimated_waste_slot_s),
+                ", ".join(f"{step} {time_s:.2f}s" for step, time_s in request.timeline.items()),
+            )
+            for request in overview.requests
+        ],
+        ("LOAN TO", "NODES", "RETURN", "WAITING"): [
+            (loan.pilot, len(loan.nodes), format_time(loan.return_time), loan.waiting_owner)
+            for loan in overview.loans
+        ],
+        ("PILOT", "USER", "STATE", "NODES", "TASKS"): [
+            (pilot.name, pilot.user, pilot.state, pilot.node_count, format_counts(pilot.task_counts))
+            for pilot in sorted(overview.pilots, key=lambda pilot: -pilot.node_count)
+        ],
+    }
+    for headers, rows in tables.items():
+        if rows:
+            print()
+            print_table(headers, rows[:WATCH_ROW_COUNT])
 
 
 def _print_status(status: Status) -> None:

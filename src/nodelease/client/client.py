@@ -70,6 +70,7 @@ class Client:
     close = _create_method(Methods.close)
 
     get_status = _create_method(Methods.get_status)
+    get_overview = _create_method(Methods.get_overview)
     list_nodes = _create_method(Methods.list_nodes)
     drain_nodes = _create_method(Methods.drain_nodes)
     resume_nodes = _create_method(Methods.resume_nodes)

@@ -9,7 +9,7 @@ from nodelease.client.times import TimeLike, parse_time
 from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.pool import PoolReport, PoolState
-from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Role, Status
+from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Overview, Role, Status
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
 
 REPLAY_TIMEOUT_S = 10.0  # The leader replays the event log in the gaps between its other work.
@@ -20,6 +20,10 @@ class ClusterMethods:
 
     async def get_status(self) -> Status:
         return await self._session.request("GET", "/v1/status", Status)
+
+    async def get_overview(self) -> Overview:
+        """Return what the dashboard shows. It needs the role `viewer` or `admin`."""
+        return await self._session.request("GET", "/v1/overview", Overview)
 
     async def list_nodes(self) -> list[Node]:
         return await self._session.request("GET", "/v1/nodes", list[Node])

@@ -224,8 +224,8 @@ class Overview(Struct):
     status: Status
     nodes: list[tuple[str, NodeState, str | None, bool]]  # (name, state, owner, is a loan)
     pilots: list[Pilot]  # Those that have not ended.
-    requests: list[Run]  # The newest, as are the jobs.
-    jobs: list[Run]
+    requests: list[UrgentRequest]  # The newest, as are the jobs.
+    jobs: list[Job]
     loans: list[Loan]
 
 

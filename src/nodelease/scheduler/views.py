@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec.structs import replace
 
@@ -184,7 +184,7 @@ class LedgerView:
         """It pauses for other work, so its parts may be some milliseconds apart."""
         ledger = self._ledger
 
-        async def list_newest_runs(*, is_urgent: bool) -> list[resources.Run]:
+        async def list_newest_runs(*, is_urgent: bool) -> list[Any]:
             runs = (run for run in reversed(ledger.runs.values()) if bool(run.record.urgent) == is_urgent)
             newest = iterate_paced(list(itertools.islice(runs, OVERVIEW_RUN_COUNT)))
             return [replace(self.build_run(run, with_ranks=False), nodes=[]) async for run in newest]

@@ -124,14 +124,16 @@ function drawOverview({ status, nodes, pilots, requests, jobs, loans }) {
   drawSizes(status.node_count);
   fillTable("requests", requests, {
     "Id": (request) => request.id,
-    "Command": (request) => request.argv.join(" ").slice(0, 80),
+    "User": (request) => request.user,
     "State": (request) => request.state,
     "Nodes": (request) => `${request.secured_node_count} of ${request.requested_node_count}`,
     "Timeline": (request) => Object.entries(request.timeline).map(([step, s]) => `${step} ${s.toFixed(2)} s`).join(", "),
     "Lost slot-s": (request) => formatCount(request.estimated_waste_slot_s),
+    "Command": (request) => request.argv.join(" ").slice(0, 80),
   });
   fillTable("pilots", pilots, {
     "Name": (pilot) => pilot.name,
+    "User": (pilot) => pilot.user,
     "State": (pilot) => pilot.state,
     "Nodes": (pilot) => `${pilot.node_count} of ${pilot.spec.nodes}`,
     "Queued": (pilot) => formatCount(pilot.task_counts.queued),

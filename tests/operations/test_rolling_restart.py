@@ -1,0 +1,146 @@
+"""The rolling restart of docs/deployment.md under load: an upgrade, and a rotation of certificates."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from nodelease import Client, NodeleaseError
+from nodelease.cli.main import run_command
+from nodelease.local.cluster import LocalCluster
+from nodelease.verify.waiting import start_thread, wait_until
+from nodelease.verify.workload import Workload
+from tests.cluster.support import assert_gate_passes, assert_granted
+
+NODE_COUNT = 12
+AGENT_GROUP_SIZE = 4
+TIMEOUT_S = 120
+
+
+def run_build(python_path, *arguments):
+    subprocess.run(
+        [python_path, "-P", "-m", "nodelease", *map(str, arguments)], check=True, capture_output=True
+    )
+
+
+def restart_daemons(cluster, processes):
+    """Do what `systemctl restart` does. The new processes run this build."""
+    for process in processes:
+        os.kill(process.pid, signal.SIGTERM)
+    pids = {process.pid for process in processes}
+    wait_until(lambda: not pids & {p.pid for p in cluster.list_processes()}, TIMEOUT_S, f"the exit of {pids}")
+    cluster.start_processes(process.name for process in processes)
+
+
+def restart_cluster(cluster, client):
+    def list_daemons(prefix):
+        return [p for p in cluster.list_processes() if p.role != "pilot" and p.name.startswith(prefix)]
+
+    def is_store_whole():
+        command = [sys.executable, "-m", "nodelease", "store", "status", "--config", cluster.site_config_path]
+        output = subprocess.run(command, capture_output=True, text=True).stdout
+        return (output.count("leader"), output.count("follower")) == (1, 2)
+
+    def are_pilots_served():
+        return client.get_status().service_host_count == 2 and all(p.endpoint for p in client.list_pilots())
+
+    def are_drained(names):
+        return all(node.state == "drained" for node in client.list_nodes() if node.name in names)
+
+    for prefix, is_ready in (
+        ("store", is_store_whole),
+        ("scheduler", lambda: "quarantined" not in client.get_status().node_counts),
+        ("service", are_pilots_served),
+    ):
+        for process in list_daemons(prefix):
+            restart_daemons(cluster, [process])
+            wait_until(is_ready, TIMEOUT_S, f"the return of {process.name}")
+    agents = list_daemons("node")
+    for index in range(0, len(agents), AGENT_GROUP_SIZE):
+        group = agents[index : index + AGENT_GROUP_SIZE]
+        names = [process.name for process in group]
+        client.drain_nodes(names)
+        wait_until(lambda names=names: are_drained(names), TIMEOUT_S, f"the drain of {names}")
+        restart_daemons(cluster, group)
+        wait_until(lambda names=names: are_drained(names), TIMEOUT_S, f"the return of {names}")
+        client.resume_nodes(names)
+
+
+@contextlib.contextmanager
+def run_load(config_path, evidence_directory):
+    """Keep all slots busy and send urgent requests. Each must be granted, and the gate must pass."""
+    with Workload(config_path, evidence_directory, task_duration_s=1.0) as workload:
+        workload.fill_cluster(3)
+        is_ended = threading.Event()
+
+        def send_requests():
+            while not is_ended.wait(1.0):
+                assert_granted(workload.request_urgent(3, deadline_s=60.0, duration_s=0.2))
+
+        requests = start_thread(send_requests)
+        try:
+            yield workload
+        finally:
+            is_ended.set()
+        requests.result()
+        workload.wait_until_busy(TIMEOUT_S, slot_fraction=0.5)
+        print(assert_gate_passes(workload).format_summary())
+        calls = workload.history.urgent_calls
+        print(f"slowest answer: {max(call.answered_at_s - call.sent_at_s for call in calls):.2f} s")
+
+
+def test_rolling_upgrade_loses_no_task(tmp_path):
+    if not (old_build := os.environ.get("NODELEASE_OLD_BUILD")):
+        pytest.skip("needs OLD_BUILD, the virtual environment of the release to upgrade from")
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        options = ["--nodes", NODE_COUNT, "--slots", 3, "--state-dir", cluster.state_directory]
+        run_build(Path(old_build, "bin", "python"), "local", "up", *options)
+        with run_load(cluster.client_config_path, tmp_path / "evidence") as workload:
+            restart_cluster(cluster, workload.client)
+            for process in cluster.list_processes():
+                assert old_build not in Path(f"/proc/{process.pid}/cmdline").read_text()
+            assert workload.client.get_usage().users[0].node_s > 0
+
+
+@pytest.mark.timeout(900)
+def test_rotation_of_all_certificates_has_no_downtime(start_cluster, tmp_path):
+    cluster, site_directory = start_cluster(NODE_COUNT, 3), tmp_path / "site"
+    cluster.stop()
+    config_path, tls_directory = cluster.site_config_path, cluster.state_directory / "tls"
+
+    def run_site(*arguments):
+        assert run_command(["site", *map(str, arguments), "--site-dir", str(site_directory)]) == 0
+
+    def distribute_bundles():
+        for bundle in (site_directory / "bundles").iterdir():
+            shutil.copytree(bundle, tls_directory, dirs_exist_ok=True)
+
+    lines = config_path.read_text().splitlines(keepends=True)
+    (tmp_path / "site.toml").write_text("".join(line for line in lines if "admin_token" not in line))
+    run_site("init", "--config", tmp_path / "site.toml")
+    run_site("enrol", f"node[0001-{NODE_COUNT:04}]")
+    for daemon in cluster.read_topology().list_daemons("store", "service"):
+        hosts = ["--host", daemon.host, "--host", "127.0.0.1"]
+        run_site("enrol", daemon.name, "--role", daemon.kind, "--config", config_path, *hosts)
+    distribute_bundles()
+    cluster.create(cluster.state_directory)
+
+    old_config_path, user_config_path = tmp_path / "old.toml", tmp_path / "user.toml"
+    for path in (old_config_path, user_config_path):
+        shutil.copy(site_directory / "ca.pem", path.with_suffix(".pem"))
+        text = cluster.client_config_path.read_text()
+        path.write_text(text.replace(str(tls_directory / "ca.pem"), str(path.with_suffix(".pem"))))
+        run_site("rotate", "trust")  # So only the second file has both authorities.
+    with run_load(user_config_path, tmp_path / "evidence") as workload:
+        for stage in ("trust", "issue", "retire"):
+            run_site("rotate", stage)
+            distribute_bundles()
+            restart_cluster(cluster, workload.client)
+    with Client(old_config_path, timeout_s=5) as client, pytest.raises(NodeleaseError, match="certificate"):
+        client.get_status()
