@@ -33,6 +33,7 @@ def list_oversized_requests() -> Iterator[tuple[str, str, bytes]]:
     yield "8 MiB of empty lists", "/v1/jobs", b'{"labels": [' + b"[]," * (8 * 2**20 // 3 - 9) + b"[]]}"
     yield "command of 4 MiB", "/v1/jobs", encode(JOB | {"command": {"argv": ["x" * 2**22]}})
     yield "task body of 300 MiB", tasks_path, b" " * (300 * 2**20)
+    yield "100,000,000 numbers", tasks_path, b'{"key": "a", "tasks": [' + b"0," * 10**8 + b"0]}"
     array_task = {"command": ["true"], "array": [[1, 10**12, 1]]}
     yield "array of 10^12 tasks", tasks_path, encode({"key": "a", "tasks": [array_task]})
     yield "10,000,000 entries", tasks_path, encode({"key": "a", "tasks": [{"command": ["true"]}] * 10**7})

@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from nodelease import ForbiddenError, InvalidInputError, NotFoundError, UnauthenticatedError
-from nodelease.api import authentication
+from nodelease.api import authentication, endpoints
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
 from tests.mock_api import ADMIN_TOKEN
@@ -71,6 +71,13 @@ def test_invalid_request_gets_json_error(post, target, body, expected_status, ex
     status, error = post(target, body)
     assert status == expected_status
     assert expected_text in error["message"]
+
+
+def test_body_with_too_many_values_is_refused_before_it_is_decoded(post, monkeypatch):
+    monkeypatch.setattr(endpoints, "MAX_BODY_COMMA_COUNT", 10)
+    status, error = post("/echo", b"[" + b"0," * 11)
+    assert status == 413
+    assert "comma_count=11" in error["message"]
 
 
 @pytest.mark.parametrize("authorization", ["", "Bearer", "Bearer wrong", f"Basic {ADMIN_TOKEN}"])

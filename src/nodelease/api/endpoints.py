@@ -16,6 +16,7 @@ from nodelease.protocol.resources import Duration, Principal, Role
 from nodelease.protocol.validation import describe_validation_error
 
 MAX_BODY_BYTES = 8 * 2**20
+MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, however short its text is.
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
 MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
 PRINCIPAL = web.RequestKey("principal", Principal)
@@ -45,9 +46,7 @@ class Endpoint(web.AbstractRouteDef):
         self.max_body_bytes = max_body_bytes
         self._serve = serve or Endpoint.call_function
         self.types = get_type_hints(function, include_extras=True)
-        self.decoded_body_type: Any = self.types.get(
-            "body"
-        )  # A route may set a subclass of the declared type.
+        self.decoded_body_type: Any = self.types.get("body")  # A route may set a subclass of it.
         self.path_names = re.findall(r"\{(\w+)\}", path)
         parameters = list(inspect.signature(function).parameters.values())[1:]
         self.parameters = [parameter for parameter in parameters if parameter.name != "body"]
@@ -80,6 +79,11 @@ class Endpoint(web.AbstractRouteDef):
         return create_response(await self.function(request if context is None else context, **arguments))
 
 
+def get_body_bytes(endpoint: Endpoint, request: web.Request) -> int:
+    """Return the size of the body before it is received. A chunked one may reach the endpoint's limit."""
+    return (request.content_length or endpoint.max_body_bytes) if request.body_exists else 0
+
+
 def get_principal(request: web.Request) -> Principal:
     return request[PRINCIPAL]
 
@@ -87,6 +91,10 @@ def get_principal(request: web.Request) -> Principal:
 async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
     """Decode the JSON body. An empty body is an empty object."""
     body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+    if len(body) > MAX_BODY_COMMA_COUNT and (comma_count := body.count(b",")) > MAX_BODY_COMMA_COUNT:
+        raise TooLargeError(
+            f"the request body has too many values: {comma_count=} exceeds {MAX_BODY_COMMA_COUNT=}; split it"
+        )
     try:
         try:
             return msgspec.json.decode(body, type=body_type)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from nodelease.api.admission import AdmissionQueue
 from nodelease.api.call import Call
-from nodelease.api.endpoints import MAX_BODY_BYTES, MAX_WAIT_S, Endpoint, Index, Wait, get_principal
+from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
 from nodelease.api.history_routes import HistoryRoutes
 from nodelease.protocol import resources
 from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
@@ -109,7 +109,7 @@ class SchedulerRoutes:
             if endpoint.function is _request_urgent:
                 response = await endpoint.call_function(request, call)
             else:
-                await self._wait_for_admission(request)
+                await self._wait_for_admission(request, get_body_bytes(endpoint, request))
                 response = await self._admission.run_call(endpoint.call_function(request, call))
         except NotFoundError:
             await call.leader.wait_for_commit()  # A deposed leader does not know what is missing.
@@ -117,8 +117,7 @@ class SchedulerRoutes:
         await call.leader.wait_for_commit()
         return response
 
-    async def _wait_for_admission(self, request: web.Request) -> None:
-        body_bytes = (request.content_length or MAX_BODY_BYTES) if request.body_exists else 0
+    async def _wait_for_admission(self, request: web.Request, body_bytes: int) -> None:
         await self._admission.wait_for_admission(get_principal(request).user, body_bytes, request.read)
         if request.transport is None:
             raise UnavailableError("the client disconnected while its call was waiting")

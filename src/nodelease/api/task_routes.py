@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from nodelease.api.authentication import require_user
-from nodelease.api.endpoints import Endpoint, Index, Wait, get_principal
+from nodelease.api.endpoints import Endpoint, Index, Wait, get_body_bytes, get_principal
 from nodelease.pilot import views
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.validation import EncodedSubmission
@@ -35,16 +35,20 @@ from nodelease.protocol.workers import (
 
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
-MAX_TASK_BODY_BYTES = 256 * 2**20
+MAX_TASK_BODY_BYTES = 32 * 2**20
+MAX_SUBMISSION_BYTES = 256 * 2**20
+MAX_OPEN_BODY_BYTES = 2 * MAX_SUBMISSION_BYTES  # Of all calls that the pilot has not answered yet.
 
 
 class TaskRoutes:
     def __init__(self, service: PilotService) -> None:
         self._service = service
+        self._open_body_bytes = 0
 
     def list_routes(self) -> list[Endpoint]:
         submit = self._create_route("POST", "", self._submit_tasks)
         submit.decoded_body_type = EncodedSubmission
+        submit.max_body_bytes = MAX_SUBMISSION_BYTES
         return [
             submit,
             self._create_route("GET", "", self._list_tasks),
@@ -71,8 +75,17 @@ class TaskRoutes:
         if name != self._service.name:  # The client remembers a port that another pilot now has.
             raise UnavailableError(f"this endpoint serves pilot {self._service.name}, not {name=}")
         require_user(get_principal(request), await self._service.wait_for_user())
-        with self._service.track_call():
-            return await endpoint.call_function(request)
+        body_bytes = get_body_bytes(endpoint, request)
+        if self._open_body_bytes + body_bytes > MAX_OPEN_BODY_BYTES:
+            raise UnavailableError(
+                f"the open calls of pilot {name} exceed {MAX_OPEN_BODY_BYTES=}; retry later"
+            )
+        self._open_body_bytes += body_bytes
+        try:
+            with self._service.track_call():
+                return await endpoint.call_function(request)
+        finally:
+            self._open_body_bytes -= body_bytes
 
     async def _submit_tasks(self, _: web.Request, body: Submission) -> Receipt:
         return await self._service.submit_tasks(body)
