@@ -98,6 +98,7 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
     config_path.write_text(  # No server can listen on port 0.
         'tls_directory = "tls"\noutput_directory = "output"\n'
         'store = [{name = "a", address = "127.0.0.1:0", peer_address = "127.0.0.1:0"}]\n'
+        'hook = [{name = "c", command = ["/nonexistent"]}]\n'
         'scheduler = [{name = "b", address = "127.0.0.1:0", http_address = "127.0.0.1:0"}]\n'
     )
     command = [sys.executable, "-m", "nodelease", "doctor", "--config", config_path, "--json"]
@@ -109,6 +110,7 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         "certificate agent/cn01.pem": "error",
         "certificate agent/cn02.pem": "ok",
         "certificate agent/cn03.pem": "error",
+        "hook c": "error",
         "scheduler b": "error",
     }
 

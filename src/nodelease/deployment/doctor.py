@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import ssl
 import tempfile
@@ -23,7 +24,7 @@ from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE
-from nodelease.config import SchedulerReplica, SiteConfig
+from nodelease.config import Hook, SchedulerReplica, SiteConfig
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.store.credentials import find_certificate_name
 from nodelease.store.status import get_store_status
@@ -49,6 +50,7 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings = [_check_certificate(path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
+        findings += map(_check_hook, config.hook)
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
     if STORE_ROLE in roles:
         findings += _check_store(config)
@@ -76,6 +78,13 @@ def _check_certificate(path: Path) -> Finding:
     if not starts_at <= now <= expires_at:
         return Finding(check, "error", f"{validity}, but this machine's date is {now:%Y-%m-%d}")
     return Finding(check, "warning" if expires_at - now < EXPIRY_WARNING_PERIOD else "ok", validity)
+
+
+def _check_hook(hook: Hook) -> Finding:
+    """It is not run, because the node may have an owner."""
+    if (path := shutil.which(hook.command[0])) is None:
+        return Finding(f"hook {hook.name}", "error", f"command[0]={hook.command[0]!r} is not executable")
+    return Finding(f"hook {hook.name}", "ok", f"{path} is executable")
 
 
 async def _check_containment() -> Finding:

@@ -1,0 +1,38 @@
+# Access, limits and fuzzing
+
+## What two real accounts showed
+
+The role checks were right, but one file check was not. A pilot runs as root and served any output file whose
+resolved path was inside `output_directory`. A user owns their queue's directory, so a task could replace its own
+output with a link to another user's. The check had been written against links that leave the directory, and tests
+with one account could not see the difference. Now neither the queue's directory nor the file may be a link.
+
+## One declaration for each endpoint
+
+A table of types beside the handlers would have been a second copy that nothing checks. The handler's signature is
+now the declaration: mypy checks the response type, the server validates from it, and the OpenAPI document is
+generated from it. The scheduler may not import the pilot, so each serves its own document.
+
+## What fuzzing found
+
+| Input | Fault |
+| --- | --- |
+| A duration of 5,000 digits | `\d+\.?\d*` backtracks; the first run hung for minutes |
+| A huge range in a host list | An `AssertionError` in ClusterShell, which also stores every number of a smaller one. A first guard missed one form, so ranges are now matched strictly |
+| A port of 5,000 digits | An unhandled `ValueError` |
+| `ca_file = "~unknown/ca.pem"` | An unhandled `RuntimeError` |
+| Uniform tuples in responses | Schemathesis failed on their `prefixItems`. The document now has plain arrays for them |
+
+Generated HTTP requests, 180 for each endpoint, caused no status 500. They contain commands, so the test kills its
+cluster's agents first.
+
+A size limit did not bound memory: 256 MiB of `0,` is 128 million values, and msgspec checks `max_length` after it
+has built the list. Counting commas is crude, but it is one pass in C. Quoting an invalid value also decoded the whole
+body a second time, without types; that is now done only up to 1 MiB.
+
+## Fairness
+
+One queue in arrival order put every call behind a flood's 2,048. A token bucket for each user needs a rate that fits
+both cheap and expensive calls. Instead each user has a lock in front of the shared one, which gives round-robin with no
+parameter. A body that had not arrived yet made the call suspend, and so escape the charge for its CPU time; it is now
+received first.

@@ -1,0 +1,39 @@
+# The event log, node history and usage
+
+## Problem
+
+The ledger kept its newest 10,000 events and dropped the rest: about 200 urgent requests with 25 victims each.
+The events also did not say when an ownership ended. A reclaim recorded only its announcement, and the end of a
+loan nothing.
+
+## Options
+
+Compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Usage counters in the ledger | No report for a past period. A new record type under `ledger/` also crashes a 0.1.0 replica that wins an election during an upgrade |
+| SQLite in `archive_directory` | Its locks are unreliable on a shared file system, and a deposed leader could still write |
+| Plain segments of events | "Who owned it then?" reads backwards without a bound, and usage reads all of history |
+| Segments that each start with a checkpoint (chosen) | The checkpoint is repeated in every file |
+
+Usage for a period is the difference of two replays, so the same fold answers both questions.
+
+## Details that matter
+
+- The checkpoint commits with the deletion of the events that it covers. A file counts only once the checkpoint has
+  passed it. Its name has the writer's term, so a deposed leader replaces nothing, and the history after a restored
+  backup supersedes the lost one.
+- One `revoked` event for each step names the nodes of all owners. One for each owner would add 25 records to the
+  commit on which a storm waits. The fold finds the owner and the reason from earlier events.
+- Replays run on the leader's loop in slices of 1 ms with pauses of 3 ms. A thread would hold the GIL for 5 ms each
+  time that the loop needs it.
+- Wrong first choice: segments of 250 events, to keep the deleting commit short. That makes tens of thousands of
+  files a year, and a query lists them all. They now have 1,000.
+
+## Sizes
+
+A synthetic log of 400 requests for 300 random nodes of 10,000, with 25 victims each: the checkpoint has 60 kB and
+a segment 100 kB, so about 5 kB for each request. Random nodes compress worst. The usage query replays every node
+of the retained events, and took 2 s on a busy machine; the history of one node took 0.2 s. If that matters, cache
+the replayed state between queries.
