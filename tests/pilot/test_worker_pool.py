@@ -223,6 +223,17 @@ def test_node_of_an_idle_surplus_worker_is_released_to_others():
     assert [(list(m.nodes), m.reason) for m in world.list_messages(Release)] == [(["n1"], "idle")]
 
 
+def test_worker_on_a_released_node_is_cancelled_without_the_scheduler():
+    world = PoolWorld(1)
+    world.is_contended = True
+    world.grant()
+    world.start_pool(lease_s=60)
+    world.is_scheduler_available = False
+    world.report_fields = {"worker_count": 0, "costs": [WorkerCost(worker_id=1)]}
+    world.run_until(lambda: not world.queue.unfinished_tasks)
+    assert world.queue.tasks[1].history[-1].outcome.kind == "cancelled"
+
+
 @pytest.mark.parametrize(
     ("answer", "expected_nodes"), [(["n2", "n9"], ["n2"]), ([], []), (None, ["n1", "n2"])]
 )

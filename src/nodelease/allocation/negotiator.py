@@ -66,6 +66,10 @@ class Negotiator:
         self._reported_demand = (0, False)  # (desired_node_count, is_settled)
         self._needs_all_costs = True
 
+    def is_releasing(self, node: str) -> bool:
+        """Return whether `node` is given up, and the scheduler has not revoked it yet."""
+        return node in self._releases
+
     def take_messages(self) -> list[PilotToScheduler]:
         messages, self._messages = self._messages, []
         return messages

@@ -162,7 +162,7 @@ class WorkerPool:
         self._dispatcher.placement.is_allowed = self._may_start
 
     def _track_tasks(self) -> None:
-        requeued_ids = []
+        cancelled_ids = []
         for task_id, task in list(self.tasks.items()):
             status = task.status
             task.session = status.placement and self._dispatcher.get_session(*status.placement)
@@ -173,8 +173,12 @@ class WorkerPool:
                 if status.phase != "cancelled":
                     self._delay_restart(status.history[-1].node, status.history[-1].outcome.duration_s)
             elif task.session is None and task.has_ended_attempt:
-                requeued_ids.append(task_id)
-        self._cancel_tasks(requeued_ids)
+                cancelled_ids.append(task_id)
+            elif task.session is not None and self._is_released(task.session):
+                cancelled_ids.append(
+                    task_id
+                )  # Or it would run until the scheduler or the node lease ends it.
+        self._cancel_tasks(cancelled_ids)
 
     def _delay_restart(self, node: str, run_time_s: float) -> None:
         delay_s = 2 * self._restarts.get(node, (0.0, 0.0))[1] if run_time_s < MAX_RESTART_DELAY_S else 0.0
@@ -249,6 +253,9 @@ class WorkerPool:
     def _get_notice_s(self) -> float:
         allocation = self._negotiator.allocation
         return 0.0 if allocation is None else allocation.spec.notice_s
+
+    def _is_released(self, session: Session) -> bool:
+        return session.grant is None and self._negotiator.is_releasing(session.record.node)
 
     def _is_reclaimed(self, session: Session) -> bool:
         """The end of a loan has no signal, so it counts as a reclaim from the notice period before it."""
