@@ -30,6 +30,7 @@ RESULT_WAIT_S = 1.0  # A paused pilot process is noticed only after this long po
 # Between two reads of results while a backlog keeps the slots busy. Each read costs the pilot a commit.
 BACKLOG_READ_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.5
+READER_THREAD_COUNT = 16  # For results that are files.
 MAX_LOG_EXCERPT_BYTES = 2000
 
 ParametersT = ParamSpec("ParametersT")
@@ -232,9 +233,14 @@ class Executor(concurrent.futures.Executor):
             self._cursor = page.next_cursor
             if page.cancelled_id_ranges or any(item.task.id not in self._sent_calls for item in page.results):
                 self._wait_for_batch()
+            file_results = []
             for result in page.results:
                 if call := self._take_call(result.task.id):
-                    self._finish_call(call, result)
+                    if result.stdout is None:
+                        file_results.append((call, result))
+                    else:
+                        self._finish_call(call, result)
+            self._finish_calls_from_files(file_results)
             for first, last in page.cancelled_id_ranges:
                 with self._condition:
                     task_ids = range(first, last + 1)
@@ -261,6 +267,20 @@ class Executor(concurrent.futures.Executor):
     def _take_call(self, task_id: int) -> _Call | None:
         with self._condition:
             return self._sent_calls.pop(task_id, None)
+
+    def _finish_calls_from_files(self, file_results: list[tuple[_Call, TaskResult]]) -> None:
+        """Read in parallel, so that the reads share the pilot's commits."""
+
+        def finish_calls(start: int) -> None:
+            for call, result in file_results[start::READER_THREAD_COUNT]:
+                self._finish_call(call, result)
+
+        thread_count = min(len(file_results), READER_THREAD_COUNT)
+        threads = [threading.Thread(target=finish_calls, args=(i,), daemon=True) for i in range(thread_count)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
 
     def _finish_call(self, call: _Call, result: TaskResult) -> None:
         task = result.task
