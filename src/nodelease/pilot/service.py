@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Literal
 
 from nodelease.config import SiteConfig
@@ -18,6 +18,7 @@ from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.storage import SiteStorage, retry_call
 from nodelease.pilot.validation import validate_submission
+from nodelease.pilot.waiters import Waiters
 from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
@@ -46,6 +47,8 @@ class PilotService:
         self._incarnation = incarnation
         self._store_client = store_client
         self._core = PilotCore(incarnation, config.timeouts, config.policy)
+        self._waiters = Waiters()  # Evaluated by each `_advance`.
+        self._wait_until = self._waiters.wait_until
         self.workers = WorkerService(self._core, incarnation, self._wait_until, self.summarize_tasks)
         self._context = create_context(config.tls_directory, identity, is_server=False)
         self._task_group = asyncio.TaskGroup()
@@ -53,7 +56,6 @@ class PilotService:
             self._task_group, self._context, self._handle_agent_connection, self._handle_agent_message
         )
         self._leader: LeaderLink | None = None
-        self._advanced = asyncio.Event()  # Pulsed by each `_advance`.
         self._is_advance_scheduled = False
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
         self._snapshot_position = 0
@@ -215,14 +217,6 @@ class PilotService:
             raise UnavailableError(f"pilot {self.name} has not reached the scheduler")
         return self._core.negotiator.allocation
 
-    async def _wait_until(self, condition: Callable[[], bool], timeout_s: float | None = None) -> bool:
-        if not condition():
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(timeout_s):
-                    while not condition():
-                        await self._advanced.wait()
-        return condition()
-
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
         self._core.negotiator.handle_message(message, read_clock_s())
         self._schedule_advance()
@@ -260,8 +254,7 @@ class PilotService:
                 self._agents.close_later(effect.node)
             else:
                 self._agents.connect(effect.node, effect.address)
-        self._advanced.set()
-        self._advanced.clear()
+        self._waiters.evaluate()
         if self._core.dispatcher is not None and self._core.dispatcher.queue.jobs:
             self._schedule_advance()
 
