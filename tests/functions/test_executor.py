@@ -65,6 +65,11 @@ def test_values_errors_and_large_payloads(cluster, tmp_path):
         data = os.urandom(5 * 2**20)
         assert executor.submit(lambda value: value[::-1], data).result(TIMEOUT_S) == data[::-1]
         assert not list(tmp_path.glob(".nodelease-call-*"))
+        sizes = range(5000, 5040)
+        assert list(executor.map(bytes, sizes, timeout=TIMEOUT_S)) == list(map(bytes, sizes))
+        command_id = client.submit_tasks("functions", [["head", "-c", "5000", "/dev/zero"]]).id_ranges[0][0]
+        client.wait_for_tasks("functions", timeout_s=TIMEOUT_S)
+    assert [path.name for path in cluster.state_directory.rglob("*.stdout")] == [f"{command_id}.1.stdout"]
     with pytest.raises(RuntimeError, match="shutdown"):
         executor.submit(int)
 

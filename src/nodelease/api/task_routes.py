@@ -17,6 +17,7 @@ from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
     ResultPage,
+    StdoutDeletion,
     Submission,
     TaskDetail,
     TaskPage,
@@ -57,6 +58,7 @@ class TaskRoutes:
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
             self._create_route("POST", "/purge", self._purge_tasks),
+            self._create_route("POST", "/delete-stdout", self._delete_stdout_files),
             self._create_route("POST", "/workers", self._start_workers),
             self._create_route("GET", "/workers", self._get_workers),
             self._create_route("POST", "/workers/report", self._report_workers),
@@ -116,6 +118,9 @@ class TaskRoutes:
 
     async def _purge_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
         return await self._service.purge_tasks(body)
+
+    async def _delete_stdout_files(self, _: web.Request, body: StdoutDeletion) -> TaskSummary:
+        return await self._service.delete_stdout_files(body.task_ids)
 
     async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
         return await self._service.workers.start_pool(body)

@@ -104,6 +104,7 @@ class Client:
     wait_for_tasks = _create_method(Methods.wait_for_tasks)
     cancel_tasks = _create_method(Methods.cancel_tasks)
     purge_tasks = _create_method(Methods.purge_tasks)
+    delete_stdout_files = _create_method(Methods.delete_stdout_files)
     read_task_logs = _create_method(Methods.read_task_logs)
 
     start_workers = _create_method(Methods.start_workers)

@@ -23,6 +23,7 @@ from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
     ResultPage,
+    StdoutDeletion,
     Submission,
     Task,
     TaskDetail,
@@ -181,6 +182,11 @@ class TaskMethods(PilotMethods):
         return await self._session.request(
             "POST", "/purge", TaskSummary, _select_tasks(task_ids), pilot=pilot
         )
+
+    async def delete_stdout_files(self, pilot: str, task_ids: Iterable[int]) -> TaskSummary:
+        """Delete the standard output of up to 1,000 finished tasks where it is a file, but no result."""
+        body = create_spec(StdoutDeletion, task_ids=list(task_ids))
+        return await self._session.request("POST", "/delete-stdout", TaskSummary, body, pilot=pilot)
 
     async def read_task_logs(
         self,

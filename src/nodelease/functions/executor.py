@@ -1,6 +1,7 @@
 """`concurrent.futures.Executor` on a pilot's task queue."""
 
 import concurrent.futures
+import contextlib
 import os
 import sys
 import threading
@@ -269,7 +270,7 @@ class Executor(concurrent.futures.Executor):
             return self._sent_calls.pop(task_id, None)
 
     def _finish_calls_from_files(self, file_results: list[tuple[_Call, TaskResult]]) -> None:
-        """Read in parallel, so that the reads share the pilot's commits."""
+        """Read in parallel, so that the reads share the pilot's commits. Then delete the files."""
 
         def finish_calls(start: int) -> None:
             for call, result in file_results[start::READER_THREAD_COUNT]:
@@ -281,6 +282,14 @@ class Executor(concurrent.futures.Executor):
             thread.start()
         for thread in threads:
             thread.join()
+        # A value that could not be read or unpickled stays available through `task logs`.
+        if task_ids := [
+            result.task.id
+            for call, result in file_results
+            if result.task.state != "succeeded" or call.future.exception() is None
+        ]:
+            with contextlib.suppress(NodeleaseError):  # `task purge` deletes what remains.
+                self._client.delete_stdout_files(self.pilot, task_ids)
 
     def _finish_call(self, call: _Call, result: TaskResult) -> None:
         task = result.task

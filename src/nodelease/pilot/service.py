@@ -142,6 +142,11 @@ class PilotService:
         await self._wait_until(lambda: self._snapshot_position >= position)
         return await self.summarize_tasks()
 
+    async def delete_stdout_files(self, task_ids: list[int]) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            await self._delete_outputs(await views.list_stdout_files(dispatcher.queue, task_ids))
+            return views.summarize_tasks(dispatcher)
+
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._get_dispatcher().queue.counts
         await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)

@@ -76,6 +76,18 @@ async def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
     return page
 
 
+async def list_stdout_files(queue: TaskQueue, task_ids: list[int]) -> list[str]:
+    """Return the paths of every attempt of those tasks that are finished and not purged."""
+    paths = []
+    for task_id in task_ids:
+        status = await find_status(queue, task_id)
+        if status is not None and task_id not in queue.unfinished_tasks:
+            outputs = (record.outcome.stdout for record in status.history)
+            paths += [output.path for output in outputs if output is not None and output.path]
+        await queue.source.yield_control()
+    return paths
+
+
 async def find_status(queue: TaskQueue, task_id: int) -> TaskStatus | None:
     """Return None for a purged task. The result is current until the caller's next `await`."""
     if queue.get_state(task_id) is None:

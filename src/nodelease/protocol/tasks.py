@@ -56,6 +56,12 @@ class Resubmission(Spec, frozen=True, kw_only=True):
     task_ids: Annotated[list[int], Meta(max_length=10_000)]
 
 
+class StdoutDeletion(Spec, frozen=True, kw_only=True):
+    """Deletes the files with the standard output of these tasks, except those of unfinished ones."""
+
+    task_ids: Annotated[list[int], Meta(max_length=1_000)]
+
+
 class Task(Struct):
     id: int
     state: TaskState
