@@ -17,7 +17,7 @@ generated from it. The scheduler may not import the pilot, so each serves its ow
 
 | Input | Fault |
 | --- | --- |
-| A duration of 5,000 digits | `\d+\.?\d*` backtracks; the first run hung for minutes |
+| A duration of 5,000 digits | `\d+\.?\d*` backtracks: 1.2 s for one such number, and over 25 s with a second term. It now takes 3 ms |
 | A huge range in a host list | An `AssertionError` in ClusterShell, which also stores every number of a smaller one. A first guard missed one form, so ranges are now matched strictly |
 | A port of 5,000 digits | An unhandled `ValueError` |
 | `ca_file = "~unknown/ca.pem"` | An unhandled `RuntimeError` |

@@ -99,11 +99,11 @@ def test_urgent_request_is_granted_or_refused(cluster, run_json, run_text):
     assert len(run_text("urgent", "list").splitlines()) == 4
     assert "urgent:long" in run_text("events")
     assert run_json("events", "--node=unknown", exit_code=2)["error"] == "not_found"
-    [grant] = [e for e in run_json("events") if (e["kind"], e["owner"]) == ("granted", "urgent:long")]
-    assert (
-        run_json("node", "history", grant["nodes"][0], f"--at={grant['time'] + 0.005}")["owner"]
-        == "urgent:long"
+    grant, end = (
+        e for e in run_json("events") if e["owner"] == "urgent:long" and e["kind"] in ("granted", "cancelled")
     )
+    history = run_json("node", "history", grant["nodes"][0], f"--at={(grant['time'] + end['time']) / 2}")
+    assert history["owner"] == "urgent:long"
     assert "cancelled: released" in run_text("node", "history", grant["nodes"][0])
     assert "does not cover" in run_json("node", "history", "node0001", "--at=1h ago", exit_code=2)["message"]
     assert "urgent requests" in run_text("usage", "--since=1h ago")

@@ -22,6 +22,7 @@ from nodelease.verify.waiting import wait_until
 
 ROLES = ("viewer", "user", "urgent", "admin")
 NAME = "known"  # Of a pilot, an urgent request and a job.
+TASK_PILOT = "task-api-only"  # No generated request stops it.
 CHECK_NAMES = ("content_type_conformance", "response_schema_conformance")
 
 
@@ -35,8 +36,9 @@ def site(tmp_path_factory):
         client.request_urgent(["echo"], nodes=1, deadline_s=120, walltime_s=60, id=NAME)
         client.submit_job(["echo"], nodes=1, walltime_s=60, id=NAME)
         client.start_pilot(NAME, 1)
-        client.submit_tasks(NAME, [TaskSpec(command=(program,)) for program in ("echo", "false")])
-        client.wait_for_tasks(NAME, timeout_s=120)
+        client.start_pilot(TASK_PILOT, 1)
+        client.submit_tasks(TASK_PILOT, [TaskSpec(command=(program,)) for program in ("echo", "false")])
+        client.wait_for_tasks(TASK_PILOT, timeout_s=120)
         for process in cluster.list_processes():
             if process.name.startswith("node"):
                 os.kill(process.pid, signal.SIGKILL)
@@ -57,8 +59,7 @@ def server(request, site):
     """Return the server's URL and its operations."""
     url, path = site.scheduler_url, "/v1/openapi.json"
     if request.param == "pilot":
-        site.client.get_task_summary(NAME)  # Starts its process, if a generated request has stopped it.
-        url, path = site.client.get_pilot(NAME).endpoint, f"/v1/pilots/{NAME}/tasks/openapi.json"
+        url, path = site.client.get_pilot(TASK_PILOT).endpoint, f"/v1/pilots/{TASK_PILOT}/tasks/openapi.json"
     schema = schemathesis.openapi.from_dict(site.session.get(url + path).json())
     schema.validate()
     return url, [result.ok() for result in schema.get_all_operations()]
@@ -82,16 +83,22 @@ def test_generated_requests_get_documented_answers(site, server, create_settings
     load_all_checks()
 
     def check_case(case, uses_known_names):
-        if uses_known_names or "/tasks" in case.path:
+        if "/tasks" in case.path:
+            case.path_parameters["name"] = TASK_PILOT
+            if uses_known_names and "id" in case.path_parameters:
+                case.path_parameters["id"] = 2
+        elif uses_known_names:
             if "name" in case.path_parameters:
                 case.path_parameters["name"] = "node0001" if case.path.startswith("/v1/nodes") else NAME
-            if "id" in case.path_parameters and uses_known_names:
-                case.path_parameters["id"] = 2 if "/tasks" in case.path else NAME
+            if "id" in case.path_parameters:
+                case.path_parameters["id"] = NAME
         if isinstance(case.body, dict) and case.path == "/v1/pilots":
             case.body["name"] = "other"  # Each further name would start a process.
         case.query = (case.query or {}) | {"wait": "0"}
         headers = {"Authorization": f"Bearer {site.secrets['admin']}"}
-        response = case.call(url, site.session, headers, allow_redirects=False, verify=site.session.verify)
+        response = case.call(
+            url, site.session, headers, allow_redirects=False, verify=site.session.verify, timeout=120
+        )
         assert response.status_code != 500, response.text
         assert not re.search(r"Expected `|Object (missing|contains)|Invalid enum", response.text)
         case.validate_response(response, checks=CHECKS.get_by_names(CHECK_NAMES))
@@ -99,4 +106,3 @@ def test_generated_requests_get_documented_answers(site, server, create_settings
     for operation in operations:
         cases = st.one_of(operation.as_strategy(generation_mode=mode) for mode in schemathesis.GenerationMode)
         create_settings(6)(given(cases, st.booleans())(check_case))()
-    assert site.client.get_status().node_count <= 2

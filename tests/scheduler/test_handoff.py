@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from nodelease.config import Hook
 from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotResize
@@ -197,3 +198,22 @@ def test_command_that_exceeds_a_commit_is_rejected(cluster):
     spec = JobSpec(id="large", nodes=1, walltime_s=1, command=replace(COMMAND, argv=("x" * 2**20,)))
     with pytest.raises(InvalidInputError, match="MAX_COMMAND_BYTES"):
         cluster.scheduler.submit_job(spec, "user", cluster.now_s)
+
+
+@pytest.mark.parametrize(("hook_timeout_s", "expected_delay_s"), [(5.0, 5.0), (600.0, 29.5)])
+def test_node_that_runs_its_hooks_is_late_only_after_their_timeout_or_half_of_the_time(
+    hook_timeout_s, expected_delay_s
+):
+    cluster = Cluster(2)
+    cluster.config = replace(
+        cluster.config, hook=(Hook(name="a", command=("true",), timeout_s=hook_timeout_s),)
+    )
+    cluster.elect_leader()
+    cluster.start_pilot("tomo", 2)
+    cluster.publish_costs("tomo", {"n00": 1.0, "n01": 100.0})
+    cluster.agents["n00"].is_stuck = True
+    run_id = cluster.request_urgent(1, deadline_s=60)
+    cluster.advance_time(expected_delay_s)
+    assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])
+    cluster.advance_time(2.0)
+    assert cluster.get_run(run_id).nodes == ["n01"]
