@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -73,8 +74,8 @@ def list_processes(directory):
 
 
 @pytest.fixture(autouse=True, scope="module")
-def slurm():
-    with start_private_slurm(8) as slurm:
+def slurm(base_port):
+    with start_private_slurm(8, config_lines=["SlurmdDebug=verbose"], base_port=base_port) as slurm:
         yield slurm
 
 
@@ -150,7 +151,7 @@ def test_concurrent_job_is_refused_and_exit_code_is_returned(tmp_path):
 
 
 @pytest.mark.parametrize("trap", ["", "trap 'exit 0' TERM;"], ids=["default_action", "exit_code_0"])
-def test_scancel_gives_running_tasks_no_result(tmp_path, trap):
+def test_scancel_gives_running_tasks_no_result(slurm, tmp_path, trap):
     task = f"[ ! -e proceed ] || exec touch completed-$NODELEASE_ARRAY_INDEX; {trap} "
     task += "touch started-$NODELEASE_ARRAY_INDEX; sleep 600 & wait"
     submit_tasks = f"nodelease task submit --pilot work --array 1-16 -- sh -c {shlex.quote(task)}\n"
@@ -158,6 +159,10 @@ def test_scancel_gives_running_tasks_no_result(tmp_path, trap):
     wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 16)
     run_command("scancel", job_id)
     wait_for_job(tmp_path, job_id)
+    for name in slurm.node_names:  # The proof rests on this order, which Slurm does not document.
+        log_text = (slurm.directory / f"{name}.log").read_text()
+        programs = re.findall(rf"\[{job_id}\.0\] .* Sending signal 15 to pid \d+ \(?([\w-]+)", log_text)
+        assert programs[0] == "nodelease-wit" and "sh" in programs
 
     (tmp_path / "proceed").touch()
     job_id = submit_job(tmp_path, "n[1-8]", START_PILOT + WAIT_FOR_TASKS)

@@ -12,6 +12,15 @@ from nodelease.protocol.message import Command
 _DEFAULT_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}
 
 
+def create_base_environment(entry: pwd.struct_passwd | None) -> dict[str, str]:
+    return {
+        "PATH": os.environ.get("PATH", os.defpath),
+        "HOME": entry.pw_dir if entry else "/",
+        "USER": entry.pw_name if entry else str(os.geteuid()),
+        "LANG": os.environ.get("LANG", "C.UTF-8"),
+    }
+
+
 class Account:
     """`user` under a root agent, and otherwise the agent's own account."""
 
@@ -24,12 +33,7 @@ class Account:
         except (KeyError, ValueError):
             if self._is_root:
                 self.error = f"{user=} has no account on this node"
-        self._base_environment = {
-            "PATH": os.environ.get("PATH", os.defpath),
-            "HOME": self._entry.pw_dir if self._entry else "/",
-            "USER": self._entry.pw_name if self._entry else str(os.geteuid()),
-            "LANG": os.environ.get("LANG", "C.UTF-8"),
-        }
+        self._base_environment = create_base_environment(self._entry)
 
     def take_ownership(self, descriptor: int) -> int:
         """Make the account the owner of an open file or directory, and return `descriptor`."""

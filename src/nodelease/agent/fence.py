@@ -103,6 +103,10 @@ class Fence:
     def latest_owner(self) -> str | None:
         return None if self._ownership is None else self._ownership.grant.owner
 
+    @property
+    def has_unconfirmed_outcomes(self) -> bool:
+        return bool(self._outcomes)
+
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
         ownership = self._get_occupant()
         return (

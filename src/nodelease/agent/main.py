@@ -9,12 +9,16 @@ import signal
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from nodelease.agent import linux
+from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
 from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
+from nodelease.agent.witness import Witness, run_with_witness
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
@@ -35,9 +39,8 @@ class AgentOptions:
     gpus: int = 0
     labels: dict[str, str] = field(default_factory=dict)
     advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
-    # Requeues tasks that a batch system signals together with the agent. Off by default, because a slot is
-    # idle while its outcome is held. Turn it on inside a batch job; see journal/slurm-allocation.md.
-    holds_outcomes: bool = False
+    is_in_batch_job: bool = False  # A batch system may signal the tasks; see witness.py.
+    holder: HolderOptions | None = None
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -60,13 +63,16 @@ def preload() -> None:
         pwd.getpwuid(os.geteuid())
 
 
-def run_agent(config: SiteConfig, options: AgentOptions) -> None:
-    """Serve the node until SIGTERM or SIGINT, then kill its processes and return."""
+def run_agent(config: SiteConfig, options: AgentOptions) -> int:
+    """Serve the node until SIGTERM, SIGINT or its departure, kill its processes, and return an exit code."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
-    run_daemon(lambda: _serve_node(config, options))
+    if options.is_in_batch_job:
+        return run_with_witness(lambda witness: run_daemon(lambda: _serve_node(config, options, witness)))
+    run_daemon(lambda: _serve_node(config, options, None))
+    return 0
 
 
-async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
+async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witness | None) -> None:
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
     client_context = create_context(config.tls_directory, identity, is_server=False)
@@ -84,6 +90,10 @@ async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
         host, _, port = (options.advertised_address or options.address).rpartition(":")
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
+        departure = None
+        if (holder := options.holder) is not None:
+            description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
+            departure = Departure(holder)
         output_directory = os.path.abspath(config.output_directory)
         settings = ContainmentSettings(daemon_tag, Spool(options.run_directory), output_directory)
         service = AgentService(
@@ -91,15 +101,20 @@ async def _serve_node(config: SiteConfig, options: AgentOptions) -> None:
             description,
             config.timeouts,
             settings,
-            holds_outcomes=options.holds_outcomes,
+            witness=witness,
+            departure=departure,
             hooks=config.hook,
         )
         await service.start()
-        link_task = asyncio.create_task(service.link.run(config.scheduler, client_context))
+        tasks = [asyncio.create_task(service.wait_for_departure(departure))] if departure else []
+        tasks.append(asyncio.create_task(service.link.run(config.scheduler, client_context)))
         try:
-            done, _ = await asyncio.wait((link_task, service.failure), return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait((*tasks, service.failure), return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
         finally:
+            # In a batch job, SIGTERM arrives several times. It must not cancel the delivery of outcomes.
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, lambda: None)
             await service.stop()
-            link_task.cancel()
+            for task in tasks:
+                task.cancel()
             listener.close()

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
+import signal
 import uuid
 from functools import partial
 from typing import cast
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from nodelease.agent.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
 from nodelease.agent.containment import Containment
 from nodelease.agent.containment_pool import ContainmentPool
+from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
     DeleteOutcome,
     Effect,
@@ -27,16 +29,15 @@ from nodelease.agent.effects import (
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
 from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.witness import Witness
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
-SUCCESS_HOLD_S = 0.1  # With `holds_outcomes`. A task may handle SIGTERM and exit with code 0.
-FAILURE_HOLD_S = 1.0
 _TIMER_RESOLUTION_S = 0.001
 
 _logger = logging.getLogger(__name__)
@@ -50,10 +51,11 @@ class AgentService:
         timeouts: Timeouts,
         settings: ContainmentSettings,
         *,
-        holds_outcomes: bool = False,
+        witness: Witness | None = None,
+        departure: Departure | None = None,
         hooks: tuple[Hook, ...] = (),
     ) -> None:
-        self._holds_outcomes = holds_outcomes
+        self._witness, self._departure = witness, departure
         boot_id = uuid.uuid4().hex
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
         self.pilot_handler = Handler(
@@ -91,13 +93,27 @@ class AgentService:
     async def stop(self) -> None:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
         self._is_stopping = True
+        if self._departure is not None:
+            self._departure.advance_leave_time(read_clock_s())
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
         if self._hook_task is not None:
             self._hook_task.cancel()
         await self._pool.close()
+        if self._departure is not None:
+            await poll_until(lambda: not self._fence.has_unconfirmed_outcomes, CONFIRMATION_TIMEOUT_S)
         await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
 
+    async def wait_for_departure(self, departure: Departure) -> None:
+        def handle_notice() -> None:
+            departure.handle_notice()
+            self._handle_scheduler(Probe())
+
+        self._loop.add_signal_handler(NOTICE_SIGNAL, handle_notice)
+        await departure.wait_until_due(lambda: self._fence.state == "clean")
+
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
+        if self._departure is not None and isinstance(message, Revoke):
+            self._departure.handle_revoke(message)
         self._receive_pending_outcomes()
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
 
@@ -129,32 +145,20 @@ class AgentService:
         outcomes = []
         for message in messages:
             if isinstance(message, AttemptEnded):
-                if self._holds_outcomes and message.outcome.kind == "exited":
-                    self._hold_outcome(message.outcome)
-                else:
-                    outcomes.append(message.outcome)
+                outcomes.append(message.outcome)
             elif isinstance(message, RankStarted):
                 self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
             else:
                 self._answer_output_request(message.request_id, message.data)
         self._apply_outcomes(outcomes)
 
-    def _hold_outcome(self, outcome: Outcome) -> None:
-        """Wait for a SIGTERM that reaches the attempt before it reaches the agent."""
-        containment = self._containment
-
-        def release_outcome() -> None:
-            if self._containment is containment:  # Otherwise the outcome was read from the spool.
-                self._apply_outcomes([outcome])
-
-        delay_s = SUCCESS_HOLD_S if outcome.exit_code == 0 else FAILURE_HOLD_S
-        asyncio.get_running_loop().call_later(delay_s, release_outcome)
-
     def _apply_outcomes(self, outcomes: list[Outcome]) -> None:
-        if self._holds_outcomes and self._is_stopping:
-            outcomes = [
-                replace(outcome, kind="lost") if outcome.kind == "exited" else outcome for outcome in outcomes
-            ]
+        if outcomes and self._witness is not None:
+            reclaimed_kinds = ["lost"] if self._is_stopping else []  # The end of the job is no task's fault.
+            if self._witness.is_signalled():
+                reclaimed_kinds.append("exited")
+                signal.raise_signal(signal.SIGTERM)  # No later exit could be trusted either.
+            outcomes = [replace(o, kind="reclaimed") if o.kind in reclaimed_kinds else o for o in outcomes]
         self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
 
     def _answer_output_request(self, request_id: int, data: bytes | None) -> None:
@@ -215,6 +219,8 @@ class AgentService:
             self._hook_task.add_done_callback(self._finish_task)
 
     def _send_report(self, report: NodeReport) -> None:
+        if self._departure is not None:
+            report.leave_at_s = self._departure.leave_at_s
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)

@@ -34,8 +34,9 @@ def run_agent_daemon(
     memory_mb: Annotated[int, typer.Option(help="Memory that tasks can reserve. 0: not accounted.")] = 0,
     gpus: Annotated[int, typer.Option(help="GPUs that tasks can reserve, numbered from 0.")] = 0,
     label: LabelOption = None,
-    holds_outcomes: Annotated[
-        bool, typer.Option("--hold-outcomes", help="Requeue tasks that exit just before the agent's SIGTERM.")
+    is_in_batch_job: Annotated[
+        bool,
+        typer.Option("--in-batch-job", "--hold-outcomes", help="Requeue tasks that a batch system signals."),
     ] = False,
     is_service: Annotated[bool, typer.Option("--service", help="Run pilots instead of tasks.")] = False,
     host: Annotated[
@@ -56,7 +57,7 @@ def run_agent_daemon(
         "--memory-mb": memory_mb,
         "--gpus": gpus,
         "--label": label,
-        "--hold-outcomes": holds_outcomes,
+        "--in-batch-job": is_in_batch_job,
     }
     for option, value in (node_options if is_service else {"--host": host}).items():
         if value:
@@ -76,6 +77,7 @@ def run_agent_daemon(
         gpus,
         parse_assignments("--label", label),
         advertised_address,
-        holds_outcomes=holds_outcomes,
+        is_in_batch_job=is_in_batch_job,
     )
-    run_agent(load_site_config(config_path), options)
+    if exit_code := run_agent(load_site_config(config_path), options):
+        raise typer.Exit(exit_code)

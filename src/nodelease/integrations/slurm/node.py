@@ -25,7 +25,7 @@ def supervise_agent(state: JobStateDirectory, index: int, host_name: str, slots:
         command = [sys.executable, "-P", "-m", "nodelease", "agent", "run", f"--name={name}"]
         command += [f"--config={state.site_config_path}", f"--run-directory={run_directory}"]
         command += [f"--address={socket.gethostname()}:0", f"--slots={slots}", f"--label=host={host_name}"]
-        command.append("--hold-outcomes")
+        command.append("--in-batch-job")
         agent = subprocess.Popen(
             command,
             stdin=subprocess.DEVNULL,

@@ -1,0 +1,114 @@
+"""Tells whether a batch system may have signalled a task, at the moment at which that task has ended.
+
+A batch system that ends a job signals the job's processes one by one, so a task can exit before its agent
+has a signal. The witness is a process that comes before every task in that order and blocks all signals.
+kill() marks a signal as pending before it returns, so no scheduling delay can hide it.
+
+    supervisor -+- parent of the witness --- witness
+                +- agent --- keeper --- init --- task
+
+Slurm's proctrack/linuxproc signals the descendants of a process's children before the children, and among
+the children's subtrees that with the lowest pid first. With cgroup v2, a step's processes are listed by age.
+See journal/slurm-allocation.md.
+"""
+
+import contextlib
+import logging
+import os
+import re
+import signal
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+from nodelease.agent import linux
+from nodelease.protocol.errors import NodeleaseError
+
+FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1}
+
+# These end no process by default, and a batch system also sends them to a job that continues.
+_HARMLESS_SIGNALS = (signal.SIGCONT, signal.SIGTSTP, signal.SIGSTOP, signal.SIGURG, signal.SIGWINCH)
+_HARMLESS_MASK = sum(1 << (signal_number - 1) for signal_number in _HARMLESS_SIGNALS)
+_PENDING_PATTERN = re.compile(rb"^ShdPnd:\s*(\w+)", re.MULTILINE)
+_RETRY_EXIT_CODE = 75
+
+_logger = logging.getLogger(__name__)
+
+
+class Witness:
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self._status_path = Path(f"/proc/{pid}/status")
+
+    def is_signalled(self) -> bool:
+        """SIGKILL also stays pending, because the witness's parent never reaps it."""
+        try:
+            match = _PENDING_PATTERN.search(self._status_path.read_bytes())
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+        return match is None or bool(int(match[1], 16) & ~_HARMLESS_MASK)
+
+
+def run_with_witness(run_agent: Callable[[Witness], None]) -> int:
+    """Run `run_agent` in a child, and return its exit code once all of its descendants are dead."""
+    linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_BLOCK, {*FORWARDED_SIGNALS, signal.SIGCHLD})
+    while (exit_code := _supervise_agent(run_agent)) == _RETRY_EXIT_CODE:
+        pass
+    return exit_code
+
+
+def _supervise_agent(run_agent: Callable[[Witness], None]) -> int:
+    reader, writer = os.pipe()
+    parent_pid = _fork_child(lambda: _run_witness_parent(writer))
+    os.close(writer)
+    with open(reader, "rb") as pipe:
+        witness = Witness(int(pipe.readline()))
+
+    def run_child() -> None:
+        if os.getpid() < parent_pid:  # The pids have wrapped around.
+            os._exit(_RETRY_EXIT_CODE)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        run_agent(witness)
+
+    agent_pid = _fork_child(run_child)
+    while (child := os.waitpid(agent_pid, os.WNOHANG))[0] == 0:
+        if (signal_number := signal.sigwait({*FORWARDED_SIGNALS, signal.SIGCHLD})) != signal.SIGCHLD:
+            os.kill(agent_pid, signal_number)
+    os.kill(parent_pid, signal.SIGKILL)
+    with contextlib.suppress(ChildProcessError):
+        while True:  # An init exits last in its namespace.
+            os.wait()
+    exit_code = os.waitstatus_to_exitcode(child[1])
+    return exit_code if exit_code >= 0 else 128 - exit_code
+
+
+def _run_witness_parent(writer: int) -> None:
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    linux.set_process_option(linux.PR_SET_NAME, b"nodelease-wit")
+    os.write(writer, b"%d\n" % _fork_child(_sleep_forever))
+    _sleep_forever()
+
+
+def _sleep_forever() -> NoReturn:
+    while True:
+        signal.pause()
+
+
+def _fork_child(function: Callable[[], None]) -> int:
+    parent_pid = os.getpid()
+    if pid := os.fork():
+        return pid
+    exit_code = 1
+    try:
+        linux.bind_to_parent(parent_pid)
+        function()
+        exit_code = 0
+    except NodeleaseError as error:
+        _logger.error("%s", error)
+        exit_code = error.exit_code
+    except BaseException:
+        _logger.exception("the process failed")
+    finally:
+        os._exit(exit_code)

@@ -1,0 +1,94 @@
+"""A real agent inside a batch job. The test sends the batch system's signals."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from nodelease.protocol.attempts import AttemptId, ConfirmOutcomes
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.node import NodeReport, Revoke
+from tests.agent.harness import QUEUE_ID, list_children, open_site, wait_until
+
+HOLDER_SCRIPT = """
+import sys
+from pathlib import Path
+from nodelease.agent.departure import HolderOptions
+from nodelease.agent.main import AgentOptions, run_agent
+from nodelease.config import load_site_config
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.node import Holder
+directory = Path(sys.argv[1])
+holder = HolderOptions(Holder("7_1"), read_clock_s() + 3600, notice_s=float(sys.argv[2]))
+options = AgentOptions("node1", "127.0.0.1:0", directory / "run", 8, is_in_batch_job=True, holder=holder)
+sys.exit(run_agent(load_site_config(directory / "site.toml"), options))
+"""
+WAIT_FOR_FILE = "touch ready; until [ -e proceed ]; do sleep 0.01; done; exit {}"
+
+
+def run_with_task(test, script, notice_s=600):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", HOLDER_SCRIPT, site.directory, str(notice_s))
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, script)
+            await wait_until((site.work_directory / "ready").exists)
+            await test(site, pilot)
+
+    asyncio.run(run_test())
+
+
+async def confirm_and_wait_for_exit(site, pilot):
+    pilot.send(ConfirmOutcomes(QUEUE_ID, [AttemptId(1, 1)]))
+    await wait_until(lambda: site.process.poll() is not None)
+    assert site.process.returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "exit_code", "expected_kind"),
+    [
+        (signal.SIGTERM, 0, "reclaimed"),
+        (signal.SIGKILL, 1, "reclaimed"),
+        (signal.SIGCONT, 1, "exited"),
+    ],
+)
+def test_exit_after_a_signal_to_the_witness_is_no_result(signal_number, exit_code, expected_kind):
+    """The agent itself gets no signal, as if the batch system were delayed for any length of time."""
+
+    async def check_outcome(site, pilot):
+        witness_parent_pid = min(list_children(site.process.pid))
+        [witness_pid] = list_children(witness_parent_pid)
+        os.kill(witness_pid, signal_number)
+        (site.work_directory / "proceed").touch()
+        assert (await pilot.receive_outcome(1)).kind == expected_kind
+        if expected_kind == "reclaimed":
+            await confirm_and_wait_for_exit(site, pilot)
+
+    run_with_task(check_outcome, WAIT_FOR_FILE.format(exit_code))
+
+
+def test_notice_is_reported_and_a_dismissal_waits_for_the_task():
+    async def check_departure(site, pilot):
+        site.process.send_signal(signal.SIGUSR1)
+        reports = site.scheduler.messages
+        await wait_until(
+            lambda: any(r.leave_at_s < read_clock_s() + 601 for r in reports if isinstance(r, NodeReport))
+        )
+        kill_at_s = read_clock_s() + 500
+        site.scheduler.send(Revoke(pilot.epoch + 1, kill_at_s, kill_at_s, dismissed_holder_id="7_1"))
+        await site.scheduler.receive(NodeReport, state="draining")
+        (site.work_directory / "proceed").touch()
+        assert (await pilot.receive_outcome(1)).kind == "exited"
+        await confirm_and_wait_for_exit(site, pilot)
+
+    run_with_task(check_departure, WAIT_FOR_FILE.format(0))
+
+
+def test_agent_leaves_without_the_scheduler():
+    async def check_departure(site, pilot):
+        site.process.send_signal(signal.SIGUSR1)
+        assert (await pilot.receive_outcome(1)).kind == "reclaimed"
+        await confirm_and_wait_for_exit(site, pilot)
+
+    run_with_task(check_departure, WAIT_FOR_FILE.format(0), notice_s=0)
