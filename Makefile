@@ -44,7 +44,7 @@ test-fuzz: install
 	NODELEASE_FUZZ_FACTOR=$(FUZZ_FACTOR) $(BIN)/pytest tests/fuzz --timeout 0 --numprocesses 3 $(ARGS)
 
 test-slurm: install
-	$(BIN)/python -m nodelease.verify.private_slurm $(BIN)/pytest tests/slurm/check_exec.py $(ARGS)
+	$(BIN)/python -m nodelease.verify.private_slurm $(BIN)/pytest --numprocesses 3 tests/slurm/check_*.py $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

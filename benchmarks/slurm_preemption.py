@@ -15,6 +15,7 @@ from collections.abc import Sequence
 from nodelease.verify.private_slurm import (
     PrivateSlurm,
     enter_namespaces,
+    replace_config_lines,
     run_slurm_command,
     start_private_slurm,
 )
@@ -101,10 +102,8 @@ def measure_preemption(
     config_lines: Sequence[str],
 ) -> dict[str, object]:
     generator = random.Random()
-    replaced_keys = {line.partition("=")[0] for line in config_lines}
-    lines = [line for line in CONFIG_LINES if line.partition("=")[0] not in replaced_keys]
     samples = []
-    with start_private_slurm(node_count, SLOTS, [*lines, *config_lines]) as slurm:
+    with start_private_slurm(node_count, SLOTS, replace_config_lines(CONFIG_LINES, config_lines)) as slurm:
         for _ in range(request_count):
             fill_cluster(slurm, pilot_count, generator)
             samples.append(measure_request(request_node_count))

@@ -28,11 +28,15 @@ class JsonFormatter(logging.Formatter):
         return msgspec.json.encode(fields, enc_hook=str).decode()
 
 
-def run_daemon(serve: Callable[[], Awaitable[None]]) -> None:
-    """Run `serve` until it returns, or until SIGTERM or SIGINT cancels it."""
+def configure_logging() -> None:
     log_handler = logging.StreamHandler()
     log_handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[log_handler], force=True)
+
+
+def run_daemon(serve: Callable[[], Awaitable[None]]) -> None:
+    """Run `serve` until it returns, or until SIGTERM or SIGINT cancels it."""
+    configure_logging()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 

@@ -117,7 +117,7 @@ def test_next_holder_of_a_dismissed_node_is_usable(is_disconnect_seen):
     if not is_disconnect_seen:
         cluster.elect_leader()
     cluster.add_holders("h1", job="next")
-    cluster.sync_pool(released_holder_ids=["job-h1"], ended_holder_ids=["job-h1"])
+    cluster.sync_pool(released_holder_ids=["job-h1"], ended_holder_ids={"h1": "job-h1"})
     cluster.start_pilot("a", 1)
     assert cluster.list_nodes_of("pilot:a") == ["h1"]
     assert cluster.agents["h1"].epoch > epoch
@@ -128,7 +128,7 @@ def test_ended_holder_loses_its_rank():
     cluster.add_holders("h1")
     job_id = cluster.submit_job(1, 100)
     cluster.stop_agent("h1")
-    assert cluster.sync_pool(ended_holder_ids=["job-h1"]).nodes == []
+    assert cluster.sync_pool(ended_holder_ids={"h1": "job-h1"}).nodes == []
     assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["lost"]
 
 

@@ -13,7 +13,7 @@ from nodelease.protocol.resources import ErrorBody
 NOUNS = {
     "demo": "Run the main job on a temporary local cluster, and check the gate.",
     "local": "Start and stop a cluster on this machine.",
-    "slurm": "Run a cluster inside one Slurm job.",
+    "slurm": "Run a cluster inside one Slurm job, or beside a Slurm site.",
     "pilot": "Start, resize and stop pilots.",
     "task": "Submit tasks to a pilot, and read their results.",
     "urgent": "Take nodes by a deadline, and run a command on them.",

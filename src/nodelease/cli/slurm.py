@@ -1,4 +1,4 @@
-"""`nodelease slurm`: a cluster inside one Slurm job."""
+"""`nodelease slurm`: a cluster inside one Slurm job, and the bridge to a Slurm site."""
 
 import sys
 from pathlib import Path
@@ -6,7 +6,9 @@ from typing import Annotated
 
 import typer
 
+from nodelease.cli.common import SiteConfigOption
 from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.errors import InvalidInputError
 
 app = typer.Typer()
 
@@ -31,6 +33,35 @@ def execute_command(
     margin_s = parse_duration("--margin", margin)
     cluster = JobCluster(SlurmAllocation(), state_directory, margin_s, _report_progress)
     raise typer.Exit(cluster.run_command(argv))
+
+
+@app.command("run")
+def run_bridge_daemon(
+    config_path: SiteConfigOption,
+    client_config_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--client-config", metavar="FILE", help="With an admin token. Default: NODELEASE_CONFIG."
+        ),
+    ] = None,
+) -> None:
+    """Get nodes from Slurm and give them back, in the foreground. Holder jobs outlive this process."""
+    from nodelease import Client
+    from nodelease.config import load_site_config
+    from nodelease.daemon import configure_logging
+    from nodelease.integrations.slurm.commands import SlurmSystem
+    from nodelease.integrations.slurm.service import run_bridge
+
+    config = load_site_config(config_path)
+    if config.pool is None:
+        raise InvalidInputError(
+            f"--config={config_path} has no [pool] table; add `partition` and `max_nodes`"
+        )
+    configure_logging()
+    system = SlurmSystem(config.pool, config_path, Path(config.output_directory, "holders"))
+    system.prepare_submissions()
+    with Client(client_config_path) as client:
+        run_bridge(client, system, config.pool, config.timeouts.outage_limit_s)
 
 
 def _report_progress(message: str) -> None:

@@ -79,11 +79,12 @@ class LocalCluster:
         policy: Mapping[str, object] | None = None,
         report_progress: Callable[[str], object] = lambda _: None,
         external_agent_names: Sequence[str] = (),
+        pool: Mapping[str, object] | None = None,
     ) -> Self:
         """Start a new cluster or resume a stopped one, and return when every node has registered.
 
-        An omitted argument keeps its stored value. `timeouts` and `policy` are merged into the sections
-        of site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
+        An omitted argument keeps its stored value. `timeouts`, `policy` and `pool` are merged into
+        site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
         certificates for `external_agent_names`, whose agents the caller runs.
         """
         cluster = cls(state_directory)
@@ -100,7 +101,8 @@ class LocalCluster:
                 manifest = cluster._plan_manifest(node_count, slots, replicas)
                 try:
                     cluster._kill_processes()
-                    cluster._write_files(manifest, timeouts or {}, policy or {}, external_agent_names)
+                    sections = {"timeouts": timeouts, "policy": policy, "pool": pool}
+                    cluster._write_files(manifest, sections, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:
                     cluster._kill_processes()
@@ -214,8 +216,7 @@ class LocalCluster:
     def _write_files(
         self,
         manifest: Manifest,
-        timeouts: Mapping[str, object],
-        policy: Mapping[str, object],
+        sections: Mapping[str, Mapping[str, object] | None],
         external_agent_names: Sequence[str],
     ) -> None:
         state, topology = self._state, manifest.topology
@@ -226,7 +227,7 @@ class LocalCluster:
             directory.mkdir(mode=0o700, exist_ok=True)
         if not manifest.is_initialized:
             configuration.create_config_files(state, topology.list_daemons())
-        configuration.update_site_config(state, timeouts=timeouts, policy=policy)
+        configuration.update_site_config(state, **{name: table for name, table in sections.items() if table})
         if not manifest.is_initialized or topology.node_count != self.read_topology().node_count:
             configuration.create_cluster_certificates(state, topology.list_daemons(), external_agent_names)
         state.write_manifest(manifest)

@@ -27,7 +27,8 @@ class PoolReport(Spec, frozen=True, kw_only=True):
     bridge_id: str  # Random for each start.
     version: int | None = None  # Of the last `PoolState`. None replaces any other bridge.
     released_holder_ids: list[str] = []  # Their agents exit as soon as the nodes are clean.
-    ended_holder_ids: list[str] = []  # The batch system has ended them.
+    # By node: a holder that no longer runs there. A controller that crashed may start one id again elsewhere.
+    ended_holder_ids: dict[str, str] = {}
     transfers: list[TransferReport] = []
 
 

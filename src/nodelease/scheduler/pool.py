@@ -19,11 +19,12 @@ def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
     apply_transfer_reports(ledger, report.transfers)
     if not (report.released_holder_ids or report.ended_holder_ids):
         return
-    nodes = {node.holder.id: node for node in ledger.nodes.values() if node.holder}
-    released_nodes = [nodes[id] for id in dict.fromkeys(report.released_holder_ids) if id in nodes]
+    holder_ids = {node: node.holder.id for node in ledger.nodes.values() if node.holder}
+    released_ids = set(report.released_holder_ids)
+    released_nodes = [node for node, id in holder_ids.items() if id in released_ids]
     dismiss_nodes(ledger, released_nodes, "the bridge has released it")
     reason = "its holder job has ended"
-    ended_nodes = [nodes[id] for id in dict.fromkeys(report.ended_holder_ids) if id in nodes]
+    ended_nodes = [node for node, id in holder_ids.items() if report.ended_holder_ids.get(node.name) == id]
     dismiss_nodes(ledger, [node for node in ended_nodes if node.boot_id is not None], reason)
     absent_nodes = [node for node in ended_nodes if node.boot_id is None]
     for node in absent_nodes:

@@ -167,9 +167,13 @@ SelectTypeParameters=CR_CPU
 SchedulerParameters=sched_interval=1,batch_sched_delay=0
 NodeName=n[1-{node_count}] Port=[{base_port + 1}-{base_port + node_count}] CPUs={cpu_count}
 PartitionName=batch Nodes=ALL Default=YES""".splitlines()
-    replaced_keys = {line.partition("=")[0] for line in config_lines}
-    lines = [line for line in default_lines if line.partition("=")[0] not in replaced_keys]
-    return "\n".join([*lines, *config_lines, ""])
+    return "\n".join([*replace_config_lines(default_lines, config_lines), ""])
+
+
+def replace_config_lines(lines: Sequence[str], new_lines: Sequence[str]) -> list[str]:
+    """Return `new_lines`, after those of `lines` whose first key is not among theirs."""
+    replaced_keys = {line.partition("=")[0] for line in new_lines}
+    return [*(line for line in lines if line.partition("=")[0] not in replaced_keys), *new_lines]
 
 
 @contextlib.contextmanager

@@ -6,7 +6,7 @@ import itertools
 import math
 import random
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Self
@@ -45,6 +45,8 @@ class Workload:
     one duration. Each task states its true duration as its estimate, unless `estimate_s` is given.
     """
 
+    _uses_batch_scripts = False
+
     def __init__(
         self,
         config_path: Path,
@@ -54,11 +56,12 @@ class Workload:
         duration_sigma: float = 0.0,
         estimate_s: float | None = None,
         variant_weights: Mapping[Variant, float] = VARIANT_WEIGHTS,
+        node_names: Sequence[str] = (),  # Default: the nodes that the cluster has now.
     ) -> None:
         self.client = Client(config_path, timeout_s=CLIENT_TIMEOUT_S)
         nodes = self.client.list_nodes()
         self.slots = nodes[0].slots
-        self.evidence = Evidence(evidence_directory, (node.name for node in nodes))
+        self.evidence = Evidence(evidence_directory, node_names or [node.name for node in nodes])
         self.history = History()
         self.pilots: list[str] = []
         self._config_path = config_path
@@ -124,7 +127,7 @@ class Workload:
         call = UrgentCall(f"scan{next(self._request_numbers)}", node_count, deadline_s, read_clock_s())
         self.history.urgent_calls.append(call)
         answer = self.client.request_urgent(
-            list(self.evidence.create_command(call.owner, duration_s)),
+            self._create_urgent_command(call.owner, duration_s),
             nodes=node_count,
             deadline_s=deadline_s,
             walltime_s=duration_s + 60,
@@ -132,12 +135,16 @@ class Workload:
             start_after_s=start_after_s,
             id=call.id,
             labels=labels,
+            is_batch_script=self._uses_batch_scripts,
         )
         call.answered_at_s = read_clock_s()
         call.status, call.nodes, call.reason = answer.status, answer.nodes, answer.reason
         call.secured_node_count = answer.secured_node_count
         call.reclaimed_node_counts = answer.reclaimed_node_counts
         return call
+
+    def _create_urgent_command(self, owner: str, duration_s: float) -> list[str]:
+        return list(self.evidence.create_command(owner, duration_s))
 
     def start_loan_observer(self) -> None:
         """Record every loan from now on, and test its locks at its return time."""

@@ -1,1 +1,4 @@
-"""A cluster inside one Slurm job. Only `allocation.SlurmAllocation` calls Slurm."""
+"""A cluster inside one Slurm job, and the bridge to a Slurm site.
+
+Only `allocation.SlurmAllocation` and `commands.SlurmSystem` call Slurm.
+"""

@@ -2,14 +2,13 @@
 
 import math
 import os
-import subprocess
+import time
 from collections.abc import Sequence
 from typing import Protocol
 
+from nodelease.integrations.slurm.command_line import run_command
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
-
-QUERY_TIMEOUT_S = 20.0
 
 
 class Allocation(Protocol):
@@ -44,6 +43,11 @@ class SlurmAllocation:
             if job_id == self.job_id:  # The id of a job array also selects its other elements.
                 return parse_time_left(time_left)
         raise UnavailableError(f"squeue does not list SLURM_JOB_ID={self.job_id}")
+
+    def read_initial_time_left_s(self) -> float:
+        """Like `read_remaining_time_s`, without a call to slurmctld from Slurm 23.02 on."""
+        end_time = os.environ.get("SLURM_JOB_END_TIME")
+        return int(end_time) - time.time() if end_time else self.read_remaining_time_s()
 
     def is_job_active(self, job_id: str) -> bool:
         # With --jobs, a purged job would be an error like an unreachable controller.
@@ -82,15 +86,5 @@ def parse_time_left(text: str) -> float:
 
 def _list_jobs(selection: str) -> list[list[str]]:
     """Return the id and the remaining time of each selected job that has not finished completing."""
-    command = ["squeue", "--noheader", "--all", "--format=%A %L", selection]
-    # A user's default filters, such as SQUEUE_PARTITION, would hide active jobs.
-    environment = {key: value for key, value in os.environ.items() if not key.startswith("SQUEUE_")}
-    try:
-        result = subprocess.run(
-            command, capture_output=True, text=True, env=environment, timeout=QUERY_TIMEOUT_S
-        )
-    except (OSError, subprocess.TimeoutExpired) as error:
-        raise UnavailableError(f"cannot run squeue: {error}") from None
-    if result.returncode != 0:
-        raise UnavailableError(f"squeue {selection} failed: {result.stderr.strip()}")
-    return [line.split() for line in result.stdout.splitlines()]
+    output = run_command(["squeue", "--noheader", "--all", "--format=%A %L", selection])
+    return [line.split() for line in output.splitlines()]

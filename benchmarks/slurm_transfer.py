@@ -1,0 +1,97 @@
+"""The storm through the bridge: an urgent request gives busy nodes to a job of a real Slurm. Needs root.
+
+Every node has a slurmd and a holder job with an agent. Slurm has the tuning of slurm_preemption.py, whose
+stock preemption is measured afterwards. A run that fails the gate prints no other figure.
+"""
+
+import argparse
+import json
+import sys
+import time
+
+from slurm_preemption import CONFIG_LINES, SLOTS, measure_preemption
+
+from nodelease.verify.metrics import measure_start_latency
+from nodelease.verify.private_slurm import enter_namespaces, replace_config_lines, run_slurm_command
+from nodelease.verify.slurm_site import CONFIG_LINES as SITE_LINES
+from nodelease.verify.slurm_site import SlurmSite, start_slurm_site
+
+DEADLINE_S = 120.0
+FILL_TIMEOUT_S = 400.0
+
+
+def list_holder_ids() -> set[str]:
+    options = ["--array", "--states=RUNNING", "--name=nodelease-holder", "--format=%i"]
+    return set(run_slurm_command("squeue", "--noheader", *options).split())
+
+
+def read_epochs(site: SlurmSite) -> dict[str, int]:
+    """Return the epoch under which each node's newest probe ran."""
+    evidence = site.workload.evidence
+    evidence.read_new_records()
+    return {node: executions[-1].epoch for node, executions in evidence.executions_by_node.items()}
+
+
+def measure_request(site: SlurmSite, node_count: int) -> dict[str, object]:
+    workload, holder_ids, epochs = site.workload, list_holder_ids(), read_epochs(site)
+    call = workload.request_urgent(node_count, deadline_s=DEADLINE_S)
+    request = site.client.wait_for_urgent(call.id, timeout_s=2 * DEADLINE_S)
+    workload.wait_until_busy(FILL_TIMEOUT_S)
+    return {
+        "status": call.status,
+        "latency_s": round(measure_start_latency(workload.evidence, call), 2),
+        "ended_holders": len(holder_ids - list_holder_ids()),
+        "disturbed_nodes": sum(epoch != epochs[node] for node, epoch in read_epochs(site).items()),
+        "steps_s": " ".join(f"{step}={time_s:.2f}" for step, time_s in request.timeline.items()),
+    }
+
+
+def measure_transfers(options: argparse.Namespace) -> bool:
+    """Print one line for each request, and return whether the gate passed."""
+    config_lines = replace_config_lines(CONFIG_LINES, [*SITE_LINES, *options.set])
+    pool = {"partition": options.partition, "poll_interval_s": 2}
+    with start_slurm_site(options.nodes, SLOTS, pool, config_lines, task_duration_s=60) as site:
+        site.start_bridge()
+        started_at_s = time.monotonic()
+        site.workload.fill_cluster(options.pilots, FILL_TIMEOUT_S)
+        fill_s = time.monotonic() - started_at_s
+        results = []
+        for _ in range(options.count):
+            time.sleep(options.pause)
+            results.append(measure_request(site, options.request_nodes))
+        verdict = site.workload.finish()
+    print(f"gate: {verdict.format_summary()}")
+    if verdict.is_passed:
+        print(
+            f"the pool grew to {options.nodes} busy nodes in {fill_s:.0f} s",
+            *map(json.dumps, results),
+            sep="\n",
+        )
+    return verdict.is_passed and all(result["status"] == "granted" for result in results)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--nodes", type=int, default=1000, help="slurmd processes")
+    parser.add_argument("--request-nodes", type=int, default=300, help="nodes of each request")
+    parser.add_argument("--pilots", type=int, default=25, help="pilots, of uneven size")
+    parser.add_argument("--count", type=int, default=3, help="requests")
+    parser.add_argument("--pause", type=float, default=3.0, help="seconds before each request")
+    parser.add_argument("--partition", choices=("pool", "loan"), default="pool", help="`pool` is preemptible")
+    parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")
+    parser.add_argument("--no-stock", action="store_true", help="skip stock preemption")
+    options = parser.parse_args()
+    enter_namespaces()
+    if not measure_transfers(options):
+        sys.exit(1)
+    for kind, pilot_count in () if options.no_stock else (("multi", options.pilots), ("single", None)):
+        result = measure_preemption(
+            options.nodes, options.request_nodes, pilot_count, options.count, options.set
+        )
+        print(f"stock, {kind}-node pilots: {json.dumps(result)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,63 @@
+"""What the bridge needs from a batch system. Every `*_s` is a duration from the moment of the call."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+from nodelease.protocol.pool import Transfer
+
+JobKind = Literal["holder", "loan", "transfer"]
+# ending: its processes are being killed. failed: it started, and did not exit with code 0.
+# not_started: it has ended without ever having had nodes.
+JobState = Literal["held", "pending", "running", "ending", "succeeded", "failed", "not_started"]
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    id: str
+    kind: JobKind
+    state: JobState
+    node: str = ""  # Of a holder that has started.
+    key: str = ""  # Of a transfer.
+    user: str | None = None  # None if every job runs under the bridge's account.
+    detail: str = ""  # The batch system's own words for the state.
+    has_crashed: bool = False  # Its script failed by itself.
+
+    @property
+    def is_waiting(self) -> bool:
+        return self.state in ("held", "pending")
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state in ("succeeded", "failed", "not_started")
+
+
+@dataclass(frozen=True, slots=True)
+class Window:
+    """Idle nodes that the batch system keeps for a job which it plans to start in `remaining_s`."""
+
+    nodes: frozenset[str]
+    remaining_s: float
+
+
+class BatchSystem(Protocol):
+    """A failure raises `NodeleaseError`. After a failed call that changes jobs, its outcome is unknown."""
+
+    def list_jobs(self) -> list[Job]:
+        """Return the bridge's jobs, with those that have recently ended."""
+
+    def list_windows(self) -> list[Window]: ...
+
+    def submit_holders(self, count: int, excluded_nodes: Collection[str]) -> None:
+        """Submit at most `count` jobs, each of which runs an agent on one whole node."""
+
+    def submit_loans(self, count: int, time_limit_s: float, window: Window) -> None:
+        """Submit holders that run only on the window's nodes, and only if they end within it."""
+
+    def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
+        """Submit the script as a held job that never starts after `start_within_s`."""
+
+    def release_job(self, job_id: str, nodes: Collection[str]) -> None:
+        """Let a held job start, on exactly `nodes`."""
+
+    def cancel_jobs(self, job_ids: Collection[str], is_waiting_only: bool) -> None: ...

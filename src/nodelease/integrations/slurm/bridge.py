@@ -1,0 +1,101 @@
+"""The bridge's state machine. It does no I/O and stores nothing: the scheduler and the batch system do.
+
+The caller repeats: `build_report`, `handle_state` with the scheduler's answer, `plan_call`, and for a call
+one of the other `handle_*` methods. So there is one call at a time, and each follows a fresh state.
+"""
+
+import math
+
+from nodelease.config import Pool
+from nodelease.integrations.slurm.batch_system import Job, Window
+from nodelease.integrations.slurm.calls import Call, ListJobs, ListWindows
+from nodelease.integrations.slurm.holders import HolderPlanner
+from nodelease.integrations.slurm.transfers import TransferPlanner
+from nodelease.protocol.pool import PoolReport, PoolState
+
+SYNC_INTERVAL_S = 1.0
+# From the end of one call to the start of the next, so a slow batch system gets fewer calls.
+CALL_INTERVAL_S = 1.0
+URGENT_CALL_INTERVAL_S = 0.05
+URGENT_POLL_INTERVAL_S = 0.25
+
+
+class Bridge:
+    def __init__(self, bridge_id: str, pool: Pool, absence_timeout_s: float) -> None:
+        self._bridge_id = bridge_id
+        self._pool = pool
+        self._holders = HolderPlanner(pool, absence_timeout_s)
+        self._transfers = TransferPlanner()
+        self._state: PoolState | None = None
+        self._jobs: dict[str, Job] = {}
+        self._is_listing_valid = False  # No call has changed a job since it began.
+        self._ended_holder_ids: dict[str, str] = {}
+        self._listed_at_s = self._called_at_s = self._failed_at_s = -math.inf
+
+    def build_report(self, now_s: float) -> PoolReport:
+        return PoolReport(
+            bridge_id=self._bridge_id,
+            version=self._state.version if self._state else None,
+            released_holder_ids=[
+                *self._transfers.list_released_ids(),
+                *self._holders.list_released_ids(now_s),
+            ],
+            ended_holder_ids=self._ended_holder_ids,
+            transfers=self._transfers.list_reports(self._jobs) if self._is_listing_valid else [],
+        )
+
+    def get_wait_s(self, now_s: float) -> float:
+        """Return how long the scheduler may wait with its answer."""
+        times_s = (self._get_next_call_time(), self._get_next_listing_time())
+        return min(SYNC_INTERVAL_S, min((t - now_s for t in times_s if t > now_s), default=0.0))
+
+    def handle_state(self, state: PoolState, now_s: float) -> None:
+        previous_ids = {transfer.job_id for transfer in self._state.transfers} if self._state else set()
+        if any(t.job_id not in (None, *previous_ids, *self._jobs) for t in state.transfers):
+            self._is_listing_valid = False  # A replaced bridge has submitted that job.
+        self._state, self._ended_holder_ids = state, {}
+        self._transfers.update_state(state, now_s)
+        self._holders.update_state(state, self._jobs, now_s)
+
+    def plan_call(self, now_s: float) -> Call | None:
+        if now_s < self._get_next_call_time():
+            return None
+        if self._is_listing_valid and (call := self._transfers.plan_call(self._jobs, now_s)):
+            return call
+        listing_time_s = self._get_next_listing_time()
+        is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
+        if is_recent and not self._transfers.is_active and (call := self._holders.plan_call(now_s)):
+            return call
+        return ListJobs() if now_s >= listing_time_s else None
+
+    def handle_jobs(self, jobs: list[Job], now_s: float) -> None:
+        self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True
+        self._listed_at_s = self._called_at_s = now_s
+        # The state is older than the listing, so each of its holders had started before the listing began.
+        live = {(job.node, job.id) for job in jobs if not job.has_ended}
+        nodes = self._state.nodes if self._state else []
+        self._ended_holder_ids = {n.name: n.holder_id for n in nodes if (n.name, n.holder_id) not in live}
+
+    def handle_windows(self, windows: list[Window], now_s: float) -> None:
+        self._called_at_s = now_s
+        self._holders.update_windows(windows, now_s)
+
+    def handle_result(self, call: Call, error: str | None, now_s: float) -> None:
+        """`call` has failed with `error`, or it has changed jobs."""
+        self._called_at_s = now_s
+        if error is not None:
+            self._failed_at_s = now_s
+        self._is_listing_valid &= isinstance(call, ListWindows)
+        self._transfers.handle_result(call, error, now_s)
+
+    def _get_next_call_time(self) -> float:
+        if self._transfers.is_active:
+            return max(self._called_at_s + URGENT_CALL_INTERVAL_S, self._failed_at_s + CALL_INTERVAL_S)
+        # The batch system may still apply a call that has timed out. The listing should show its effect.
+        return max(self._called_at_s + CALL_INTERVAL_S, self._failed_at_s + self._pool.poll_interval_s)
+
+    def _get_next_listing_time(self) -> float:
+        if not self._is_listing_valid:
+            return -math.inf
+        is_urgent = self._transfers.is_active
+        return self._listed_at_s + (URGENT_POLL_INTERVAL_S if is_urgent else self._pool.poll_interval_s)

@@ -1,0 +1,50 @@
+"""The bridge's decisions: each names one method of `BatchSystem` and holds its arguments."""
+
+from dataclasses import dataclass
+
+from nodelease.integrations.slurm.batch_system import Window
+from nodelease.protocol.pool import Transfer
+
+
+@dataclass(frozen=True)
+class ListJobs:
+    pass
+
+
+@dataclass(frozen=True)
+class ListWindows:
+    pass
+
+
+@dataclass(frozen=True)
+class SubmitHolders:
+    count: int
+    excluded_nodes: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True)
+class SubmitLoans:
+    count: int
+    time_limit_s: float
+    window: Window
+
+
+@dataclass(frozen=True)
+class SubmitTransfer:
+    transfer: Transfer
+    start_within_s: float
+
+
+@dataclass(frozen=True)
+class ReleaseJob:
+    job_id: str
+    nodes: list[str]
+
+
+@dataclass(frozen=True)
+class CancelJobs:
+    job_ids: list[str]
+    is_waiting_only: bool
+
+
+Call = ListJobs | ListWindows | SubmitHolders | SubmitLoans | SubmitTransfer | ReleaseJob | CancelJobs

@@ -1,0 +1,55 @@
+"""Runs one of Slurm's commands."""
+
+import os
+import pwd
+import subprocess
+from collections.abc import Sequence
+from typing import Any
+
+from nodelease.agent.linux import bind_to_parent
+from nodelease.protocol.errors import UnavailableError
+
+COMMAND_TIMEOUT_S = 20.0
+
+# A user's defaults, such as SQUEUE_PARTITION, would hide jobs or change submissions.
+_DROPPED_PREFIXES = ("SBATCH_", "SCANCEL_", "SCONTROL_", "SINFO_", "SQUEUE_", "SLURM_", "NODELEASE_")
+_KEPT_VARIABLES = ("SLURM_CONF", "SLURM_CONF_SERVER")
+
+
+def get_site_variables() -> dict[str, str]:
+    """Return the variables by which Slurm's commands find the controller."""
+    return {name: os.environ[name] for name in _KEPT_VARIABLES if name in os.environ}
+
+
+def run_command(
+    argv: Sequence[str], *, stdin: str = "", account: pwd.struct_passwd | None = None, **options: Any
+) -> str:
+    """Return the standard output. The command dies with this process, so it cannot act after a restart."""
+    environment = {
+        name: value for name, value in os.environ.items() if not name.startswith(_DROPPED_PREFIXES)
+    }
+    environment |= get_site_variables() | {"SLURM_TIME_FORMAT": "%s"}
+    if account is not None and account.pw_uid != os.geteuid():
+        groups = os.getgrouplist(account.pw_name, account.pw_gid)
+        options |= {"user": account.pw_uid, "group": account.pw_gid, "extra_groups": groups}
+    parent_pid = os.getpid()
+    try:
+        process = subprocess.run(
+            argv,
+            input=stdin,
+            capture_output=True,
+            text=True,
+            errors="replace",
+            env=environment,
+            timeout=COMMAND_TIMEOUT_S,
+            preexec_fn=lambda: bind_to_parent(parent_pid),
+            **options,
+        )
+    except subprocess.TimeoutExpired:
+        raise UnavailableError(f"{argv[0]} exceeded {COMMAND_TIMEOUT_S=}") from None
+    except OSError as error:
+        raise UnavailableError(f"cannot run {argv[0]}: {error}") from None
+    if process.returncode != 0:
+        message = " ".join((process.stderr or process.stdout).split())[:1000]
+        raise UnavailableError(f"{argv[0]} exited with code {process.returncode}: {message}")
+    return str(process.stdout)

@@ -1,0 +1,256 @@
+"""The `BatchSystem` of Slurm. docs/slurm.md lists the commands and formats on which it relies."""
+
+import logging
+import math
+import os
+import pwd
+import re
+import secrets
+import shlex
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+from ClusterShell.NodeSet import NodeSet
+from ClusterShell.RangeSet import RangeSet
+
+from nodelease.agent.account import create_base_environment
+from nodelease.config import Pool
+from nodelease.integrations.slurm.batch_system import Job, JobKind, JobState, Window
+from nodelease.integrations.slurm.command_line import get_site_variables, run_command
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.pool import Transfer
+
+JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
+JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "transfer")
+WAITING_STATES = ("PENDING", "REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "RESV_DEL_HOLD", "SPECIAL_EXIT")
+FAILED_STATES = (
+    *("BOOT_FAIL", "CANCELLED", "DEADLINE", "FAILED", "NODE_FAIL"),
+    *("OUT_OF_MEMORY", "PREEMPTED", "REVOKED", "TIMEOUT"),
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class SlurmSystem:
+    def __init__(self, pool: Pool, site_config_path: Path, log_directory: Path) -> None:
+        self._pool = pool
+        self._site_config_path = site_config_path.absolute()
+        self._log_directory = log_directory
+        self._names = {kind: f"{pool.job_name}-{kind}" for kind in JOB_KINDS}
+        self._is_root = os.geteuid() == 0
+
+    def prepare_submissions(self) -> None:
+        """Create the holders' log directory, and check that the partitions suit the bridge."""
+        try:
+            self._log_directory.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise InvalidInputError(f"cannot create the holders' log directory: {error}") from None
+        pool, settings = self._pool, _read_settings()
+        for name in {pool.partition, pool.loan_partition or pool.partition}:
+            partition = _read_partition(name)
+            grace_s = get_grace_s(settings, partition)
+            if grace_s and "send_user_signal" not in " ".join(settings.values()):
+                _logger.warning("holders get no notice of a preemption; see docs/slurm.md for slurm.conf")
+            if pool.urgent_partition is not None:
+                tier = int(_read_partition(pool.urgent_partition)["PriorityTier"])
+                if tier <= int(partition["PriorityTier"]):
+                    raise InvalidInputError(
+                        f"urgent_partition={pool.urgent_partition!r} has PriorityTier={tier}, which is not "
+                        f"above that of {name!r}; raise it, or waiting holders take the released nodes"
+                    )
+
+    def list_jobs(self) -> list[Job]:
+        options = ["--array", "--states=all", f"--name={','.join(self._names.values())}"]
+        if not self._is_root or self._pool.urgent_partition is None:
+            options.append(f"--user={os.geteuid()}")  # slurmctld applies this filter itself.
+        rows = _read_job_rows(JOB_FIELDS, *options)
+        own_user = pwd.getpwuid(os.geteuid()).pw_name
+        return parse_jobs(rows, self._pool.job_name, own_user, has_other_users=self._is_root)
+
+    def list_windows(self) -> list[Window]:
+        idle_nodes = {name for name, state in self._list_loan_nodes().items() if state in ("idle", "planned")}
+        if not idle_nodes:
+            return []
+        rows = _read_job_rows(("%S", "%Y", "%j"), "--states=PENDING")
+        return parse_windows(rows, idle_nodes, self._names.values(), time.time())
+
+    def submit_holders(self, count: int, excluded_nodes: Collection[str]) -> None:
+        self._submit_array(
+            "holder", self._pool.partition, count, self._pool.holder_time_limit_s, excluded_nodes
+        )
+
+    def submit_loans(self, count: int, time_limit_s: float, window: Window) -> None:
+        # --nodelist would require all of the nodes in each job.
+        deadline = f"--deadline={_format_time(window.remaining_s)}"
+        other_nodes = self._list_loan_nodes().keys() - window.nodes
+        self._submit_array("loan", str(self._pool.loan_partition), count, time_limit_s, other_nodes, deadline)
+
+    def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
+        try:
+            account = pwd.getpwnam(transfer.user) if self._is_root else pwd.getpwuid(os.geteuid())
+        except KeyError:
+            raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
+        command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
+        environment = create_base_environment(account) | get_site_variables() | command.environment
+        with tempfile.TemporaryFile() as environment_file:  # The variables must not affect sbatch itself.
+            environment_file.writelines(
+                os.fsencode(f"{name}={value}\0") for name, value in environment.items()
+            )
+            environment_file.seek(0)
+            argv = [
+                *self._create_sbatch_command("transfer", str(self._pool.urgent_partition)),
+                *("--hold", f"--comment={transfer.key}", f"--nodes={transfer.node_count}"),
+                f"--time={minute_count}",
+                f"--deadline={_format_time(start_within_s + 60 * minute_count)}",
+                f"--export-file={environment_file.fileno()}",
+                f"--chdir={command.working_directory}",
+                os.path.join(command.working_directory, command.argv[0]),
+                *command.argv[1:],
+            ]
+            output = run_command(argv, account=account, pass_fds=[environment_file.fileno()], cwd="/")
+        _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
+
+    def release_job(self, job_id: str, nodes: Collection[str]) -> None:
+        node_list, count = NodeSet.fromlist(nodes), len(nodes)
+        run_command(
+            ["scontrol", "update", f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
+        )
+        run_command(["scontrol", "release", job_id])
+        _logger.info("released job %s on %s", job_id, node_list)
+
+    def cancel_jobs(self, job_ids: Collection[str], is_waiting_only: bool) -> None:
+        folded_ids = fold_job_ids(job_ids)
+        run_command(["scancel", "--quiet", *(["--state=PENDING"] if is_waiting_only else []), *folded_ids])
+        _logger.info("cancelled %s", " ".join(folded_ids))
+
+    def _create_sbatch_command(self, kind: JobKind, partition: str) -> list[str]:
+        options = [f"--job-name={self._names[kind]}", f"--partition={partition}"]
+        return ["sbatch", "--parsable", "--exclusive", "--no-requeue", *options]
+
+    def _submit_array(
+        self,
+        kind: JobKind,
+        partition: str,
+        count: int,
+        time_limit_s: float,
+        excluded_nodes: Collection[str],
+        *options: str,
+    ) -> None:
+        settings = _read_settings()  # Each time, because a holder's firmness depends on the present settings.
+        grace_s = get_grace_s(settings, _read_partition(partition))
+        count = min(count, int(settings["MaxArraySize"]))
+        program = [sys.executable, "-P", "-m", "nodelease.integrations.slurm.holder"]
+        program += [str(self._site_config_path), kind, *([] if grace_s is None else [str(grace_s)])]
+        argv = [
+            *self._create_sbatch_command(kind, partition),
+            *("--nodes=1", "--mem=0", f"--array=0-{count - 1}", f"--time={int(time_limit_s // 60)}"),
+            "--signal=B:USR1@0",  # With 0 seconds, Slurm sends it only at a preemption.
+            *("--chdir=/", f"--output={self._log_directory}/%N.log", "--open-mode=truncate"),
+            *([f"--exclude={NodeSet.fromlist(excluded_nodes)}"] if excluded_nodes else []),
+            *options,
+            *self._pool.submit_options,
+        ]
+        output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
+        _logger.info("submitted %d %s jobs as array %s", count, kind, output.strip())
+
+    def _list_loan_nodes(self) -> dict[str, str]:
+        """Return the state of each node of the loan partition."""
+        options = ["--Node", f"--partition={self._pool.loan_partition}", "--format=%N %T"]
+        rows = (line.split() for line in run_command(["sinfo", "--noheader", *options]).splitlines())
+        return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
+
+
+def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:
+    """Names and comments are users' text, with any character, so a random string ends each field."""
+    separator = f"|{secrets.token_hex(8)}|"
+    format_option = f"--format={separator.join(fields)}{separator}"
+    output = run_command(["squeue", "--noheader", "--all", *options, format_option])
+    values = [value.strip() for value in output.split(separator)[:-1]]
+    return [values[index : index + len(fields)] for index in range(0, len(values), len(fields))]
+
+
+def parse_jobs(rows: list[list[str]], job_name: str, own_user: str, *, has_other_users: bool) -> list[Job]:
+    kinds = {f"{job_name}-{kind}": kind for kind in JOB_KINDS}
+    jobs = []
+    for job_id, name, user, state_name, priority, nodes, reason, comment in rows:
+        if name not in kinds:  # squeue may ignore the case of a name.
+            continue
+        state, detail = _convert_state(state_name, priority, nodes), f"{state_name} ({reason})"
+        if kinds[name] == "transfer":
+            jobs.append(
+                Job(job_id, "transfer", state, "", comment, user if has_other_users else None, detail)
+            )
+        elif user == own_user:
+            jobs.append(
+                Job(job_id, kinds[name], state, nodes, detail=detail, has_crashed=state_name == "FAILED")
+            )
+    return jobs
+
+
+def _convert_state(state_name: str, priority: str, nodes: str) -> JobState:
+    if state_name in WAITING_STATES:
+        return "held" if priority == "0" else "pending"
+    if state_name in FAILED_STATES:
+        return "failed" if nodes else "not_started"
+    if state_name == "COMPLETED":
+        return "succeeded"
+    return "ending" if state_name == "COMPLETING" else "running"
+
+
+def parse_windows(
+    rows: list[list[str]], idle_nodes: set[str], own_names: Collection[str], now: float
+) -> list[Window]:
+    """Group `idle_nodes` by the earliest planned start on each. `now` is Unix time."""
+    start_times: dict[str, int] = {}
+    for start, node_list, name in rows:
+        if start.isdecimal() and node_list not in ("", "(null)") and name not in own_names:
+            for node in idle_nodes.intersection(NodeSet(node_list)):
+                start_times[node] = min(int(start), start_times.get(node, int(start)))
+    groups: dict[int, set[str]] = defaultdict(set)
+    for node, start_time in start_times.items():
+        groups[start_time].add(node)
+    return [Window(frozenset(nodes), start_time - now) for start_time, nodes in sorted(groups.items())]
+
+
+def get_grace_s(settings: dict[str, str], partition: dict[str, str]) -> int | None:
+    """Return the notice that a preempted job of `partition` gets, or None if it is never preempted."""
+    name, mode = partition["PartitionName"], partition["PreemptMode"]
+    if "SUSPEND" in mode:
+        raise InvalidInputError(
+            f"partition {name!r} has PreemptMode={mode}; set it to OFF, CANCEL or REQUEUE"
+        )
+    if settings["PreemptType"] in ("preempt/none", "(null)"):
+        return None
+    if settings["PreemptType"] != "preempt/partition_prio":
+        return 0  # A QOS overrides the partition's mode and grace.
+    return None if mode == "OFF" else int(partition["GraceTime"])
+
+
+def fold_job_ids(job_ids: Collection[str]) -> list[str]:
+    """Write the elements of each array as one expression, which scancel sends as one message."""
+    indexes: dict[str, list[str]] = defaultdict(list)
+    for job_id in job_ids:
+        array_id, _, index = job_id.partition("_")
+        indexes[array_id] += [index] if index else []
+    return [f"{id}_[{RangeSet.fromlist(values)}]" if values else id for id, values in indexes.items()]
+
+
+def _read_settings() -> dict[str, str]:
+    return dict(re.findall(r"^(\w+) += (.*)$", run_command(["scontrol", "show", "config"]), re.MULTILINE))
+
+
+def _read_partition(name: str) -> dict[str, str]:
+    output = run_command(["scontrol", "--all", "--oneliner", "show", "partitions"])
+    partitions = [dict(re.findall(r"(\w+)=(\S*)", line)) for line in output.splitlines()]
+    names = [partition.get("PartitionName") for partition in partitions]
+    if name not in names:
+        raise InvalidInputError(f"[pool] names the partition {name!r}, and Slurm has {names}")
+    return partitions[names.index(name)]
+
+
+def _format_time(delay_s: float) -> str:
+    return f"now+{max(0, math.floor(delay_s))}seconds"

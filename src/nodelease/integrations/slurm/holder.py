@@ -1,0 +1,54 @@
+"""The program of a holder job: one agent, until it is dismissed or preempted or the job's limit is near.
+
+Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|loan [GRACE_S]
+
+Without GRACE_S, Slurm never preempts the job.
+"""
+
+import os
+import socket
+import sys
+import tempfile
+from pathlib import Path
+
+from nodelease.agent.departure import EXIT_TIMEOUT_S, HolderOptions
+from nodelease.agent.main import AgentOptions, run_agent
+from nodelease.config import load_site_config
+from nodelease.integrations.slurm.allocation import SlurmAllocation
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.node import Holder
+
+END_MARGIN_S = EXIT_TIMEOUT_S + 3.0  # From the leave time until the job's limit, or the end of its grace.
+
+
+def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
+    config = load_site_config(config_path)
+    if (pool := config.pool) is None:
+        raise InvalidInputError(f"{config_path} has no [pool] table on this node")
+    started_at_s = read_clock_s()
+    holder = HolderOptions(
+        Holder(f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}", is_loan),
+        started_at_s + SlurmAllocation().read_initial_time_left_s() - END_MARGIN_S,
+        None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
+    )
+    with tempfile.TemporaryDirectory(prefix="nodelease-", ignore_cleanup_errors=True) as run_directory:
+        options = AgentOptions(
+            os.environ["SLURMD_NODENAME"],
+            f"{socket.gethostname()}:0",
+            Path(run_directory),
+            pool.slots or int(os.environ["SLURM_CPUS_ON_NODE"]),
+            pool.memory_mb,
+            pool.gpus,
+            is_in_batch_job=True,
+            holder=holder,
+        )
+        return run_agent(config, options)
+
+
+if __name__ == "__main__":
+    path, kind, *grace = sys.argv[1:]
+    try:
+        sys.exit(run_holder(Path(path), kind == "loan", float(grace[0]) if grace else None))
+    except NodeleaseError as error:
+        sys.exit(f"error: {error}")

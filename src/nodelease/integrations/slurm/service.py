@@ -1,0 +1,59 @@
+"""Runs the bridge against the scheduler and a batch system."""
+
+import logging
+import time
+import uuid
+from typing import NoReturn, assert_never
+
+from nodelease import Client
+from nodelease.config import Pool
+from nodelease.integrations.slurm import calls
+from nodelease.integrations.slurm.batch_system import BatchSystem
+from nodelease.integrations.slurm.bridge import SYNC_INTERVAL_S, Bridge
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
+
+_logger = logging.getLogger(__name__)
+
+
+def run_bridge(client: Client, system: BatchSystem, pool: Pool, absence_timeout_s: float) -> NoReturn:
+    """Any signal may end it at any time. The holders run on, and the next bridge adopts them."""
+    bridge = Bridge(uuid.uuid4().hex, pool, absence_timeout_s)
+    while True:
+        now_s = read_clock_s()
+        try:
+            state = client.sync_pool(bridge.build_report(now_s), wait_s=bridge.get_wait_s(now_s))
+        except UnavailableError as error:
+            _logger.warning("the scheduler is unavailable: %s", error)
+            time.sleep(SYNC_INTERVAL_S)
+            continue
+        bridge.handle_state(state, read_clock_s())
+        if (call := bridge.plan_call(read_clock_s())) is not None:
+            try:
+                _execute_call(system, bridge, call)
+            except NodeleaseError as error:
+                _logger.warning("%s failed: %s", type(call).__name__, error)
+                bridge.handle_result(call, str(error), read_clock_s())
+
+
+def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None:
+    match call:
+        case calls.ListJobs():
+            bridge.handle_jobs(system.list_jobs(), read_clock_s())
+            return
+        case calls.ListWindows():
+            bridge.handle_windows(system.list_windows(), read_clock_s())
+            return
+        case calls.SubmitHolders():
+            system.submit_holders(call.count, call.excluded_nodes)
+        case calls.SubmitLoans():
+            system.submit_loans(call.count, call.time_limit_s, call.window)
+        case calls.SubmitTransfer():
+            system.submit_transfer(call.transfer, call.start_within_s)
+        case calls.ReleaseJob():
+            system.release_job(call.job_id, call.nodes)
+        case calls.CancelJobs():
+            system.cancel_jobs(call.job_ids, call.is_waiting_only)
+        case _:
+            assert_never(call)
+    bridge.handle_result(call, None, read_clock_s())

@@ -1,0 +1,411 @@
+"""`nodelease slurm run` on the real Slurm of `make test-slurm`. `make test` does not collect this file."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from nodelease.config import load_site_config
+from nodelease.integrations.slurm.commands import SlurmSystem
+from nodelease.protocol.clock import read_clock_s
+from nodelease.verify.private_slurm import run_slurm_command
+from nodelease.verify.slurm_site import start_slurm_site
+from nodelease.verify.waiting import start_thread, wait_until
+
+NODE_COUNT = 8
+TIMEOUT_S = 90
+POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
+SCHEDULER_LINE = "SchedulerParameters=sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
+
+
+@pytest.fixture
+def start_site(base_port):
+    with contextlib.ExitStack() as stack:
+
+        def start(*config_lines, task_duration_s=600, **pool):
+            site = stack.enter_context(
+                start_slurm_site(
+                    NODE_COUNT,
+                    2,
+                    POOL | pool,
+                    [SCHEDULER_LINE, *config_lines],
+                    base_port,
+                    CLUSTER_OPTIONS,
+                    task_duration_s=task_duration_s,
+                )
+            )
+            stack.callback(print_logs, site)
+            site.start_bridge()
+            return site
+
+        yield start
+
+
+def print_logs(site):
+    holder_paths = sorted((site.cluster.state_directory / "output" / "holders").glob("*"))
+    for path in (site.bridge_log_path, *holder_paths, site.slurm.controller_log_path):
+        print(f"--- {path.name}", *path.read_text().splitlines()[-20:], sep="\n")
+
+
+def list_holders(states="PENDING,RUNNING,COMPLETING"):
+    """Return the node of each holder by job id, according to Slurm."""
+    options = ["--array", f"--states={states}", "--name=nodelease-holder,nodelease-loan", "--format=%i|%N"]
+    return dict(line.split("|") for line in run_slurm_command("squeue", "--noheader", *options).splitlines())
+
+
+def read_job(job_id):
+    output = subprocess.check_output(
+        ["scontrol", "show", "job", job_id], env=os.environ | {"SLURM_TIME_FORMAT": "%s"}, text=True
+    )
+    return dict(re.findall(r"(\w+)=(\S*)", output))
+
+
+def list_pool_nodes(site):
+    return sorted(node.name for node in site.client.list_nodes() if node.name != "node0001")
+
+
+def wait_for(condition):
+    return wait_until(condition, TIMEOUT_S, "the condition")
+
+
+def fill_pool(site, node_count=NODE_COUNT):
+    site.workload.start_pilot("work", 1, max_nodes=node_count)
+    site.workload.wait_until_busy(TIMEOUT_S, node_count)
+
+
+def wait_for_probes(site, owner, node_count):
+    def get_probes():
+        site.workload.evidence.read_new_records()
+        probes = site.workload.evidence.executions_by_owner.get(owner, [])
+        return len(probes) == node_count and probes
+
+    return wait_for(get_probes)
+
+
+def check_gate(site):
+    verdict = site.workload.finish()
+    assert verdict.is_passed, verdict.format_summary()
+    assert site.client.get_pilot("work").incarnation == 1
+    return verdict
+
+
+def find_agent_pids(node):
+    """Return the holder's supervisor, the witness and its parent, and the agent, without its containments."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            variables = set((path / "environ").read_text().split("\0"))
+            is_holder = "slurm.holder" in (path / "cmdline").read_text()
+            if (
+                is_holder
+                and {f"SLURMD_NODENAME={node}", f"SLURM_CONF={os.environ['SLURM_CONF']}"} <= variables
+            ):
+                pids.append(int(path.name))
+    return pids
+
+
+def freeze_holder(node):
+    pids = find_agent_pids(node)
+    assert pids
+    for pid in pids:
+        if Path(f"/proc/{pid}/comm").read_text().startswith("python") and read_parent_pid(pid) in pids:
+            os.kill(pid, signal.SIGSTOP)
+
+
+def read_parent_pid(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def test_pool_grows_with_the_backlog_and_shrinks_when_idle(start_site):
+    site = start_site(max_nodes=6, min_nodes=1)
+    wait_for(lambda: len(list_pool_nodes(site)) == 1)
+    site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+    site.workload.wait_until_busy(TIMEOUT_S, 6)
+    time.sleep(4)
+    assert sorted(list_holders("all").values()) == list_pool_nodes(site)
+    assert len(list_pool_nodes(site)) == 6
+    assert len({job_id.partition("_")[0] for job_id in list_holders()}) <= 3
+    assert check_gate(site).requeued_task_count == 0
+    wait_for(lambda: len(list_holders()) == len(list_pool_nodes(site)) == 1)
+    assert len(list_holders("COMPLETED")) == 5
+
+
+@pytest.mark.parametrize("proctrack", ["linuxproc", "pgid"])
+def test_preemption_becomes_a_reclaim(start_site, proctrack):
+    site = start_site(f"ProctrackType=proctrack/{proctrack}")
+    fill_pool(site)
+    submitted_at_s = read_clock_s()
+    site.workload.submit_slurm_job("slurm:big", 1, "--nodes=3")
+    probes = wait_for_probes(site, "slurm:big", 3)
+    assert max(probe.started_at_s for probe in probes) < submitted_at_s + 40  # GraceTime is 60 s.
+    reclaims = [event for event in site.client.list_events(limit=1000) if event.kind == "reclaimed"]
+    assert {node for event in reclaims for node in event.nodes} == {probe.node for probe in probes}
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    assert check_gate(site).requeued_task_count == 3 * 2
+
+
+@pytest.mark.parametrize("ending", ["scancel", "sigkill", "no_grace"])
+def test_holder_that_ends_without_notice_loses_no_task(start_site, ending):
+    site = start_site()
+    fill_pool(site)
+    time.sleep(3)  # The bridge avoids a node whose holder fails before it has seen that node in service.
+    holders = dict(list(list_holders().items())[:4])
+    with site.workload.record_interruption(list(holders.values())):
+        if ending == "no_grace":
+            run_slurm_command("scontrol", "update", "PartitionName=pool", "GraceTime=0")
+            site.workload.submit_slurm_job("slurm:big", 1, f"--nodelist={','.join(holders.values())}")
+        else:
+            run_slurm_command("scancel", *(["--batch", "--signal=KILL"] * (ending == "sigkill")), *holders)
+        wait_for(lambda: not holders.keys() & list_holders().keys())
+    wait_for(lambda: len(list_holders("RUNNING")) == site.client.get_pilot("work").node_count == NODE_COUNT)
+    assert check_gate(site).requeued_task_count == 4 * 2
+
+
+def test_holders_are_replaced_before_their_time_limit(start_site):
+    site = start_site(holder_time_limit_s=60, max_nodes=2, task_duration_s=3)
+    fill_pool(site, 2)
+    first_ids = set(list_holders())
+    wait_for(lambda: first_ids <= list_holders("COMPLETED").keys())
+    wait_for(lambda: len(list_holders("RUNNING")) == site.client.get_pilot("work").node_count == 2)
+    assert check_gate(site).requeued_task_count == 0
+
+
+@pytest.mark.parametrize("loan_partition", ["loan", "pool"])
+def test_planned_nodes_are_returned_before_the_planned_start(start_site, loan_partition):
+    """The bridge and the scheduler are down, and the agents are stopped, when the nodes are due."""
+    site = start_site(loan_partition=loan_partition, min_loan_s=60, loan_slack_s=5, task_duration_s=5)
+    blocker_id = site.workload.submit_slurm_job("slurm:blocker", 600, "--nodes=5", "--time=2")
+    blocked_nodes = {probe.node for probe in wait_for_probes(site, "slurm:blocker", 5)}
+    big_id = site.workload.submit_slurm_job("slurm:big", 1, f"--nodes={NODE_COUNT}", "--time=10")
+    planned_time = int(wait_for(lambda: re.fullmatch(r"\d+", read_job(big_id)["StartTime"]))[0])
+    site.workload.start_loan_observer()
+    site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+    site.workload.wait_until_busy(TIMEOUT_S, 3, slot_fraction=0.8)
+    holders = list_holders("RUNNING")
+    assert set(holders.values()) == set(site.slurm.node_names) - blocked_nodes
+    end_times = {job_id: int(read_job(job_id)["EndTime"]) for job_id in holders}
+    assert max(end_times.values()) <= planned_time
+    loans = site.client.list_loans()
+    # The pilot's first node is its own, and so it is no loan.
+    assert sum(len(loan.nodes) for loan in loans) == (2 if loan_partition == "loan" else 0)
+    assert all(loan.return_time < planned_time for loan in loans)
+
+    with site.workload.record_interruption(list(holders.values())):
+        site.kill_bridge()
+        [scheduler] = [process for process in site.cluster.list_processes() if process.role == "scheduler"]
+        time.sleep(max(0, min(end_times.values()) - 20 - time.time()))
+        os.kill(scheduler.pid, signal.SIGSTOP)
+        for node in holders.values():
+            freeze_holder(node)
+        wait_for(lambda: not list_holders("RUNNING"))
+        assert all(int(read_job(job_id)["EndTime"]) <= end_time for job_id, end_time in end_times.items())
+        assert not list_holders("TIMEOUT")
+        os.kill(scheduler.pid, signal.SIGCONT)
+    time.sleep(max(0, planned_time - 5 - time.time()))
+    run_slurm_command("scancel", blocker_id)
+    wait_for_probes(site, "slurm:big", NODE_COUNT)
+    assert int(read_job(big_id)["StartTime"]) <= planned_time
+    site.start_bridge()
+    assert check_gate(site).returned_node_count == sum(len(loan.nodes) for loan in loans)
+
+
+def test_loan_ends_early_only_on_a_preemptible_holder(start_site):
+    site = start_site(loan_partition="pool", min_loan_s=60, loan_slack_s=5, task_duration_s=5)
+    blocker_id = site.workload.submit_slurm_job("slurm:blocker", 600, "--nodes=5", "--time=30")
+    wait_for_probes(site, "slurm:blocker", 5)
+    site.workload.submit_slurm_job("slurm:big", 1, f"--nodes={NODE_COUNT}", "--time=10")
+    wait_for(lambda: "planned" in run_slurm_command("sinfo", "--format=%T"))
+    site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+    site.workload.wait_until_busy(TIMEOUT_S, 3, slot_fraction=0.8)
+    with site.workload.record_interruption(site.slurm.node_names):
+        run_slurm_command("scancel", blocker_id)
+        wait_for_probes(site, "slurm:big", NODE_COUNT)
+    check_gate(site)
+
+
+@pytest.mark.parametrize("partition", ["pool", "loan"], ids=["preemptible", "firm"])
+def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
+    site = start_site(partition=partition)
+    site.workload.start_pilot("protected", 5, min_nodes=5)
+    site.workload.wait_until_busy(TIMEOUT_S, 5)
+    site.workload.start_pilot("work", 3)
+    site.workload.wait_until_busy(TIMEOUT_S)
+    holders, expected_nodes = list_holders(), site.client.get_pilot("work").nodes
+    refused = site.workload.request_urgent(4, deadline_s=60)
+    assert (refused.status, refused.secured_node_count) == ("refused", 3)
+    assert list_holders() == holders
+
+    call = site.workload.request_urgent(3, deadline_s=60)
+    assert (call.status, call.nodes) == ("granted", expected_nodes)
+    request = site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S)
+    assert (request.state, read_job(request.batch_job_id)["JobState"]) == ("succeeded", "COMPLETED")
+    remaining_holders = list_holders("RUNNING")
+    assert sorted(node for id, node in holders.items() if id not in remaining_holders) == expected_nodes
+    wait_for(lambda: site.client.get_pilot("work").node_count == 3)
+    assert not run_slurm_command("squeue", "--noheader", "--name=nodelease-transfer")
+    assert check_gate(site).requeued_task_count == 3 * 2
+
+
+def request_script(site, directory, *arguments, options=("--nodes=2",)):
+    command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
+    command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]
+    process = subprocess.run([*command, "--", *arguments], cwd=directory, capture_output=True, text=True)
+    return process.returncode, json.loads(process.stdout)
+
+
+def test_urgent_script_from_the_command_line(start_site, tmp_path):
+    site = start_site()
+    fill_pool(site)
+    (tmp_path / "bad.sh").write_text("#!/bin/sh\n#SBATCH --constraint=missing\n")
+    for script, cause in (("bad.sh", "Invalid feature"), ("absent.sh", "Unable to open")):
+        exit_code, answer = request_script(site, tmp_path, script)
+        assert (exit_code, answer["reclaimed_node_counts"]) == (3, {})
+        assert cause in answer["reason"]
+
+    (tmp_path / "scan.sh").write_text(
+        "#!/bin/sh\n#SBATCH --output=scan.out --nodes=1\n"
+        'echo "$1" "$SAMPLE" $SLURM_JOB_NUM_NODES\nexec sleep $2'
+    )
+    options = ("--nodes=9", "--min-nodes=2", "--env=SAMPLE=a,b c")
+    with site.workload.record_interruption(site.slurm.node_names):
+        exit_code, answer = request_script(site, tmp_path, "scan.sh", "--first word", "600", options=options)
+    assert (exit_code, len(answer["nodes"])) == (0, NODE_COUNT), answer["reason"]
+    output_path = tmp_path / "scan.out"
+    assert wait_for(lambda: output_path.exists() and output_path.read_text()) == "--first word a,b c 8\n"
+    site.client.release_urgent(answer["id"])
+    assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "cancelled"
+    assert read_job(answer["batch_job_id"])["JobState"] == "CANCELLED"
+
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    with site.workload.record_interruption(site.slurm.node_names):
+        _, answer = request_script(site, tmp_path, "scan.sh", "x", "invalid")
+    request = site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S)
+    assert (request.status, request.state) == ("granted", "failed")
+    check_gate(site)
+
+
+def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site):
+    site = start_site()
+    fill_pool(site)
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+    call = site.workload.request_urgent(3, deadline_s=20)
+    assert call.status == "refused" and "PartitionDown" in call.reason
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    check_gate(site)
+
+
+def test_script_never_starts_late_while_the_bridge_is_down(start_site):
+    site = start_site()
+    fill_pool(site)
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+    future = start_thread(lambda: site.workload.request_urgent(3, deadline_s=20))
+    wait_for(lambda: len(list_holders("RUNNING")) == NODE_COUNT - 3)
+    site.kill_bridge()
+    assert future.result().status == "unavailable"
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
+    job_id = site.client.get_urgent(future.result().id).batch_job_id
+    wait_for(lambda: read_job(job_id)["JobState"] == "DEADLINE")
+    site.start_bridge()
+    assert site.client.wait_for_urgent(future.result().id, timeout_s=TIMEOUT_S).status == "refused"
+    check_gate(site)
+
+
+def test_restarts_of_the_bridge_duplicate_nothing(start_site):
+    site = start_site(max_nodes=6)
+
+    def restart_bridge_until(condition):
+        for delay_s in (0.3 + 0.23 * (index % 10) for index in range(100)):
+            time.sleep(delay_s)
+            site.kill_bridge()
+            site.start_bridge()
+            if condition():
+                return
+        pytest.fail("the bridge made no progress")
+
+    site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+    restart_bridge_until(lambda: site.client.get_pilot("work").node_count == 6)
+    assert len(list_holders("all")) == 6
+    future = start_thread(lambda: site.workload.request_urgent(3, deadline_s=100))
+    restart_bridge_until(future.done)
+    assert future.result().status == "granted"
+    wait_for(lambda: site.client.get_pilot("work").node_count == 6)
+    replaced_bridge = site.bridge
+    site.start_bridge()
+    assert replaced_bridge.wait(TIMEOUT_S) == 2
+    assert len(list_holders("all")) == 6 + 3
+    check_gate(site)
+    wait_for(lambda: not run_slurm_command("squeue", "--noheader") and not list_pool_nodes(site))
+
+
+@pytest.mark.parametrize("fault", ["restart", "crash", "pause"])
+def test_outage_of_slurmctld_duplicates_and_leaks_no_holder(start_site, fault):
+    site = start_site("MessageTimeout=2", max_nodes=6)
+    site.workload.start_pilot("work", 3)
+    site.workload.wait_until_busy(TIMEOUT_S, 3)
+    holders = list_holders()
+    controller_pid = int((site.slurm.directory / "slurmctld.pid").read_text())
+    if fault == "pause":
+        os.kill(controller_pid, signal.SIGSTOP)
+    else:
+        site.slurm.stop_controller(is_crash=fault == "crash")
+    site.workload.start_pilot("second", 3)
+    wait_for(lambda: "failed" in site.bridge_log_path.read_text())
+    if fault == "pause":
+        os.kill(controller_pid, signal.SIGCONT)
+    else:
+        site.slurm.start_controller()
+    if fault == "crash":  # slurmctld forgets the latest starts, kills those jobs, and starts them again.
+        with site.workload.record_interruption(list(holders.values())):
+            time.sleep(15)
+    site.workload.wait_until_busy(TIMEOUT_S, 6)
+    time.sleep(4)
+    assert fault == "crash" or holders.items() <= list_holders().items()
+    assert sorted(list_holders().values()) == list_pool_nodes(site)
+    assert len(list_pool_nodes(site)) == 6
+    assert check_gate(site).requeued_task_count <= (3 * 2 if fault == "crash" else 0)
+    wait_for(lambda: not list_holders() and not list_pool_nodes(site))
+
+
+def test_node_whose_agent_cannot_start_is_avoided(start_site):
+    site = start_site(max_nodes=2)
+    (site.cluster.state_directory / "tls" / "agent" / "n1.pem").unlink()
+    fill_pool(site, 2)
+    assert list(list_holders("FAILED").values()) == ["n1"]
+    assert "n1.pem" in (site.cluster.state_directory / "output" / "holders" / "n1.log").read_text()
+
+
+def test_comment_of_another_job_stays_text(start_site):
+    site = start_site()
+    options = ["--job-name=nodelease-holder", "--comment=a|b\n7|nodelease-transfer|root|PENDING|0|||x"]
+    job_id = run_slurm_command("sbatch", "--parsable", "--hold", *options, script="#!/bin/sh")
+    site.kill_bridge()
+    system = SlurmSystem(load_site_config(site.cluster.site_config_path).pool, Path(), Path())
+    assert [job.id for job in system.list_jobs()] == [job_id]
+
+
+def test_calls_are_rate_limited(start_site):
+    site = start_site(poll_interval_s=5)
+    fill_pool(site)
+    run_slurm_command("sdiag", "--reset")
+    time.sleep(20)
+    counts = re.findall(r"REQUEST_JOB_(?:USER_)?INFO\w* .* count:(\d+)", run_slurm_command("sdiag"))
+    assert 1 <= sum(map(int, counts)) <= 5
+
+
+@pytest.mark.parametrize(
+    ("pool", "cause"),
+    [({"partition": "absent"}, "'absent'"), ({"urgent_partition": "loan"}, "PriorityTier=1")],
+)
+def test_unsuitable_partition_is_an_error(start_site, pool, cause):
+    site = start_site(**pool)
+    assert site.bridge.wait(TIMEOUT_S) == 2
+    assert cause in site.bridge_log_path.read_text()

@@ -1,0 +1,207 @@
+"""The bridge's decisions on virtual time. check_bridge.py runs them against a real Slurm."""
+
+import itertools
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from nodelease.config import Pool
+from nodelease.integrations.slurm.batch_system import Job, Window
+from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, Bridge
+from nodelease.integrations.slurm.calls import (
+    CancelJobs,
+    ListJobs,
+    ListWindows,
+    ReleaseJob,
+    SubmitHolders,
+    SubmitLoans,
+    SubmitTransfer,
+)
+from nodelease.protocol.message import Command
+from nodelease.protocol.pool import PoolNode, PoolState, Transfer, TransferReport
+
+STEP_S = 0.125
+ABSENCE_TIMEOUT_S = 600
+TRANSFER = Transfer(
+    key="scan.5",
+    user="user",
+    command=Command(("scan.sh",)),
+    node_count=2,
+    walltime_s=60,
+    remaining_s=100,
+    job_id=None,
+    nodes=[],
+    is_started=False,
+    is_cancelled=False,
+)
+HELD_JOB = Job("9", "transfer", "held", key="scan.5", user="user")
+
+
+class Driver:
+    """Gives the bridge the state and the jobs that the test has set. Its calls change neither."""
+
+    def __init__(self, **pool):
+        self.bridge = Bridge("id", Pool(**{"partition": "p", "max_nodes": 10} | pool), ABSENCE_TIMEOUT_S)
+        self.now_s = 0.0
+        self.missing_count, self.nodes, self.transfers, self.jobs, self.windows = 0, [], [], [], []
+        self.error = self.report = None
+        self.call_times_s = []
+
+    def add_holders(self, *states, kind="holder"):
+        for state in states:
+            number = len(self.jobs) + 1
+            job = Job(f"1_{number}", kind, "running", f"n{number}")
+            self.jobs.append(replace(job, state="pending", node="") if state == "pending" else job)
+            if state not in ("pending", "starting"):
+                self.nodes.append(PoolNode(job.node, job.id, state))
+
+    def set_transfer(self, **fields):
+        self.transfers = [msgspec.structs.replace(TRANSFER, **fields)]
+
+    def run_until_change(self, timeout_s=30):
+        """Return the first call that changes jobs, or None."""
+        for _ in range(round(timeout_s / STEP_S)):
+            self.now_s += STEP_S
+            self.report = self.bridge.build_report(self.now_s)
+            state = PoolState(
+                version=0, missing_node_count=self.missing_count, nodes=self.nodes, transfers=self.transfers
+            )
+            self.bridge.handle_state(state, self.now_s)
+            if (call := self.bridge.plan_call(self.now_s)) is None:
+                continue
+            self.call_times_s.append(self.now_s)
+            if isinstance(call, ListJobs):
+                self.bridge.handle_jobs(self.jobs, self.now_s)
+            elif isinstance(call, ListWindows):
+                self.bridge.handle_windows(self.windows, self.now_s)
+            else:
+                self.bridge.handle_result(call, self.error, self.now_s)
+                return call
+        return None
+
+
+SIZE_CASES = {  # Test ID: (holders, missing_count, pool, expected_call)
+    "backlog": ([], 4, {}, SubmitHolders(4)),
+    "existing_jobs_count": (["pending", "starting", "unreachable", "used"], 5, {}, SubmitHolders(2)),
+    "covered": (["pending", "starting"], 2, {}, None),
+    "max_nodes": (["used", "leaving"], 9, {"max_nodes": 3}, SubmitHolders(2)),
+    "min_nodes": (["surplus"], 0, {"min_nodes": 3}, SubmitHolders(2)),
+    "backlog_is_gone": (["pending"] * 3, 1, {}, CancelJobs(["1_2", "1_3"], True)),
+    "new_leader": (["pending"], None, {"min_nodes": 5}, None),
+}
+
+
+@pytest.mark.parametrize(
+    ("holders", "missing_count", "pool", "expected_call"), SIZE_CASES.values(), ids=SIZE_CASES
+)
+def test_pool_size(holders, missing_count, pool, expected_call):
+    driver = Driver(**pool)
+    driver.add_holders(*holders)
+    driver.missing_count = missing_count
+    assert driver.run_until_change() == expected_call
+
+
+def test_submission_with_unknown_outcome_is_not_repeated():
+    driver = Driver()
+    driver.missing_count, driver.error = 2, "timeout"
+    assert driver.run_until_change() == SubmitHolders(2)
+    assert driver.run_until_change(9) is None
+    driver.add_holders("pending", "pending")
+    assert driver.run_until_change() is None
+
+
+def test_calls_keep_their_interval_under_a_growing_backlog():
+    driver = Driver(poll_interval_s=0.01, max_nodes=1000)
+    for driver.missing_count in range(1, 20):
+        assert driver.run_until_change() == SubmitHolders(driver.missing_count)
+    times_s = driver.call_times_s
+    assert min(later - earlier for earlier, later in itertools.pairwise(times_s)) >= CALL_INTERVAL_S
+
+
+def test_surplus_is_released_after_the_idle_timeout_down_to_min_nodes():
+    driver = Driver(min_nodes=2, idle_timeout_s=60)
+    driver.add_holders("surplus", "surplus", "used")
+    assert driver.run_until_change(59) is None and driver.report.released_holder_ids == []
+    assert driver.run_until_change(2) is None and driver.report.released_holder_ids == ["1_1"]
+
+
+def test_holders_above_max_nodes_are_released_at_once():
+    driver = Driver(max_nodes=1)
+    driver.add_holders("used", kind="loan")
+    driver.add_holders("used", "surplus")
+    assert driver.run_until_change(1) is None and driver.report.released_holder_ids == ["1_3", "1_2"]
+
+
+@pytest.mark.parametrize("state", ["starting", "unreachable"])
+def test_holder_that_is_out_of_service_is_cancelled(state):
+    driver = Driver()
+    driver.add_holders(state, "used")
+    assert driver.run_until_change(ABSENCE_TIMEOUT_S - 1) is None
+    assert driver.run_until_change() == CancelJobs(["1_1"], False)
+
+
+@pytest.mark.parametrize("jobs", [[], [Job("1_1", "holder", "running", "n2")]], ids=["purged", "restarted"])
+def test_only_a_listing_after_the_state_proves_a_holder_ended(jobs):
+    driver = Driver()
+    driver.run_until_change(1)
+    driver.nodes = [PoolNode("n1", "1_1", "used")]
+    driver.run_until_change(1)
+    assert driver.report.ended_holder_ids == {}
+    driver.bridge.handle_jobs(jobs, driver.now_s)
+    assert driver.bridge.build_report(driver.now_s).ended_holder_ids == {"n1": "1_1"}
+
+
+@pytest.mark.parametrize(
+    ("remaining_s", "expected_limit_s"), [(1800, 1620), (425, 300), (415, None), (6 * 3600, None)]
+)
+def test_loan_ends_before_the_planned_start(remaining_s, expected_limit_s):
+    driver = Driver(loan_partition="loan")
+    driver.add_holders("pending", "pending", "pending")
+    driver.missing_count, driver.windows = 3, [Window(frozenset({"a", "b"}), remaining_s)]
+    expected_call = expected_limit_s and SubmitLoans(2, expected_limit_s, Window({"a", "b"}, remaining_s - 1))
+    assert driver.run_until_change() == expected_call
+
+
+def test_transfer_releases_its_job_before_its_holders():
+    driver = Driver()
+    driver.add_holders("leaving", "leaving", "used")
+    driver.set_transfer()
+    assert driver.run_until_change() == SubmitTransfer(TRANSFER, 97)
+    driver.jobs += [replace(HELD_JOB, id="8", user="other"), HELD_JOB, replace(HELD_JOB, id="10")]
+    assert driver.run_until_change() == CancelJobs(["8", "10"], True)
+    assert driver.report.transfers == [TransferReport(key="scan.5", state="held", job_id="9")]
+    driver.jobs[3:] = [HELD_JOB]
+    driver.set_transfer(job_id="9")
+    assert driver.run_until_change() is None
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"])
+    assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"])
+    assert driver.report.released_holder_ids == []
+    driver.jobs[3] = replace(HELD_JOB, state="pending")
+    driver.jobs[0] = replace(driver.jobs[0], state="ending")
+    assert driver.run_until_change(9) is None and driver.report.released_holder_ids == ["1_1", "1_2"]
+    assert driver.run_until_change(2) == CancelJobs(["1_2"], False)
+
+
+def test_script_is_refused_after_two_failed_submissions():
+    driver = Driver()
+    driver.set_transfer()
+    driver.error = "invalid account"
+    assert [type(driver.run_until_change()) for _ in range(3)] == [SubmitTransfer, SubmitTransfer, type(None)]
+    assert driver.report.transfers == [
+        TransferReport(key="scan.5", state="refused", reason="invalid account")
+    ]
+
+
+@pytest.mark.parametrize(
+    ("job_state", "expected_state"),
+    [("not_started", "refused"), ("running", "running"), ("failed", "failed"), (None, "unknown")],
+)
+def test_refusal_needs_proof_that_the_job_never_started(job_state, expected_state):
+    driver = Driver()
+    driver.jobs = [replace(HELD_JOB, state="pending")]
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"], remaining_s=2)
+    assert driver.run_until_change() == CancelJobs(["9"], True) and driver.report.transfers == []
+    driver.jobs = [replace(HELD_JOB, state=job_state)] if job_state else []
+    assert driver.run_until_change(1) is None
+    assert [report.state for report in driver.report.transfers] == [expected_state]

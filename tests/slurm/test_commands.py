@@ -1,0 +1,79 @@
+"""The formats of Slurm's commands, as the manuals of 22.05 and 26.11 give them."""
+
+import pytest
+
+from nodelease.cli.main import run_command
+from nodelease.integrations.slurm.batch_system import Window
+from nodelease.integrations.slurm.commands import fold_job_ids, get_grace_s, parse_jobs, parse_windows
+from nodelease.protocol.errors import InvalidInputError
+
+JOBS = """\
+5_0|nl-holder|me|RUNNING|9|n1|None|(null)
+5_1|nl-holder|me|PENDING|9||Resources|(null)
+5_2|nl-holder|other|RUNNING|9|n2|None|(null)
+5_3|NL-holder|me|RUNNING|9|n2|None|(null)
+6_0|nl-loan|me|FAILED|9|n3|NonZeroExitCode|(null)
+6_1|nl-loan|me|COMPLETING|9|n4|None|(null)
+7|nl-transfer|other|PENDING|0||JobHeldUser|scan.5
+8|nl-transfer|me|DEADLINE|9||DeadLine|scan.6
+9|nl-transfer|me|CANCELLED|9|n[5-6]|None|scan.7
+10|nl-transfer|me|CONFIGURING|9|n[5-6]|None|scan.8
+"""
+
+
+def split_rows(text):
+    return [line.split("|") for line in text.splitlines()]
+
+
+def test_parse_jobs():
+    jobs = parse_jobs(split_rows(JOBS), "nl", "me", has_other_users=True)
+    assert [(job.id, job.kind, job.state, job.node or job.key) for job in jobs] == [
+        ("5_0", "holder", "running", "n1"),
+        ("5_1", "holder", "pending", ""),
+        ("6_0", "loan", "failed", "n3"),
+        ("6_1", "loan", "ending", "n4"),
+        ("7", "transfer", "held", "scan.5"),
+        ("8", "transfer", "not_started", "scan.6"),
+        ("9", "transfer", "failed", "scan.7"),
+        ("10", "transfer", "running", "scan.8"),
+    ]
+    assert [job.id for job in jobs if job.has_crashed] == ["6_0"]
+
+
+def test_window_ends_at_the_earliest_start_of_another_job():
+    output = (
+        "1900|n[1-4]|big\n1500|n[2-3],n9|other\nN/A|(null)|unplanned\n1200|(null)|late\n1100|n1|nl-holder\n"
+    )
+    assert parse_windows(split_rows(output), {"n1", "n2", "n3", "n7"}, ["nl-holder"], 1000) == [
+        Window(frozenset({"n2", "n3"}), 500),
+        Window(frozenset({"n1"}), 900),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("preempt_type", "mode", "expected_grace_s"),
+    [
+        ("preempt/none", "OFF", None),
+        ("(null)", "OFF", None),
+        ("preempt/partition_prio", "OFF", None),
+        ("preempt/partition_prio", "REQUEUE", 60),
+        ("preempt/qos", "OFF", 0),
+    ],
+)
+def test_holder_is_firm_only_if_slurm_cannot_preempt_it(preempt_type, mode, expected_grace_s):
+    partition = {"PartitionName": "p", "PreemptMode": mode, "GraceTime": "60"}
+    assert get_grace_s({"PreemptType": preempt_type}, partition) == expected_grace_s
+
+
+def test_suspending_partition_is_an_error():
+    with pytest.raises(InvalidInputError, match="PreemptMode=GANG,SUSPEND"):
+        get_grace_s({}, {"PartitionName": "p", "PreemptMode": "GANG,SUSPEND"})
+
+
+def test_fold_job_ids():
+    assert fold_job_ids(["5_1", "7", "5_2", "5_10", "6_0"]) == ["5_[1-2,10]", "7", "6_[0]"]
+
+
+def test_bridge_without_a_pool_table_names_it(capsys):
+    assert run_command(["slurm", "run", "--config=deploy/site.toml"]) == 2
+    assert "[pool]" in capsys.readouterr().err
