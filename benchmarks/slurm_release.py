@@ -16,7 +16,6 @@ from nodelease.verify.private_slurm import enter_namespaces, run_slurm_command, 
 from nodelease.verify.waiting import wait_until
 
 CASE_TIMEOUT_S = 100.0
-DEFAULTS = "sched_interval=60"
 EAGER = "sched_interval=1,sched_min_interval=0,batch_sched_delay=0,bf_interval=1,default_queue_depth=1000"
 # A holder records its pid, and its end by any signal but SIGKILL.
 HOLDER_SCRIPT = """#!/bin/bash
@@ -38,7 +37,7 @@ class Case(NamedTuple):
 
 
 EXIT = Case(is_preemptible=False, is_named=True, has_epilog=True)
-GRACE = Case(is_named=True, grace_s=60, has_epilog=True)
+GRACE = Case(grace_s=60, has_epilog=True)
 CASES = {
     "preempt": Case(),
     "preempt_defer": Case(scheduler_parameters=f"defer,{EAGER}"),
@@ -47,12 +46,9 @@ CASES = {
     "preempt_10_nodes": Case(holder_node_count=10),
     "preempt_named": Case(is_named=True),
     "grace": GRACE,
-    "grace_defaults": GRACE._replace(scheduler_parameters=DEFAULTS),
     "grace_defer": GRACE._replace(scheduler_parameters=f"defer,{EAGER}"),
+    "grace_named": GRACE._replace(is_named=True),
     "exit": EXIT,
-    "exit_no_epilog": EXIT._replace(has_epilog=False),
-    "exit_defaults": EXIT._replace(scheduler_parameters=DEFAULTS),
-    "exit_defer": EXIT._replace(scheduler_parameters=f"defer,{EAGER}"),
     "exit_paced": EXIT._replace(release_rate=50),
     "exit_10_nodes": EXIT._replace(holder_node_count=10),
 }

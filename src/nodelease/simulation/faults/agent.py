@@ -15,7 +15,7 @@ from nodelease.agent.effects import (
     SpoolOutcome,
 )
 from nodelease.agent.fence import Fence, PilotCommand
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, SchedulerToAgent
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
 from nodelease.simulation.faults.containment import Containment, Spool
 from nodelease.simulation.faults.event_loop import Machine, Process
 from nodelease.simulation.faults.evidence import ViolationError
@@ -54,7 +54,7 @@ class AgentProcess(Process):
         await self.wait_for_predecessor()
         site, identity = self._site, Identity("agent", self.name)
         self._node.containment = None
-        description = NodeDescription(f"{self.name}:1", SLOT_COUNT)
+        description = self._describe_node()
         self._fence = fence = Fence(
             self.name,
             self._boot_id,
@@ -69,6 +69,13 @@ class AgentProcess(Process):
         self._link = SimulatedLeaderLink(hello, SchedulerToAgent, self._handle_scheduler)
         self._link.connect(site.network, self, identity, site.replica_names)
         self._handle_timer()
+
+    def _describe_node(self) -> NodeDescription:
+        return NodeDescription(f"{self.name}:1", SLOT_COUNT)
+
+    def _send_report(self, report: NodeReport) -> None:
+        self._site.checker.record_report(self.name, report)
+        self._link.send(report)
 
     def _handle_exit(self) -> None:
         self._site.checker.ledger.dead_boot_ids.add(self._boot_id)
@@ -121,8 +128,7 @@ class AgentProcess(Process):
         for effect in effects:
             match effect:
                 case SendReport():
-                    self._site.checker.record_report(self.name, effect.report)
-                    self._link.send(effect.report)
+                    self._send_report(effect.report)
                 case SendToPilot():
                     cast(Connection, effect.peer).send(effect.message)
                 case SpoolOutcome():

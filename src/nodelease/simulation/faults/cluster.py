@@ -3,6 +3,7 @@
 from nodelease.protocol.clock import MAX_CLOCK_DRIFT
 from nodelease.simulation.faults.agent import AgentProcess, NodeState
 from nodelease.simulation.faults.event_loop import Machine, Process
+from nodelease.simulation.faults.holder import HolderProcess
 from nodelease.simulation.faults.pilot import PilotProcess
 from nodelease.simulation.faults.scheduler import ReplicaProcess
 from nodelease.simulation.faults.service_host import ServiceHostProcess
@@ -28,7 +29,13 @@ class Cluster:
         if name in self.daemons and self.daemons[name].is_alive:
             return
         self.site.loop.log(name, "started")
-        if name in self.nodes:
+        if name in self.nodes and self.site.config.pool and name != "node1":
+            holder = self.daemons[name] = HolderProcess(self.site, self.machines[name], self.nodes[name])
+            delay_s = self.site.loop.random.choice((0.0, 0.5, 4.0))
+            holder.exit_callbacks[
+                lambda: self.site.loop.call_later(delay_s, lambda: self.start_daemon(name))
+            ] = None
+        elif name in self.nodes:
             self.daemons[name] = AgentProcess(self.site, self.machines[name], self.nodes[name])
         elif name in SERVICE_HOST_NAMES:
             self.daemons[name] = ServiceHostProcess(self.site, self.machines[name])

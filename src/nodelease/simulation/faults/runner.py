@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from nodelease.config import Hook, Policy, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.config import Hook, Policy, Pool, SchedulerReplica, SiteConfig, Timeouts
 from nodelease.simulation.faults.checker import Checker
 from nodelease.simulation.faults.cluster import Cluster
 from nodelease.simulation.faults.event_loop import EventLoop
@@ -21,6 +21,7 @@ HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
 LIVENESS_TIMEOUT_S = 600.0
 PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
+POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
 HOOK = Hook(name="scratch", command=("true",), timeout_s=1.0, retry_interval_s=2.0)
 
 
@@ -61,6 +62,7 @@ def _create_config(loop: EventLoop, profile: Profile, seed: int) -> SiteConfig:
         timeouts=timeouts,
         policy=policy,
         hook=(HOOK,) if profile == "mixed" and seed % 4 == 3 else (),
+        pool=POOL if profile == "mixed" and seed % 4 == 1 else None,
     )
 
 
@@ -73,7 +75,10 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     failed_check, detail = None, ""
     try:
         _run_phases(
-            Cluster(Site(config, loop, network, Store(network), checker), loop.random.randint(4, 7)),
+            Cluster(
+                Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S),
+                loop.random.randint(4, 7),
+            ),
             profile,
             has_workers=seed % 4 == 1,
         )
@@ -97,6 +102,8 @@ def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> Non
     _wait_for_users(loop, workload)
     if profile in ("none", "pilot"):
         workload.check_feasible_requests()
+    if cluster.site.config.pool:  # A dismissed holder leaves only after its loan, and is then replaced.
+        loop.run_until(loop.now_s + SETTLING_S)
     workload.start_final_check()
     _wait_for_users(loop, workload)
 

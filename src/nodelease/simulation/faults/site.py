@@ -21,6 +21,7 @@ class Site:
     on_step: Callable[[Process], None] = lambda _: None
     slow_exit_probability: float = 0.0  # Of a process that outlives SIGKILL by seconds.
     hook_failure_probability: float = 0.0
+    departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
 
     @property
     def replica_names(self) -> list[str]:

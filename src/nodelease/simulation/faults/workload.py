@@ -6,6 +6,7 @@ from typing import Any
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
 from nodelease.scheduler.runs import CANCEL_NOTICE_S
+from nodelease.simulation.faults.bridge_user import BridgeUser
 from nodelease.simulation.faults.client import Client
 from nodelease.simulation.faults.cluster import Cluster
 from nodelease.simulation.faults.commands import Program, draw_argv
@@ -46,6 +47,8 @@ class Workload:
         if self._loop.is_drawn(0.3):
             self._protected_node_count += 1
             self._start_user("drain", random.uniform(0, span_s), self._drain_node)
+        if self._cluster.site.config.pool:
+            self._start_user("bridge", 0.0, BridgeUser(self._client, self._end_time_s).run)
         if has_workers:
             spec = PilotSpec(
                 name="w", nodes=1, max_nodes=self._node_count, notice_s=random.choice((0.0, 2.0))
@@ -137,8 +140,11 @@ class Workload:
         await self._resume_nodes()
 
     async def _resume_nodes(self) -> None:
-        selection = NodeSelection(nodes=list(self._cluster.nodes))
-        await self._client.call_scheduler(lambda scheduler, now_s: scheduler.resume_nodes(selection, now_s))
+        await self._client.call_scheduler(
+            lambda scheduler, now_s: scheduler.resume_nodes(
+                NodeSelection(nodes=[*scheduler.ledger.nodes]), now_s
+            )
+        )
 
     async def _check_idle_cluster(self) -> None:
         """Read every answer once more, and run a command on every node."""
