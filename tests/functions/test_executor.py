@@ -69,6 +69,7 @@ def test_values_errors_and_large_payloads(cluster, tmp_path):
         assert list(executor.map(bytes, sizes, timeout=TIMEOUT_S)) == list(map(bytes, sizes))
         command_id = client.submit_tasks("functions", [["head", "-c", "5000", "/dev/zero"]]).id_ranges[0][0]
         client.wait_for_tasks("functions", timeout_s=TIMEOUT_S)
+        client.delete_stdout_files("functions", [-1, 0, 1, command_id + 1, 2**62])
     assert [path.name for path in cluster.state_directory.rglob("*.stdout")] == [f"{command_id}.1.stdout"]
     with pytest.raises(RuntimeError, match="shutdown"):
         executor.submit(int)

@@ -77,10 +77,10 @@ async def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
 
 
 async def list_stdout_files(queue: TaskQueue, task_ids: list[int]) -> list[str]:
-    """Return the paths of every attempt of those tasks that are finished and not purged."""
+    """Return the paths of every attempt of those tasks that exist and are finished."""
     paths = []
     for task_id in task_ids:
-        status = await find_status(queue, task_id)
+        status = await find_status(queue, task_id) if 1 <= task_id < queue.next_id else None
         if status is not None and task_id not in queue.unfinished_tasks:
             outputs = (record.outcome.stdout for record in status.history)
             paths += [output.path for output in outputs if output is not None and output.path]
