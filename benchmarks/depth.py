@@ -209,8 +209,8 @@ def run_benchmark(options: argparse.Namespace) -> bool:
         (m - empty_mib) * 2**20 / options.tasks for m in (filled_mib, recovered_mib)
     )
     print(
-        f"pilots' memory: {empty_mib:.0f} MiB empty, peak {peak_mib:.0f} MiB; {filled_bytes:.0f} B a task after "
-        f"the submission, {recovered_bytes:.0f} B after the failover"
+        f"pilots' memory: {empty_mib:.0f} MiB empty, peak {peak_mib:.0f} MiB; {filled_bytes:.0f} B a task "
+        f"after the submission, {recovered_bytes:.0f} B after the failover"
     )
     return True
 

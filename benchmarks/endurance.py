@@ -141,8 +141,8 @@ def run_failover(cluster: LocalCluster, workload: Workload, pilot: str, queued_i
         client.cancel_tasks(pilot)
         client.wait_for_tasks(pilot, timeout_s=TIMEOUT_S)
     print(
-        f"failover with {queued_ids.start - 1} finished and {len(queued_ids)} queued tasks: {failover_s:.2f} s, "
-        f"{resident_mib:.0f} MiB",
+        f"failover with {queued_ids.start - 1} finished and {len(queued_ids)} queued tasks: "
+        f"{failover_s:.2f} s, {resident_mib:.0f} MiB",
         flush=True,
     )
 

@@ -41,6 +41,7 @@ from nodelease.verify.evidence import Record, RecordKind
 
 TIMER_RESOLUTION_S = 0.001
 FINISH_POLL_INTERVAL_S = 0.5
+PROBE_ARGUMENTS = slice(4, 7)  # Of `Evidence.create_command`. Like the probe, a model ignores further ones.
 MODEL_LABELS = {"agent": "model"}
 
 
@@ -146,7 +147,7 @@ class ModelAgent:
     def _start_process(self, start: StartProcess) -> None:
         if self._containment is None or start.attempt_id in self._processes:
             self._record_violation(f"{start.attempt_id} started twice or without an owner")
-        *_, owner, variant, duration_text = start.command.argv
+        owner, variant, duration_text = start.command.argv[PROBE_ARGUMENTS]
         now_s, is_rank = read_clock_s(), start.attempt_id == RANK_ATTEMPT_ID
         task_id, attempt = (-1, 1) if is_rank else (start.attempt_id.task_id, start.attempt_id.attempt)
         record = Record("start", now_s, self._name, owner, self._latest_epoch, task_id, attempt, "")

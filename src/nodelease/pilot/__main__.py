@@ -1,6 +1,7 @@
 """The entry point that a service host runs for each pilot incarnation."""
 
 import argparse
+import gc
 import sys
 from pathlib import Path
 
@@ -13,6 +14,9 @@ from nodelease.pilot.service import PilotService
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.store.client import StoreClient
 from nodelease.transport.tls import Identity
+
+# Above the objects of one block, which then die before any collection. See journal/queue-depth.md.
+YOUNG_COLLECTION_THRESHOLD = 20_000
 
 
 async def serve_pilot(config: SiteConfig, service_host: str, host: str, name: str, incarnation: int) -> None:
@@ -44,6 +48,7 @@ def main() -> None:
     parser.add_argument("--name", required=True, help="the pilot's name")
     parser.add_argument("--incarnation", type=int, required=True)
     options = parser.parse_args()
+    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     try:
         config = load_site_config(options.config)
         run_daemon(

@@ -32,7 +32,7 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.tasks import TaskState
 
 MAX_LOST_ATTEMPTS = 20
-JOB_SLICE_US = 10_000
+JOB_SLICE_US = 3_000
 
 _FINISHED_MASKS: dict[TaskState, bytes] = {
     "succeeded": states.IS_SUCCEEDED,

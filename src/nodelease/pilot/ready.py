@@ -4,6 +4,7 @@ All of it derives from the blocks and the states. It is never stored, and long u
 """
 
 import heapq
+import struct
 from array import array
 from bisect import bisect_left, bisect_right, insort
 from collections import deque
@@ -18,8 +19,10 @@ from nodelease.pilot.records import Abandoned
 from nodelease.pilot.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
 
 Job = Iterator[int]  # Yields the approximate microseconds of each step.
-LANE_COST_US = 5
-ABANDONMENT_COST_US = 30
+LANE_COST_US = 4
+ABANDONMENT_COST_US = 20
+
+_RUN = struct.Struct("qqq")  # (-priority, start offset, stop offset)
 
 
 class Lane(Struct, eq=False, gc=False):
@@ -27,17 +30,14 @@ class Lane(Struct, eq=False, gc=False):
 
     shape: Shape
     first_id: int
-    runs: "array[int]"
+    runs: bytes  # A sequence of `_RUN`. Unlike an array, it is no work for the garbage collector.
     blocking_count: int = 1  # Dependencies that have not succeeded yet.
     position: int = 0  # In `runs`. The earlier runs have no pending task.
     is_dropped: bool = False
 
     def list_ranges(self) -> list[range]:
-        first_id, runs = self.first_id, self.runs
-        return [
-            range(first_id + runs[index + 1], first_id + runs[index + 2])
-            for index in range(self.position, len(runs), 3)
-        ]
+        runs = _RUN.iter_unpack(self.runs[self.position :])
+        return [range(self.first_id + start, self.first_id + stop) for _, start, stop in runs]
 
 
 @dataclass(slots=True, eq=False)
@@ -53,9 +53,17 @@ class TaskGroup:
 
 
 class _Dependency(Struct, gc=False):
-    ids: range  # One task, or the tasks of one entry.
+    """One task, or the tasks of one entry, and the lanes that wait for it. Most have only one."""
+
+    last_id: int
     unfinished_count: int
-    lanes: list[tuple[Lane, int]]  # With the index of this dependency in each.
+    lane: Lane
+    index: int  # Of this dependency in `lane`.
+    other_lanes: list[tuple[Lane, int]] | None = None
+
+    def iterate_lanes(self) -> Iterator[tuple[Lane, int]]:
+        yield self.lane, self.index
+        yield from self.other_lanes or ()
 
 
 class ReadyIndex:
@@ -104,7 +112,9 @@ class ReadyIndex:
         cost_us = LANE_COST_US
         for stored in unpack_lanes(block.packed):
             lane = Lane(
-                shapes.setdefault(stored.shape, stored.shape), block.ids.start, array("q", stored.runs)
+                shapes.setdefault(stored.shape, stored.shape),
+                block.ids.start,
+                array("q", stored.runs).tobytes(),
             )
             cost_us += LANE_COST_US * (1 + len(stored.dependencies)) + len(stored.runs)
             if self._advance_lane(lane):
@@ -129,13 +139,13 @@ class ReadyIndex:
 
     def record_success(self, task: TaskStatus) -> None:
         if dependency := self._task_dependencies.pop(task.id, None):
-            self._jobs.appendleft(self._unblock_lanes(dependency.lanes))
+            self._jobs.appendleft(self._unblock_lanes(dependency))
         if dependency := self._array_dependencies.get(task.entry.ids.start):
             dependency.unfinished_count -= 1
             if dependency.unfinished_count == 0:
-                del self._array_dependencies[dependency.ids.start]
-                del self._array_first_ids[bisect_left(self._array_first_ids, dependency.ids.start)]
-                self._jobs.appendleft(self._unblock_lanes(dependency.lanes))
+                del self._array_dependencies[task.entry.ids.start]
+                del self._array_first_ids[bisect_left(self._array_first_ids, task.entry.ids.start)]
+                self._jobs.appendleft(self._unblock_lanes(dependency))
 
     def record_failure(self, ids: range) -> None:
         """The tasks `ids` will never succeed."""
@@ -150,12 +160,14 @@ class ReadyIndex:
             else filter(ids.__contains__, by_task)
         )
         failed = [by_task.pop(task_id) for task_id in sorted(task_ids)]
-        start = bisect_right(first_ids, ids.start, key=lambda first_id: by_array[first_id].ids.stop)
+        start = bisect_right(first_ids, ids.start, key=lambda first_id: by_array[first_id].last_id + 1)
         stop = bisect_left(first_ids, ids.stop)
         failed += [by_array.pop(first_id) for first_id in first_ids[start:stop]]
         del first_ids[start:stop]
         if failed:
-            self._jobs.appendleft(self._abandon_lanes(item for each in failed for item in each.lanes))
+            self._jobs.appendleft(
+                self._abandon_lanes(item for each in failed for item in each.iterate_lanes())
+            )
 
     def _add_dependencies(self, lane: Lane, id_ranges: tuple[IdRange, ...]) -> None:
         for index, (first, last) in enumerate(id_ranges):
@@ -169,15 +181,17 @@ class ReadyIndex:
                     return
                 if not (unfinished_count := self._states.count_ids(ids, IS_UNFINISHED)):
                     continue
-                dependency = table[first] = _Dependency(ids, unfinished_count, [])
+                table[first] = _Dependency(last, unfinished_count, lane, index)
                 if first != last:
                     insort(self._array_first_ids, first)
-            dependency.lanes.append((lane, index))
+            else:
+                dependency.other_lanes = dependency.other_lanes or []
+                dependency.other_lanes.append((lane, index))
             lane.blocking_count += 1
         self._unblock_lane(lane)
 
-    def _unblock_lanes(self, lanes: list[tuple[Lane, int]]) -> Job:
-        for lane, _ in lanes:
+    def _unblock_lanes(self, dependency: _Dependency) -> Job:
+        for lane, _ in dependency.iterate_lanes():
             self._unblock_lane(lane)
             yield LANE_COST_US
 
@@ -192,7 +206,7 @@ class ReadyIndex:
         for lane, index in lanes:
             if not lane.is_dropped and self._advance_lane(lane):
                 self._append(Abandoned(sorted((ids.start, ids[-1]) for ids in lane.list_ranges()), index))
-                yield ABANDONMENT_COST_US * len(lane.runs) // 3
+                yield ABANDONMENT_COST_US * len(lane.runs) // _RUN.size
             yield LANE_COST_US
 
     def _count_ready(self, lane: Lane) -> int:
@@ -214,10 +228,10 @@ class ReadyIndex:
 
     def _advance_lane(self, lane: Lane, start_id: int = 0) -> Rank | None:
         """Return the rank of the lane's next pending task. `start_id` skips ids of its current run."""
-        first_id, runs = lane.first_id, lane.runs
-        while (position := lane.position) < len(runs):
-            ids = range(start_id or first_id + runs[position + 1], first_id + runs[position + 2])
+        while lane.position < len(lane.runs):
+            order, start, stop = _RUN.unpack_from(lane.runs, lane.position)
+            ids = range(start_id or lane.first_id + start, lane.first_id + stop)
             if (task_id := self._states.find_id(ids, IS_PENDING)) is not None:
-                return (runs[position], 1, task_id)
-            lane.position, start_id = position + 3, 0
+                return (order, 1, task_id)
+            lane.position, start_id = lane.position + _RUN.size, 0
         return None

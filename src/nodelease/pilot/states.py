@@ -68,7 +68,7 @@ class StateColumn:
         """Return the first of `ids` whose code is in `mask`."""
         if ids and mask[self.get_code(ids.start)]:
             return ids.start
-        for part, codes in self._iterate_parts(ids[1:]):
+        for part, codes in self._iterate_parts(ids[1:]) if len(ids) > 1 else ():
             offset = mask[codes] - 1 if isinstance(codes, int) else codes.translate(mask).find(1)
             if offset >= 0:
                 return part.start + offset
