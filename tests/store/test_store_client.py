@@ -218,3 +218,33 @@ async def test_reads_complete_while_every_read_index_request_is_blocked(single_s
         assert await client.get("store/write-guard") == guard
         assert blocked_requests
         assert client.revision == revision
+
+
+async def test_mostly_free_files_shrink_one_member_at_a_time(store, monkeypatch):
+    monkeypatch.setattr(maintenance, "MIN_DEFRAGMENT_FREE_BYTES", 4 << 20)
+    async with store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        for index in range(8):
+            await writer.commit({f"key/{index}": bytes(1 << 20)})
+
+        async def count_large_files():
+            await writer.commit({})  # etcd updates the sizes when it flushes its batch of writes.
+            return sum([(await channel.get_status(60)).dbSize > 6 << 20 for channel in client.channels])
+
+        async def are_all_large():
+            return await count_large_files() == 3
+
+        await wait_until(are_all_large)
+        await writer.commit({"kept": b"value"}, delete_ranges=[("key/", "key0")])
+        await writer.commit({})
+        await maintenance.compact_history(client, client.revision, is_physical=True)
+        large_counts = [3]
+
+        async def are_all_small():
+            await maintenance.shrink_one_member(client)
+            large_counts.append(await count_large_files())
+            return large_counts[-1] == 0
+
+        await wait_until(are_all_small)
+        assert set(large_counts) == {3, 2, 1, 0}
+        assert await client.get("kept") == b"value"

@@ -1,4 +1,4 @@
-"""Compaction of the store's history, and recovery from a full quota."""
+"""Compaction of the store's history, defragmentation, and recovery from a full quota."""
 
 import asyncio
 import contextlib
@@ -10,12 +10,14 @@ from aetcd import rpc
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
-from nodelease.store.client import CompactedError, StoreClient
+from nodelease.store.client import CompactedError, MemberChannel, StoreClient
 
 MAINTENANCE_INTERVAL_S = 5.0
 RETAINED_INTERVAL_COUNT = 12  # A paged read must complete within this many intervals.
 HIGH_USAGE_FRACTION = 0.5  # Above it, only the history of one interval is retained.
 DEFRAGMENT_TIMEOUT_S = 300.0
+MIN_DEFRAGMENT_FREE_BYTES = 256 << 20
+MAX_DEFRAGMENT_USED_BYTES = 128 << 20  # The member serves nothing while it copies these.
 
 _logger = logging.getLogger(__name__)
 
@@ -26,7 +28,7 @@ def get_backend_quota_bytes(config: SiteConfig) -> int:
 
 
 async def run_maintenance(client: StoreClient, config: SiteConfig) -> None:
-    """Compact the history and clear space alarms until cancelled."""
+    """Compact the history, shrink the members' files and clear space alarms until cancelled."""
     revisions: deque[int] = deque(maxlen=RETAINED_INTERVAL_COUNT)
     while True:
         revisions.append(client.revision)
@@ -38,6 +40,7 @@ async def run_maintenance(client: StoreClient, config: SiteConfig) -> None:
                 await compact_history(client, revisions[-1])
             elif len(revisions) == RETAINED_INTERVAL_COUNT:
                 await compact_history(client, revisions[0])
+            await shrink_one_member(client)
             if usage_fraction > 1:
                 _logger.warning("the store exceeds store_quota_mb=%d", config.store_quota_mb)
         except UnavailableError as error:
@@ -51,6 +54,35 @@ async def compact_history(client: StoreClient, revision: int, *, is_physical: bo
         await client.call("kv", "Compact", request, timeout_s=60.0, hedge_delay_s=4.0)
 
 
+async def shrink_one_member(client: StoreClient) -> None:
+    """Defragment a member whose file is mostly free, as after a large purge, if the others cover for it.
+
+    etcd reuses free pages, so a steady load never needs this.
+    """
+    statuses = await asyncio.gather(*(channel.get_status() for channel in client.channels))
+    if len(statuses) < 3 or None in statuses:
+        return
+    for channel, status in zip(client.channels, statuses, strict=True):
+        if status is not None and _is_mostly_free(status.dbSize, status.dbSizeInUse):
+            _logger.info("defragmenting %s", channel.member.name)
+            await _defragment_member(channel)
+            return
+
+
+def _is_mostly_free(byte_count: int, used_byte_count: int) -> bool:
+    return (
+        used_byte_count <= MAX_DEFRAGMENT_USED_BYTES
+        and byte_count - used_byte_count >= MIN_DEFRAGMENT_FREE_BYTES
+    )
+
+
+async def _defragment_member(channel: MemberChannel) -> None:
+    try:
+        await channel.maintenance.Defragment(rpc.DefragmentRequest(), timeout=DEFRAGMENT_TIMEOUT_S)
+    except grpc.RpcError as error:
+        _logger.warning("cannot defragment %s: %s", channel.member.name, error.details())
+
+
 async def clear_space_alarms(client: StoreClient) -> None:
     """If etcd has stopped writes for lack of space, free the history and let it accept writes again."""
     response = await client.call("maintenance", "Alarm", rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
@@ -61,12 +93,8 @@ async def clear_space_alarms(client: StoreClient) -> None:
     status = await client.call("maintenance", "Status", rpc.StatusRequest())  # An alarm has no revision.
     await compact_history(client, status.header.revision, is_physical=True)
     for channel in client.channels:  # One at a time, because a member serves nothing meanwhile.
-        if await channel.get_status() is None:
-            continue
-        try:
-            await channel.maintenance.Defragment(rpc.DefragmentRequest(), timeout=DEFRAGMENT_TIMEOUT_S)
-        except grpc.RpcError as error:
-            _logger.warning("cannot defragment %s: %s", channel.member.name, error.details())
+        if await channel.get_status() is not None:
+            await _defragment_member(channel)
     for alarm in alarms:
         request = rpc.AlarmRequest(
             action=rpc.AlarmRequest.DEACTIVATE, memberID=alarm.memberID, alarm=rpc.NOSPACE
