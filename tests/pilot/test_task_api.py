@@ -9,7 +9,7 @@ import pytest
 
 from nodelease import Client
 from nodelease.config import load_site_config
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.protocol.tasks import TaskSpec
 
 TIMEOUT_S = 120
@@ -91,6 +91,8 @@ def test_results_and_output_survive_the_pilot_process(cluster, client):
 
 
 def test_restarted_pilot_resumes_its_unfinished_tasks(client, tmp_path):
+    with pytest.raises(InvalidInputError, match="slots=3 fits no node: the largest has slots=2"):
+        client.submit_tasks("p", [create_shell_task("true", slots=3)])
     gate_path = tmp_path / "gate"
     client.submit_tasks("p", [create_shell_task(f"test -e {gate_path} || sleep 600", array=((1, 6, 1),))])
     wait_until(lambda: client.get_task_summary("p").counts["running"] == 4)

@@ -28,6 +28,7 @@ SNAPSHOT_LOG_BYTES = (
     2 * 2**20
 )  # A snapshot is due when the encoded records, or the log's keys, reach a limit.
 SNAPSHOT_KEY_COUNT = 4096
+ENDED_SNAPSHOT_DIVISOR = 128  # So the queue of an ended pilot leaves little in the store.
 MAX_INLINE_COMPRESSION_BYTES = 256 * 2**10
 RECORDS_PER_STEP = 4_000
 
@@ -90,11 +91,12 @@ class QueueLog:
         await queue.rebuild_index()
         return queue
 
-    def capture_if_due(self, queue: TaskQueue) -> None:
+    def capture_if_due(self, queue: TaskQueue, *, is_pilot_ended: bool = False) -> None:
         """Call it right after the records of the next batch are taken, so that it covers exactly those."""
+        byte_limit = self._snapshot_log_bytes // (ENDED_SNAPSHOT_DIVISOR if is_pilot_ended else 1)
         # Waiting for the snapshot's own size bounds the bytes that are written for each byte of the log.
         is_due = (
-            self._byte_count >= max(self._snapshot_log_bytes, self._snapshot_byte_count)
+            self._byte_count >= max(byte_limit, self._snapshot_byte_count)
             or self._key_count >= SNAPSHOT_KEY_COUNT
             or queue.is_cleanup_requested
         )

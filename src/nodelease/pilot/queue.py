@@ -7,7 +7,7 @@ from typing import Any, assert_never, get_args
 from nodelease.pilot import states
 from nodelease.pilot.blocks import Block, BlockTable
 from nodelease.pilot.durations import KILLED_DURATION_FACTOR, DurationModel
-from nodelease.pilot.entries import AttemptRecord, Entry, IdRange, Phase, Rank, Shape, TaskStatus
+from nodelease.pilot.entries import AttemptRecord, Entry, IdRange, Rank, Shape, TaskStatus
 from nodelease.pilot.keys import KeyBatch, KeyIndex, create_item
 from nodelease.pilot.pages import NoPages, PageCache, PagedList, PageSource
 from nodelease.pilot.ready import Job, ReadyIndex, TaskGroup
@@ -171,16 +171,14 @@ class TaskQueue:
             case Admitted():
                 self._admit_task(record.task_id)
             case Placed():
-                task = self.tasks[record.task_id]
-                task.placement = (record.node, record.epoch)
-                self._set_phase(task, "running")
+                self._place_task(record)
             case Ended():
                 self._end_attempt(record.outcome)
             case Withdrawn():
                 task = self.tasks[record.task_id]
                 task.attempt -= not record.may_have_started
                 task.unlocated_attempt_count += record.is_counted
-                self._set_phase(task, "cancelled" if task.is_cancel_requested else "queued")
+                self._release_task(task, "cancelled" if task.is_cancel_requested else "queued")
             case Accepted():
                 self._add_submission(record)
             case Cancelled():
@@ -262,12 +260,21 @@ class TaskQueue:
         task.attempt += 1
         task.phase = "admitted"
 
+    def _place_task(self, record: Placed) -> None:
+        task = self.tasks[record.task_id]
+        task.phase, task.placement = "running", (record.node, record.epoch)
+        group = self.ready.get_group(task.entry.shape)
+        self.counts["queued"] -= 1
+        self.counts["running"] += 1
+        group.waiting_count -= 1
+        group.running_count += 1
+
     def _end_attempt(self, outcome: Outcome) -> None:
         task = self.tasks[outcome.attempt_id.task_id]
         spec = task.entry.spec
         task.history += (AttemptRecord(task.placement[0] if task.placement else "", outcome),)
         self._record_duration(task.entry, outcome)
-        phase: Phase
+        phase: TaskState
         if outcome.kind == "exited" and outcome.exit_code == 0:
             phase = "succeeded"
         elif outcome.kind in ("exited", "timed_out"):
@@ -275,7 +282,7 @@ class TaskQueue:
             phase = "queued" if has_retry else "failed"
         else:
             phase = "failed" if task.count_outcomes("lost") >= MAX_LOST_ATTEMPTS else "queued"
-        self._set_phase(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
+        self._release_task(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
 
     def _record_duration(self, entry: Entry, outcome: Outcome) -> None:
         if outcome.kind == "exited":
@@ -293,18 +300,19 @@ class TaskQueue:
         for model in filter(None, (self.durations, array_model)):
             (model.record_completion if is_completion else model.record_kill)(outcome.duration_s)
 
-    def _set_phase(self, task: TaskStatus, phase: Phase) -> None:
+    def _release_task(self, task: TaskStatus, phase: TaskState) -> None:
+        """Queue `task` again, or finish it."""
         group = self.ready.get_group(task.entry.shape)
-        old_state, new_state = _get_public_state(task.phase), _get_public_state(phase)
-        task.phase = phase
-        self.counts[old_state] -= 1
-        self.counts[new_state] += 1
-        group.waiting_count += (new_state == "queued") - (old_state == "queued")
-        group.running_count += (new_state == "running") - (old_state == "running")
-        if phase == "running":
-            return
-        task.placement = None
+        if task.phase == "running":
+            self.counts["running"] -= 1
+            group.running_count -= 1
+        else:
+            self.counts["queued"] -= 1
+            group.waiting_count -= 1
+        self.counts[phase] += 1
+        task.phase, task.placement = phase, None
         if phase == "queued":
+            group.waiting_count += 1
             self.ready.requeue_task(task)
             return
         self.ready.discard_if_empty(group)
@@ -325,7 +333,7 @@ class TaskQueue:
             if index >= 0 and task.id <= id_ranges[index][1]:
                 task.is_cancel_requested = True
                 if task.phase == "queued":
-                    self._set_phase(task, "cancelled")
+                    self._release_task(task, "cancelled")
 
     def cancel_pending(self, id_ranges: list[IdRange]) -> None:
         """The second half of a `Cancelled` record."""
@@ -360,10 +368,6 @@ def _run_slice(jobs: deque[Job]) -> None:
             if budget_us <= 0:
                 jobs.appendleft(job)
                 return
-
-
-def _get_public_state(phase: Phase) -> TaskState:
-    return "queued" if phase == "admitted" else phase
 
 
 def _get_finished_ids(item: int | IdRange) -> range:

@@ -12,7 +12,9 @@ from nodelease.pilot import selections, submissions, views
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
 from nodelease.pilot.dispatcher import Dispatcher, Send
+from nodelease.pilot.entries import Shape
 from nodelease.pilot.log import QueueLog
+from nodelease.pilot.node_sizes import find_oversized_task
 from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import TaskQueue
@@ -20,7 +22,7 @@ from nodelease.pilot.storage import SiteStorage, retry_call
 from nodelease.pilot.validation import validate_submission
 from nodelease.pilot.waiters import Waiters
 from nodelease.pilot.worker_service import WorkerService, read_pool_spec
-from nodelease.protocol.allocation import Allocation, PilotHello, SchedulerToPilot
+from nodelease.protocol.allocation import Allocation, LeaseRenewed, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError, UnavailableError
@@ -59,6 +61,7 @@ class PilotService:
         self._is_advance_scheduled = False
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
         self._snapshot_position = 0
+        self._renewal: LeaseRenewed | None = None  # The latest.
         self._call_count = 0
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -116,13 +119,13 @@ class PilotService:
 
     async def submit_tasks(self, submission: Submission) -> Receipt:
         validated = await validate_submission(submission, self._get_dispatcher().queue.source)
-        conditions = await self._read_conditions()
+        conditions = await self._read_conditions(validated.shapes)
         lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
         async with self.read_queue() as dispatcher, lock:
             return await submissions.submit_tasks(dispatcher.queue, validated, conditions)
 
     async def resubmit_tasks(self, request: Resubmission) -> Receipt:
-        conditions = await self._read_conditions()
+        conditions = await self._read_conditions({})
         async with self.read_queue() as dispatcher, self._reference_lock:
             return await submissions.resubmit_tasks(dispatcher.queue, request, conditions)
 
@@ -186,8 +189,20 @@ class PilotService:
         await self._wait_for_commit(self._get_dispatcher().queue)  # Of the results that name the files.
         await delete_outputs(paths, self._config.output_directory)
 
-    async def _read_conditions(self) -> submissions.Conditions:
-        return submissions.Conditions(await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S))
+    async def _read_conditions(self, shapes: dict[Shape, int]) -> submissions.Conditions:
+        """A task is too large only by sizes from after this call began: a node may just have registered."""
+        called_at_s, timeout_s = read_clock_s(), 2 * self._config.timeouts.pilot_renewal_interval_s
+
+        def is_decided() -> bool:
+            renewal = self._renewal
+            return renewal is not None and (
+                renewal.clock_s >= called_at_s or not find_oversized_task(shapes, renewal.node_sizes)
+            )
+
+        await self._wait_until(is_decided, timeout_s)
+        renewal = self._renewal if is_decided() else None
+        usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
+        return submissions.Conditions(usage_fraction, renewal.node_sizes if renewal else ())
 
     async def _wait_for_commit(self, queue: TaskQueue) -> None:
         position = self._core.request_commit(queue)
@@ -223,6 +238,8 @@ class PilotService:
         return self._core.negotiator.allocation
 
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
+        if isinstance(message, LeaseRenewed):
+            self._renewal = message
         self._core.negotiator.handle_message(message, read_clock_s())
         self._schedule_advance()
 
@@ -281,7 +298,7 @@ class PilotService:
             self._advance()
             await self._wait_until(lambda: self._core.is_commit_due(dispatcher))
             records, position = self._core.start_commit(queue)
-            log.capture_if_due(queue)
+            log.capture_if_due(queue, is_pilot_ended=not dispatcher.is_active and not queue.sessions)
             await publisher.write_batch(records)
             dispatcher.handle_commit(position)
 

@@ -9,14 +9,15 @@ from msgspec import Raw
 
 from nodelease.pilot import states
 from nodelease.pilot.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
-from nodelease.pilot.entries import Entry, IdRange, Shape, create_command
+from nodelease.pilot.entries import Entry, IdRange, create_command
 from nodelease.pilot.keys import KeyIndex, create_item
+from nodelease.pilot.node_sizes import find_oversized_task
 from nodelease.pilot.pages import NoPages, run_synchronously
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Accepted, StoredReceipt
-from nodelease.pilot.session import Capacity
 from nodelease.pilot.validation import Chunk, ValidatedSubmission, require_few_shapes, validate_submission
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
+from nodelease.protocol.node import NodeSize
 from nodelease.protocol.quota import require_store_space
 from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSpec
 
@@ -29,7 +30,7 @@ class Conditions(NamedTuple):
     """What decides, apart from the queue, whether a new submission is refused."""
 
     store_usage_fraction: float = 0.0
-    capacities: Sequence[Capacity] = ()  # Of the cluster's largest nodes. Empty if none is known.
+    node_sizes: Sequence[NodeSize] = ()
 
 
 async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
@@ -182,9 +183,8 @@ class SubmissionPlan:
 
 
 def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> None:
-    for shape, index in validated.shapes.items():
-        if conditions.capacities and not any(node.count_tasks(shape) for node in conditions.capacities):
-            raise InvalidInputError(_describe_oversized_task(index, shape, conditions.capacities))
+    if message := find_oversized_task(validated.shapes, conditions.node_sizes):
+        raise InvalidInputError(message)
     require_few_shapes(len(validated.shapes.keys() | queue.groups))
     unfinished_count = queue.counts["queued"] + queue.counts["running"] + validated.task_count
     if unfinished_count > MAX_UNFINISHED_TASKS:
@@ -198,25 +198,6 @@ def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: 
             "wait, or use another pilot"
         )
     require_store_space(conditions.store_usage_fraction)
-
-
-def _describe_oversized_task(index: int, shape: Shape, capacities: Sequence[Capacity]) -> str:
-    requested = {name: value for name, value in zip(Capacity._fields, shape, strict=False) if value}
-    for name, value in requested.items():
-        limits = [getattr(node, name) for node in capacities]
-        if value > max(limits) and (name != "memory_mb" or all(limits)):
-            return (
-                f"tasks[{index}].{name}={value} fits no node: the largest registered node has "
-                f"{name}={max(limits)}; request less, or start the agent of a larger node first"
-            )
-    nodes = " or ".join(
-        f"(slots={node.slots}, memory_mb={node.memory_mb}, gpus={node.gpus})" for node in capacities
-    )
-    values = ", ".join(f"{name}={value}" for name, value in requested.items())
-    return (
-        f"tasks[{index}] with {values} fits no node: the largest registered nodes have {nodes}; "
-        "request less, or start the agent of a larger node first"
-    )
 
 
 async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:

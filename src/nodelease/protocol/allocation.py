@@ -10,7 +10,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from nodelease.protocol.message import LeaderAnnouncement, Message, Part
-from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
 
 OfferKind = Literal["regrow", "grow", "loan", "extension"]
@@ -155,6 +155,7 @@ class OfferOutcome(Message):
 class LeaseRenewed(Message):
     clock_s: float
     cluster_time_s: float
+    node_sizes: list[NodeSize] = []  # A task must fit one of them. If there are none, any task is accepted.
 
 
 class PilotFenced(Message):

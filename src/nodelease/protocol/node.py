@@ -26,6 +26,9 @@ class Holder(Part, frozen=True):
     is_loan: bool = False  # The node waits for another job, and is available until the holder's end.
 
 
+NodeSize = tuple[int, int, int]  # The `slots`, `memory_mb` and `gpus` of a `NodeDescription`.
+
+
 class NodeDescription(Part, frozen=True):
     address: str  # "host:port", where pilots connect.
     slots: int

@@ -18,6 +18,7 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
+from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import Work
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.entities import (
@@ -30,6 +31,7 @@ from nodelease.scheduler.entities import (
     Run,
     ServiceHost,
 )
+from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.records import (
     OWNERSHIP_END_KINDS,
     CounterRecord,
@@ -81,6 +83,7 @@ class Ledger:
         self.ended_runs: deque[Run] = deque()
         self.heard_nodes: OrderedDict[str, Node] = OrderedDict()  # Least recently heard first.
         self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
+        self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         self.needs_plan = True
         self._timer_heap: list[tuple[float, int, str]] = []
         self._timers: dict[str, tuple[float, int, Callable[[], None]]] = {}
@@ -120,6 +123,7 @@ class Ledger:
                     node = self.nodes[record.name] = Node(record.name, record)
                     holder = self.owners[record.owner].nodes if record.owner else self.unowned_nodes
                     holder[node.name] = node
+                    self.node_sizes = add_node_size(self.node_sizes, record.description)
                     self.set_problem(node, DISCONNECTED)
                     self.unreported_names.add(node.name)
                     if record.home:

@@ -10,6 +10,7 @@ from nodelease.scheduler.departures import apply_leave_time, check_removal, remo
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Node, Pilot, Run
 from nodelease.scheduler.handoff import fail_node, note_report
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.pilots import derive_credential, reclaim_nodes
 from nodelease.scheduler.records import NodeRecord
 from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs
@@ -36,6 +37,7 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
         if node.record.is_dismissed:
             node.record.is_dismissed, node.record.transfer, node.record.drain_reason = False, None, None
     node.boot_id, node.clock = hello.boot_id, PeerClock()
+    ledger.node_sizes = add_node_size(ledger.node_sizes, hello.description)
     if node.record.description != hello.description:
         node.record.description = hello.description
         ledger.mark_node(node)

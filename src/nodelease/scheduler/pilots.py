@@ -189,7 +189,8 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     record = pilot.record
     pilot.renewed_time_s, pilot.accepts_deltas = ledger.now_s, renew.accepts_deltas
     set_lease_timer(ledger, pilot)
-    ledger.send("pilot", pilot.name, LeaseRenewed(renew.clock_s, ledger.now_s))
+    node_sizes = ledger.node_sizes if ledger.policy.refuses_oversized_tasks else []
+    ledger.send("pilot", pilot.name, LeaseRenewed(renew.clock_s, ledger.now_s, node_sizes))
     desired_node_count = min(renew.desired_node_count, record.spec.node_limit)
     if desired_node_count != pilot.desired_node_count:
         pilot.desired_node_count = desired_node_count

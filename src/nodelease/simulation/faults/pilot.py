@@ -179,7 +179,7 @@ class PilotProcess(Process):
             await self._wait_until(lambda: self.core.is_commit_due(dispatcher))
             records, position = self.core.start_commit(queue)
             storage.on_batch_applied = partial(site.checker.record_log_batch, self.pilot_id.name, records)
-            log.capture_if_due(queue)
+            log.capture_if_due(queue, is_pilot_ended=not dispatcher.is_active and not queue.sessions)
             await log.write_batch(records)
             dispatcher.handle_commit(position)
 

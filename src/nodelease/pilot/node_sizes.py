@@ -1,0 +1,38 @@
+"""The refusal of a task that fits no node of the cluster."""
+
+from collections.abc import Mapping, Sequence
+
+from nodelease.pilot.entries import Shape
+from nodelease.pilot.session import Capacity
+from nodelease.protocol.node import NodeSize
+
+_REMEDY = "request less, or first start the agent of a larger node"
+
+
+def find_oversized_task(shapes: Mapping[Shape, int], node_sizes: Sequence[NodeSize]) -> str | None:
+    """Return the error message for the first entry that fits no node. Without `node_sizes`, all fit.
+
+    `shapes` has the index of the first entry of each.
+    """
+    capacities = [Capacity(*size) for size in node_sizes]
+    for shape, index in shapes.items():
+        if capacities and not any(capacity.count_tasks(shape) for capacity in capacities):
+            return _describe_problem(index, shape, capacities)
+    return None
+
+
+def _describe_problem(index: int, shape: Shape, capacities: list[Capacity]) -> str:
+    requested = {name: value for name in Capacity._fields if (value := getattr(shape, name))}
+    for name, value in requested.items():
+        limits = [getattr(capacity, name) for capacity in capacities]
+        if value > max(limits) and (name != "memory_mb" or all(limits)):
+            return (
+                f"tasks[{index}].{name}={value} fits no node: the largest has {name}={max(limits)}; {_REMEDY}"
+            )
+    nodes = " or ".join(f"({_format_values(capacity._asdict())})" for capacity in capacities)
+    values = _format_values(requested)
+    return f"tasks[{index}]: {values} together fit no node: the largest have {nodes}; {_REMEDY}"
+
+
+def _format_values(values: Mapping[str, int]) -> str:
+    return ", ".join(f"{name}={value}" for name, value in values.items())

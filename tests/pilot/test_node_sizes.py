@@ -1,0 +1,45 @@
+import re
+from functools import reduce
+
+import pytest
+
+from nodelease.pilot.queue import TaskQueue
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.node import NodeDescription
+from nodelease.scheduler.node_sizes import add_node_size
+from tests.pilot.calls import submit_tasks
+from tests.pilot.world import create_task
+
+MIXED_NODES = [(4, 1000, 0), (64, 8000, 0), (8, 4000, 2), (64, 8000, 0), (8, 4000, 1)]
+
+
+def list_sizes(nodes):
+    return reduce(add_node_size, (NodeDescription("host:1", *node) for node in nodes), [])
+
+
+def test_only_the_largest_nodes_are_listed():
+    assert list_sizes(MIXED_NODES) == [(64, 8000, 0), (8, 4000, 2)]
+    assert list_sizes([(4, 1000, 0), (4, 0, 0), (4, 9000, 0)]) == [(4, 0, 0)]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"slots": 65}, "tasks[1].slots=65 fits no node: the largest has slots=64"),
+        ({"memory_mb": 8001}, "tasks[1].memory_mb=8001 fits no node: the largest has memory_mb=8000"),
+        ({"gpus": 3}, "tasks[1].gpus=3 fits no node: the largest has gpus=2"),
+        ({"slots": 9, "gpus": 1}, "slots=9, gpus=1 together fit no node: the largest have (slots=64, "),
+    ],
+)
+def test_task_that_fits_no_node_rejects_the_whole_submission(fields, expected_message):
+    queue = TaskQueue()
+    with pytest.raises(InvalidInputError, match=re.escape(expected_message)):
+        submit_tasks(queue, create_task(1), create_task(1, **fields), node_sizes=list_sizes(MIXED_NODES))
+    assert queue.position == 0
+
+
+@pytest.mark.parametrize("nodes", [[], [(8, 0, 2)], [(8, 4000, 2)]], ids=["none", "no_memory", "exact"])
+def test_task_that_may_fit_is_accepted_and_its_retry_outlives_the_node(nodes):
+    queue, task = TaskQueue(), create_task(1, slots=8, memory_mb=4000, gpus=2)
+    assert not submit_tasks(queue, task, node_sizes=list_sizes(nodes)).is_duplicate
+    assert submit_tasks(queue, task, node_sizes=[(1, 0, 0)]).is_duplicate
