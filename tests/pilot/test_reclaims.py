@@ -85,3 +85,13 @@ def test_empty_node_takes_new_tasks_until_the_next_owner_needs_it():
     assert (world.queue.counts["succeeded"], world.list_messages(Release)) == (1, [])
     world.run_for(5)
     assert [release.reason for release in world.list_messages(Release)] == ["drained"]
+
+
+def test_reclaimed_node_tries_a_task_if_many_earlier_ones_would_have_fitted():
+    world = World(node_count=1, slots=1)
+    world.submit(*map(create_task, (40, 2, 2, 2, 2)))
+    world.grant()
+    world.run_until(lambda: len(world.starts) == 4)
+    world.reclaim("n0", 10)
+    world.run_for(7)
+    assert world.queue.counts["succeeded"] == 5

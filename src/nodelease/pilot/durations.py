@@ -4,6 +4,7 @@ from collections import deque
 
 SAMPLE_COUNT = 32
 QUANTILE = 0.9
+OPTIMISTIC_QUANTILE = 0.25
 # A killed attempt only gives a lower bound. Doubling it bounds the number of futile tries by a logarithm.
 KILLED_DURATION_FACTOR = 2.0
 
@@ -31,6 +32,11 @@ class DurationModel:
             self.expected_s = max(self.expected_s or 0.0, KILLED_DURATION_FACTOR * duration_s)
         elif duration_s > (self.expected_s or 0.0):
             self._add_sample(KILLED_DURATION_FACTOR * duration_s)
+
+    def predict_duration(self, *, is_optimistic: bool) -> float:
+        if is_optimistic and self.has_completion:
+            return sorted(self._samples)[int(OPTIMISTIC_QUANTILE * len(self._samples))]
+        return self.expected_s or 0.0
 
     def export_state(self) -> DurationState:
         return (self.expected_s, self.has_completion, list(self._samples))

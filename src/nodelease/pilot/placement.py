@@ -67,10 +67,12 @@ class Placement:
             return False
         if grant.reclaim_time_s is None:
             return True
-        if end_s + clock_offset_s > grant.reclaim_time_s - self.notice_s:
-            return False
-        # A handoff waits for its last node, so a slot would idle until the signal. A drain ends earlier.
-        return not grant.is_drained or (is_reliable and end_s <= self._predict_empty_time_s(session))
+        signal_at_s = grant.reclaim_time_s - self.notice_s - clock_offset_s
+        if grant.is_drained:  # It is handed over as soon as it is empty.
+            return is_reliable and end_s <= min(signal_at_s, self._predict_empty_time_s(session))
+        # A handoff waits for its last node. An idle slot loses as much as a kill, so a chance is enough.
+        duration_s, _ = self._queue.predict_duration(task_id, is_optimistic=True)
+        return now_s + duration_s + LAUNCH_OVERHEAD_S <= signal_at_s
 
     def _predict_empty_time_s(self, session: Session) -> float:
         empty_time_s = -math.inf

@@ -212,7 +212,7 @@ class TaskQueue:
         """Return the lowest rank among the tasks of `group` that are queued and not admitted."""
         return self.ready.get_next_rank(group, self.unfinished_tasks)
 
-    def predict_duration(self, task_id: int) -> tuple[float, bool]:
+    def predict_duration(self, task_id: int, *, is_optimistic: bool = False) -> tuple[float, bool]:
         """Return the expected seconds, and whether they rest on an estimate or on completed attempts."""
         task = self.tasks.get(task_id)
         entry = self.blocks.get_entry(task_id) if task is None else task.entry
@@ -220,7 +220,10 @@ class TaskQueue:
             duration_s, is_reliable = entry.spec.estimate_s, True
         else:
             model = self.array_durations.get(entry.ids, self.durations)
-            duration_s, is_reliable = model.expected_s or 0.0, model.has_completion
+            duration_s, is_reliable = (
+                model.predict_duration(is_optimistic=is_optimistic),
+                model.has_completion,
+            )
         if task is not None and task.history:
             longest_killed_s = max(task.list_killed_durations(), default=0.0)
             if longest_killed_s > duration_s:
