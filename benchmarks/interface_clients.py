@@ -22,7 +22,7 @@ from nodelease.client.config import load_client_config
 
 SNAKEFILE = """
 rule all:
-    input: expand("out/{{index}}", index=range({count}))
+    input: lambda _: expand("out/{{index}}", index=range({count}))
 rule step:
     output: "out/{{index}}"
     shell: "echo {{wildcards.index}} > {{output}}"
@@ -193,6 +193,7 @@ def run_dask_cluster(run: Run) -> int:
 def run_snakemake(run: Run) -> int:
     Path("Snakefile").write_text(SNAKEFILE.format(count=run.count))
     options = ["--executor", "nodelease", "--nodelease-pilot", run.pilot, "--jobs", str(2 * run.slot_count)]
+    options += ["--scheduler", "greedy", "--max-jobs-per-timespan", "10000/1s"]  # As advised for many jobs.
     subprocess.run([sys.executable, "-m", "snakemake", *options, "--quiet", "all"], check=True)
     return count_right_values(int(Path("out", str(index)).read_text()) for index in range(run.count))
 

@@ -33,7 +33,7 @@ def parse_options() -> argparse.Namespace:
         "--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES), help="to time"
     )
     parser.add_argument("--tasks", type=int, nargs="+", default=[10, 10_000, 1_000_000], help="sizes")
-    parser.add_argument("--nodes", type=int, default=8, help="agent processes")
+    parser.add_argument("--nodes", type=int, default=4, help="agent processes")
     parser.add_argument("--slots", type=int, default=4, help="on each node")
     parser.add_argument("--time-limit", type=float, default=300.0, help="seconds for each run")
     return parser.parse_args()

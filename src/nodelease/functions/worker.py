@@ -16,7 +16,7 @@ def serve_requests() -> None:
     connection = socket.socket(fileno=os.dup(0))
     null_descriptor = os.open(os.devnull, os.O_RDWR)
     os.dup2(null_descriptor, 0)
-    set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `_has_children` sees every descendant.
+    set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
     worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
@@ -35,7 +35,7 @@ def serve_requests() -> None:
             os._exit(exit_code)
         with open(result_descriptor, "wb") as result_file:
             result_file.write(result)
-        if _has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1:
+        if has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1:
             os._exit(exit_code)  # The init kills what the call left running before it reports the outcome.
         connection.send(bytes([exit_code]))
 
@@ -54,7 +54,7 @@ def _set_environment(environment: dict[bytes, bytes]) -> None:
     os.environb.update(environment)
 
 
-def _has_children() -> bool:
+def has_children() -> bool:
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:

@@ -1,6 +1,8 @@
 """A Snakemake executor that runs each job as a task of a pilot."""
 
 import os
+import shlex
+import sys
 import threading
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
@@ -21,6 +23,7 @@ from nodelease.protocol.tasks import TaskSpec
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
 RESULT_WAIT_S = 0.5
+MAX_REQUEST_BYTES = 2**16  # The limit of `worker_request`.
 
 
 @dataclass
@@ -49,6 +52,13 @@ class Executor(RemoteExecutor):
     def __post_init__(self) -> None:
         settings = self.workflow.executor_settings
         self._pilot: str = settings.pilot
+        # The random argument keeps workers with modules of an earlier run from serving this one.
+        self._worker_command = (
+            sys.executable,
+            "-m",
+            "nodelease.integrations.snakemake_worker",
+            os.urandom(8).hex(),
+        )
         self._lock = threading.Lock()  # Keeps a task's result from being read before its id is known.
         self._unfinished_ids: set[int] = set()
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
@@ -113,7 +123,7 @@ class Executor(RemoteExecutor):
                 )
             return create_spec(
                 TaskSpec,
-                command=("sh", "-c", self.format_job_exec(job)),
+                **self._create_command_fields(self.format_job_exec(job)),
                 slots=max(job.threads, 1),
                 memory_mb=memory_mb if isinstance(memory_mb, int) else None,
                 gpus=gpus,
@@ -121,6 +131,18 @@ class Executor(RemoteExecutor):
             )
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: cannot submit the job of {job.name}: {error}") from None
+
+    def _create_command_fields(self, script: str) -> dict[str, Any]:
+        """Use a warm worker unless `script` does more than start this interpreter's Snakemake."""
+        words = shlex.split(script)
+        request = os.fsencode("\0".join(words[3:]))
+        if (
+            words[:3] != [sys.executable, "-m", "snakemake"]
+            or "&&" in words
+            or len(request) > MAX_REQUEST_BYTES
+        ):
+            return {"command": ("sh", "-c", script)}
+        return {"command": self._worker_command, "worker_request": request}
 
     def _read_results(self) -> None:
         try:

@@ -1,0 +1,70 @@
+"""A worker process that imports Snakemake once, and forks for each job. docs/python.md has its protocol.
+
+A request is the arguments of `python -m snakemake`, separated by NUL bytes.
+"""
+
+import contextlib
+import gc
+import importlib
+import os
+import signal
+import socket
+import sys
+import threading
+
+from nodelease.agent.linux import PR_SET_CHILD_SUBREAPER, set_process_option
+from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children
+
+PRELOADED_MODULES = ("snakemake.scheduling.job_scheduler", "smart_open")  # Snakemake imports them late.
+
+
+def fork_for_each_request() -> list[str]:
+    """Return a job's arguments in a child process, which then ends like any Python program."""
+    connection = socket.socket(fileno=os.dup(0))
+    with open(os.devnull, "r+b") as null_file:
+        for descriptor in (0, 1, 2):
+            os.dup2(null_file.fileno(), descriptor)
+    set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
+    signal.signal(
+        signal.SIGTERM, signal.SIG_IGN
+    )  # The exit of this process would end the job's notice period.
+    gc.freeze()
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
+        if not message:
+            sys.exit()
+        if (pid := os.fork()) == 0:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            connection.close()
+            for target, descriptor in enumerate(descriptors, start=1):
+                os.dup2(descriptor, target)
+        for descriptor in descriptors:
+            os.close(descriptor)
+        if pid == 0:
+            header, _, request = message.partition(b"\n")
+            os.environb.update(item.partition(b"=")[::2] for item in header.split())
+            return os.fsdecode(request).split("\0")
+        exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        exit_code = 128 - exit_code if exit_code < 0 else exit_code
+        if has_children():
+            os._exit(exit_code)  # The init kills what the job left running before it reports the outcome.
+        connection.send(bytes([exit_code]))
+
+
+def main() -> None:
+    cli = importlib.import_module("snakemake.cli")
+    cli.get_argument_parser()  # Imports the plugins.
+    for name in PRELOADED_MODULES:
+        with contextlib.suppress(ImportError):
+            importlib.import_module(name)
+    sys.argv = ["snakemake", *fork_for_each_request()]
+    try:
+        cli.main()
+    finally:
+        for thread in threading.enumerate():
+            if isinstance(thread, threading.Timer):  # That of its rate limiter would delay the exit by 1 s.
+                thread.cancel()
+
+
+if __name__ == "__main__":
+    main()
