@@ -258,6 +258,8 @@ def test_release_of_a_transfer_waits_for_the_end_of_its_job(cluster):
     assert cluster.get_run("u1").state == "cancelled"
 
 
-def test_batch_script_needs_an_urgent_partition():
+def test_batch_script_needs_an_urgent_partition_and_time():
     with pytest.raises(InvalidInputError, match="urgent_partition"):
         Cluster(1).request_urgent(1, is_batch_script=True)
+    with pytest.raises(InvalidInputError, match="deadline_s=9"):
+        PoolCluster(1).request_urgent(1, is_batch_script=True, deadline_s=9)

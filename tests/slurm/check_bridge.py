@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.commands import SlurmSystem
 from nodelease.protocol.clock import read_clock_s
@@ -290,6 +291,52 @@ def test_urgent_script_from_the_command_line(start_site, tmp_path):
     request = site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S)
     assert (request.status, request.state) == ("granted", "failed")
     check_gate(site)
+
+
+def test_urgent_script_runs_as_the_requesting_user(start_site):
+    site = start_site(min_nodes=1)
+    wait_for(lambda: list_pool_nodes(site))
+    directory = site.slurm.directory / "user"
+    directory.mkdir()
+    directory.chmod(0o777)
+    for name, mode in (("public.sh", 0o644), ("private.sh", 0o600)):
+        (directory / name).write_text("#!/bin/sh\nid -un > user\n")
+        (directory / name).chmod(mode)
+    secret, _ = site.client.create_token("nobody", "urgent")
+    config_text = re.sub(r"token = .*", f'token = "{secret}"', site.cluster.client_config_path.read_text())
+    (directory / "client.toml").write_text(config_text)
+    options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "working_directory": directory}
+    with Client(directory / "client.toml") as client:
+        assert (
+            "Unable to open" in client.request_urgent(["private.sh"], is_batch_script=True, **options).reason
+        )
+        request = client.request_urgent(["public.sh"], is_batch_script=True, **options)
+        assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    assert (directory / "user").read_text() == "nobody\n"
+
+
+def test_holder_that_stops_after_the_commit_is_cancelled(start_site):
+    site = start_site("KillWait=1", partition="loan", max_nodes=2)
+    fill_pool(site, 2)
+    for node in list_pool_nodes(site):  # The supervisor, whose exit would end the job.
+        pids = find_agent_pids(node)
+        os.kill(next(pid for pid in pids if read_parent_pid(pid) not in pids), signal.SIGSTOP)
+    assert site.workload.request_urgent(2, deadline_s=60).status == "granted"
+    assert len(list_holders("CANCELLED")) == 2
+    check_gate(site)
+
+
+def test_waiting_holders_are_cancelled_when_the_demand_goes(start_site):
+    site = start_site()
+    site.workload.submit_slurm_job("slurm:blocker", 600, f"--nodes={NODE_COUNT}")
+    wait_for_probes(site, "slurm:blocker", NODE_COUNT)
+    site.client.start_pilot("large", 5)
+    wait_for(lambda: len(list_holders("PENDING")) == 5)
+    site.client.start_pilot("small", 2)
+    site.client.stop_pilot("large")
+    wait_for(lambda: len(list_holders("PENDING")) == 2)
+    site.client.stop_pilot("small")
+    wait_for(lambda: not list_holders())
 
 
 def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site):

@@ -51,7 +51,11 @@ def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
         *("sbatch", "--parsable", "--exclusive", f"--nodelist={nodes}", f"--time={time_limit}"),
         input=f"#!/bin/sh\nexec {shlex.join(argv)}\n",
         cwd=directory,
-        env={**os.environ, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        env={
+            **os.environ,
+            "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+            "TMPDIR": str(directory),
+        },
     )
 
 

@@ -1,11 +1,12 @@
 """The parts of `nodelease slurm exec` that need no Slurm."""
 
 import math
+import time
 
 import pytest
 
 from nodelease.cli.main import run_command
-from nodelease.integrations.slurm.allocation import parse_time_left
+from nodelease.integrations.slurm.allocation import SlurmAllocation, parse_time_left
 
 
 @pytest.mark.parametrize(
@@ -14,6 +15,13 @@ from nodelease.integrations.slurm.allocation import parse_time_left
 )
 def test_parse_time_left(text, expected_s):
     assert parse_time_left(text) == expected_s
+
+
+def test_end_time_variable_needs_no_call(monkeypatch):
+    end_time = int(time.time()) + 3600
+    for name, value in {"ID": 1, "NUM_NODES": 1, "END_TIME": end_time}.items():
+        monkeypatch.setenv(f"SLURM_JOB_{name}", str(value))
+    assert 3000 < SlurmAllocation().read_initial_time_left_s() <= 3600
 
 
 def test_exec_outside_job_names_variable(tmp_path, monkeypatch, capsys):

@@ -38,10 +38,10 @@ def build_pool_state(ledger: Ledger) -> PoolState:
     for node in ledger.nodes.values():
         if (holder := node.holder) is None:
             continue
-        if node.record.is_dismissed or node.record.transfer is not None:
-            nodes.append(PoolNode(node.name, holder.id, "leaving"))
-        elif node.problem is not None:
+        if node.problem is not None:
             nodes.append(PoolNode(node.name, holder.id, "unreachable"))
+        elif node.record.is_dismissed or node.record.transfer is not None:
+            nodes.append(PoolNode(node.name, holder.id, "leaving"))
         else:
             nodes.append(PoolNode(node.name, holder.id, "surplus" if node in surplus_nodes else "used"))
     return PoolState(

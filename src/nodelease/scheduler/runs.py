@@ -15,6 +15,7 @@ from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
+MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
 OPEN_RANK_STATES = ("starting", "running")
 
 
@@ -59,6 +60,10 @@ def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str) -> Run:
     if spec.is_batch_script:
         if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
             raise InvalidInputError("is_batch_script=True needs [pool] urgent_partition in site.toml")
+        if spec.deadline_s - spec.start_after_s < MIN_TRANSFER_WINDOW_S:
+            raise InvalidInputError(
+                f"deadline_s={spec.deadline_s} leaves a batch script less than {MIN_TRANSFER_WINDOW_S=}"
+            )
         urgent.transfer = TransferRecord()
     record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)
     return Run(record.owner, record)

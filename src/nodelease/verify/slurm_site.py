@@ -1,6 +1,7 @@
 """A private Slurm, a local cluster without nodes of its own, and the bridge between them."""
 
 import contextlib
+import os
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -66,7 +67,7 @@ class SlurmSite:
         self.bridge_log_path = cluster.state_directory / "logs" / "bridge.log"
         self.bridge: subprocess.Popen[bytes] | None = None
 
-    def start_bridge(self, environment: Mapping[str, str] | None = None) -> None:
+    def start_bridge(self) -> None:
         options = [
             f"--config={self.cluster.site_config_path}",
             f"--client-config={self.cluster.client_config_path}",
@@ -75,7 +76,7 @@ class SlurmSite:
             self.bridge = subprocess.Popen(
                 [sys.executable, "-m", "nodelease", "slurm", "run", *options],
                 stderr=log_file,
-                env=environment,
+                env={**os.environ, "TMPDIR": str(self.slurm.directory)},
             )
 
     def kill_bridge(self) -> None:
