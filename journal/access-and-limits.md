@@ -18,13 +18,16 @@ generated from it. The scheduler may not import the pilot, so each serves its ow
 | Input | Fault |
 | --- | --- |
 | A duration of 5,000 digits | `\d+\.?\d*` backtracks: 1.2 s for one such number, and over 25 s with a second term. It now takes 3 ms |
-| A huge range in a host list | An `AssertionError` in ClusterShell, which also stores every number of a smaller one. A first guard missed one form, so ranges are now matched strictly |
+| A huge range in a host list | An `AssertionError` in ClusterShell, which also stores every number of a smaller one. Two guards in a row missed a form (digits after the bracket join the range), so the assertion is caught too |
 | A port of 5,000 digits | An unhandled `ValueError` |
 | `ca_file = "~unknown/ca.pem"` | An unhandled `RuntimeError` |
 | Uniform tuples in responses | Schemathesis failed on their `prefixItems`. The document now has plain arrays for them |
 
 Generated HTTP requests, 180 for each endpoint, caused no status 500. They contain commands, so the test kills its
 cluster's agents first.
+
+`derandomize` does not fix Hypothesis's examples: it also draws constants from the imported modules, so a run with
+other tests found a fault that longer runs had missed. `make test` turns that off.
 
 A size limit did not bound memory: 256 MiB of `0,` is 128 million values, and msgspec checks `max_length` after it
 has built the list. Counting commas is crude, but it is one pass in C. Quoting an invalid value also decoded the whole

@@ -28,7 +28,7 @@ def expand_host_list(parameter: str, host_list: str) -> list[str]:
         raise InvalidInputError(f"{parameter}={host_list[:100]!r} has a number with more than 64 digits")
     try:
         node_set = NodeSet(",".join(host_list.replace(", ", ",").split()), resolver=RESOLVER_NOGROUP)
-    except (NodeSetException, RangeSetException) as error:
+    except (NodeSetException, RangeSetException, AssertionError) as error:  # The last: a huge range.
         raise InvalidInputError(
             f"{parameter}={host_list!r} is not a host list such as node[0001-0300]: {error}"
         ) from None
