@@ -19,7 +19,7 @@ from typing import Any, cast
 HANDSHAKE_TIMEOUT_S = 120.0  # Long, so that a busy listener never repeats the work of a handshake.
 MAX_HANDSHAKE_THREADS = 8
 MAX_RECORD_BYTES = 16384
-STEPS_PER_THREAD = 2  # Submitted at a time, so that a thread has work while the event loop is busy.
+STEPS_PER_THREAD = 6  # Submitted at a time, so that a thread has work while the event loop is busy.
 
 _logger = logging.getLogger(__name__)
 
