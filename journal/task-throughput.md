@@ -1,0 +1,66 @@
+# Task throughput
+
+## Problem
+
+One pilot ran 775 to 1,190 command tasks a second on an overloaded machine, against a target of 2,100, and nothing
+had been profiled. The first guess was that the pilot's Python was the limit. It was not: with
+`benchmarks/throughput.py` on 8 cores, a task cost 1.5 ms in its own process, 0.6 ms in the init, 0.3 ms in the
+agent, 0.3 ms in etcd and 0.2 ms in the pilot. The init already used `posix_spawn`, and small output already
+made no file.
+
+## Each change alone
+
+The commits in order, on 8 pinned cores of a shared VM: 8 nodes of 7 slots, 15,000 tasks, three alternating
+rounds. The host's speed drifted by 25% between runs, which hides most steps in the rate. So the table gives CPU
+time as a percentage of the tasks' own CPU time in the same run.
+
+| Change | Commit | Agent | Init | Pilot | Store | Tasks/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Release 0.1.0 | `f3a2072` | 19-23 | 48-79 | 12-14 | 19-22 | 2,328, 3,126, 2,706 |
+| Spool in one file | `fcec619` | 17 | **30-32** | 11-12 | 16-17 | 2,806, 3,646, 3,785 |
+| One wake-up for each exit | `2a028db` | 15-17 | **26-28** | 11-12 | 15-18 | 3,040, 4,230, 2,968 |
+| Paced commits | `cc5552a` | 15-16 | 28-29 | 10-11 | **13-14** | 2,764, 3,817, 2,884 |
+| Window sized by duration | `469c4a9` | 14 | 26-28 | **8** | **7-8** | 4,401, 3,976, 3,661 |
+| Process group, not session | `51ba6d6` | 15-17 | 28 | 9 | 8 | 4,423, 3,813, 3,549 |
+
+- **Spool.** An outcome was an inode that the init created and the agent deleted. An append-only file was the
+  obvious replacement, but it has two writers that can be killed in mid-write, and its compaction needs a
+  handshake with an init that may be stopped. Fixed cells need neither. They cost a sparse file that stays at
+  its peak size.
+- **Wake-ups.** A dying process closes its pipes before its parent gets SIGCHLD, so the init woke up to three
+  times for one exit. It now keeps the write ends, at two more descriptors for each attempt. Reusing pipes was
+  rejected: a descriptor that a task passed to a daemon would write into a later task's output.
+- **Paced commits gained almost nothing alone.** A window of `slots + 64` tasks was half empty every 20 ms, which
+  forces a commit. With the larger window, both halve the store's cost. The price is that an outcome is
+  confirmed up to 0.2 s later, and that a failover holds up to 4,096 more tasks if they are shorter than 0.3 s.
+- **`setsid`** took 3.8% of all samples, in `sched_autogroup_create_attach`. Its removal does not show in the rate
+  on 8 cores. That row also has an unrelated change of the TLS layer, and a smaller denominator.
+
+Three later changes were not timed alone: one confirmation for each node and commit, one write to the init for
+each frame, and conditions that the pilot evaluates without resuming their tasks (`Event.wait` was 3 to 5% of
+its samples).
+
+## Functions
+
+With 8 workers the pilot used 92% of a core for 2,500 calls a second. Each read of results needs a commit, and
+the client read again at once. It now waits 50 ms between reads while it has a backlog, and the pilot used 57%.
+Results above 4 KiB were read one by one, at four commits each: 52 to 56 results of 100 kB a second. With 16
+threads it is 275 to 326.
+
+Their files are deleted by a call of their own. `task purge` would do it, but forces a snapshot and erases the
+task's record. A worker cannot delete a payload, because it does not know that its attempt will be recorded.
+
+## The storm
+
+50 of 150 nodes on 8 cores, three alternating runs of 10 requests, `f3a2072` against `51ba6d6`: start latency p50
+0.47, 0.37 and 0.35 s against 0.32, 0.38 and 0.33 s; regrowth p50 0.61, 0.56 and 0.53 s against 0.39, 0.46 and
+0.39 s.
+
+## Not built: a queue on the node
+
+A slot waits for one round trip to the pilot, and each task costs a frame in each direction. The TCP send is the
+largest item in the pilot's profile (40% of its samples), and a frame's round trip costs 21 µs in a hot loop but
+several times that with cold caches. Launches that wait on the node would batch the frames. From the CPU
+figures we estimate a gain of 15% for empty commands, and more for empty functions on few slots. It would need
+a way to take tasks back from behind a long one, and attempts that are running for the pilot but not for the
+victim costs. A task of 0.4 s already loses only 1% to the round trip.
