@@ -21,6 +21,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--slots", type=int, default=4)
+    parser.add_argument("--dask-workers", type=int, help="single-threaded; default: nodes * slots")
     parser.add_argument("--calls", type=int, nargs="+", default=[10, 10_000])
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
@@ -33,9 +34,8 @@ def main():
         executor = stack.enter_context(Executor("functions", cluster.client_config_path))
         systems = {"nodelease": lambda values: list(executor.map(echo_value, values))}
         if importlib.util.find_spec("distributed"):
-            dask = stack.enter_context(
-                start_dask_client(state_directory.parent, options.nodes * options.slots, 1)
-            )
+            worker_count = options.dask_workers or options.nodes * options.slots
+            dask = stack.enter_context(start_dask_client(state_directory.parent, worker_count, 1))
             systems["dask"] = lambda values: dask.gather(
                 dask.map(echo_value, values, pure=False, batch_size=SUBMISSION_SIZE)
             )

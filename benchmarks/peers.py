@@ -8,7 +8,6 @@ HyperQueue's server listens on all interfaces, with a random key.
 
 import argparse
 import contextlib
-import logging
 import multiprocessing
 import os
 import statistics
@@ -27,6 +26,7 @@ Commands = list[list[str]]
 RunCommands = Callable[[Commands], float]
 
 SUBMISSION_SIZE = 1_000
+START_TIMEOUT_S = 120
 SETTLE_TIME_S = 2.0  # After the warm-up.
 SPAWN_CONTEXT = multiprocessing.get_context("spawn")
 
@@ -88,29 +88,27 @@ def start_parsl(directory: Path, node_count: int, slots: int) -> Iterator[RunCom
 @contextlib.contextmanager
 def start_dask_client(directory: Path, node_count: int, slots: int) -> Iterator[Any]:
     """With a scheduler process, tasks queued on the workers, and no profiler, dashboard or work stealing."""
-    import dask
     import distributed
-    from distributed.deploy.subprocess import SubprocessCluster
 
-    settings = {
-        "distributed.scheduler.worker-saturation": float("inf"),
-        "distributed.scheduler.work-stealing": False,
-        "distributed.worker.profile.enabled": False,
-        "temporary-directory": str(directory),
+    environment = os.environ | {
+        "DASK_DISTRIBUTED__SCHEDULER__WORKER_SATURATION": "inf",
+        "DASK_DISTRIBUTED__SCHEDULER__WORK_STEALING": "False",
+        "DASK_DISTRIBUTED__WORKER__PROFILE__ENABLED": "False",
+        "DASK_TEMPORARY_DIRECTORY": str(directory),
     }
-    with (
-        dask.config.set(settings),
-        SubprocessCluster(
-            host="127.0.0.1",
-            n_workers=node_count,
-            threads_per_worker=slots,
-            dashboard_address="127.0.0.1:0",
-            scheduler_kwargs={"dashboard": False},
-            silence_logs=logging.CRITICAL,
-        ) as cluster,
-        distributed.Client(cluster) as client,
-    ):
-        client.wait_for_workers(node_count)
+    scheduler_file = str(directory / "scheduler.json")
+    common_options = ["--scheduler-file", scheduler_file, "--host", "127.0.0.1"]
+    common_options += ["--no-dashboard", "--dashboard-address", "127.0.0.1:0"]
+    worker_arguments = ["worker", "--no-nanny", "--nthreads", str(slots)]
+    with contextlib.ExitStack() as stack:
+        for arguments in (["scheduler", "--port", "0"], *[worker_arguments] * node_count):
+            argv = ["dask", *arguments, *common_options]
+            process = stack.enter_context(subprocess.Popen(argv, env=environment, stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+        client = stack.enter_context(
+            distributed.Client(scheduler_file=scheduler_file, timeout=START_TIMEOUT_S)
+        )
+        client.wait_for_workers(node_count, START_TIMEOUT_S)
         yield client
 
 
@@ -164,8 +162,8 @@ def start_hyperqueue(directory: Path, node_count: int, slots: int) -> Iterator[R
             process.start()
             stack.callback(process.join)
             stack.callback(process.kill)
-            if not is_ready.wait(60):
-                raise RuntimeError(f"HyperQueue's {name} has not started in 60 s")
+            if not is_ready.wait(START_TIMEOUT_S):
+                raise RuntimeError(f"HyperQueue's {name} has not started in {START_TIMEOUT_S=}")
         client = hyperqueue.Client(directory / "server")
         yield run_commands
 
