@@ -3,9 +3,10 @@ import tracemalloc
 
 import pytest
 
-from nodelease.pilot.blocks import MAX_BLOCK_ENTRIES
+from nodelease.pilot.blocks import MAX_BLOCK_ENTRIES, MAX_BLOCK_PRIORITIES
 from nodelease.pilot.pages import run_synchronously
 from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.records import Admitted
 from nodelease.pilot.selections import CANCELLATION_BLOCK_COUNT, plan_cancellation
 from nodelease.pilot.validation import MAX_SHAPE_COUNT
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
@@ -138,3 +139,15 @@ def test_long_dependency_chain_is_cancelled_without_recursion():
     submit_tasks(queue, create_task(1, key="0"), *chain)
     cancel_tasks(queue, TaskSelection(id_ranges=[(1, 1)]))
     assert queue.counts["cancelled"] == 5000
+
+
+def test_distinct_commands_take_a_few_bytes_each_and_start_by_priority():
+    queue = TaskQueue()
+    specs = [TaskSpec(command=("run", f"/data/{index}"), priority=index * 7 % 100) for index in range(3000)]
+    submit_tasks(queue, *specs)
+    assert queue.blocks.resident_byte_count < 10 * len(specs)
+    assert max(len(block.packed.priorities) for block in queue.blocks.resident) == MAX_BLOCK_PRIORITIES
+    (group,) = queue.groups.values()
+    while rank := queue.get_next_rank(group):
+        queue.append(Admitted(rank[2]))
+    assert [task.entry.spec for task in queue.tasks.values()] == sorted(specs, key=lambda s: -s.priority)

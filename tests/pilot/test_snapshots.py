@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from nodelease.pilot import (
+    blocks,
     log,
     pages,
     queue,
@@ -30,8 +31,7 @@ from tests.pilot import calls
 from tests.pilot.memory_storage import MemoryStorage, Site, Step
 
 SMALL_CONSTANTS = [
-    (validation, "MAX_BLOCK_ENTRIES", 3),
-    (snapshots, "MAX_BLOCK_ENTRIES", 5),
+    (blocks, "MAX_BLOCK_ENTRIES", 4),
     (snapshots, "ITEMS_PER_STEP", 10),
     (results, "BUCKET_SIZE", 4),
     (selections, "BUCKET_SIZE", 4),

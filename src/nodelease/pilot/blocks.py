@@ -1,8 +1,8 @@
 """Blocks: consecutive entries in compressed form. Only those with an unfinished task stay in memory."""
 
 from bisect import bisect_right
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -13,7 +13,8 @@ from nodelease.pilot.pages import PageAddress, PageCache, PageSource, decompress
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_BLOCK_ENTRIES = 1024
-MAX_BLOCK_BYTES = 256 * 2**10  # Before compression. A block ends with the entry that reaches it.
+MAX_BLOCK_BYTES = 256 * 2**10  # Before compression. Only a block of one entry can exceed it.
+MAX_BLOCK_PRIORITIES = 64  # A block is decompressed once for each of its priorities.
 DECODED_ENTRY_BYTES = 100  # The memory of an entry in a decoded block, besides its encoding.
 
 # (first, last, whether both are offsets from the block's first id instead of ids)
@@ -43,6 +44,7 @@ class PackedBlock(Struct, array_like=True, frozen=True, gc=False):
     byte_count: int  # Of its specs before compression.
     specs: bytes  # A page with a `_SpecPage`.
     lanes: bytes  # A page with a list of `StoredLane`.
+    priorities: tuple[int, ...] = ()
 
 
 class _SpecPage(Struct, array_like=True):
@@ -63,6 +65,26 @@ class SavedBlock(NamedTuple):
 class Block:
     ids: range
     packed: PackedBlock
+
+
+@dataclass(slots=True)
+class BlockSize:
+    entry_count: int = 0
+    byte_count: int = 0
+    priorities: set[int] = field(default_factory=set)
+
+    @property
+    def is_exceeded(self) -> bool:
+        return (
+            self.entry_count > MAX_BLOCK_ENTRIES
+            or self.byte_count > MAX_BLOCK_BYTES
+            or len(self.priorities) > MAX_BLOCK_PRIORITIES
+        )
+
+    def add_entries(self, entry_count: int, byte_count: int, priorities: tuple[int, ...]) -> None:
+        self.entry_count += entry_count
+        self.byte_count += byte_count
+        self.priorities.update(priorities)
 
 
 BLOCK_DECODER = msgspec.msgpack.Decoder(PackedBlock)
@@ -96,8 +118,8 @@ def pack_block(entries: Sequence[NewEntry]) -> PackedBlock:
         StoredLane(shape, dependencies, [value for run in sorted(runs) for value in run])
         for (shape, dependencies), runs in runs_by_lane.items()
     ]
-    byte_count = sum(map(len, page.specs))
-    return PackedBlock(offset, len(entries), byte_count, pack_page(page), pack_page(lanes))
+    byte_count, priorities = sum(map(len, page.specs)), tuple({entry.spec.priority for entry in entries})
+    return PackedBlock(offset, len(entries), byte_count, pack_page(page), pack_page(lanes), priorities)
 
 
 def resolve_dependencies(dependencies: tuple[StoredDependency, ...], first_id: int) -> tuple[IdRange, ...]:
@@ -109,6 +131,21 @@ def resolve_dependencies(dependencies: tuple[StoredDependency, ...], first_id: i
 
 def unpack_lanes(packed: PackedBlock) -> list[StoredLane]:
     return _LANE_DECODER.decode(decompress_page(packed.lanes))
+
+
+def group_blocks(blocks: Sequence[Block]) -> Iterator[list[Block]]:
+    """Yield the runs of consecutive `blocks` that fit one block."""
+    group: list[Block] = []
+    size = BlockSize()
+    for block in blocks:
+        packed = block.packed
+        size.add_entries(packed.entry_count, packed.byte_count, packed.priorities)
+        if group and size.is_exceeded:
+            yield group
+            group, size = [], BlockSize(packed.entry_count, packed.byte_count, set(packed.priorities))
+        group.append(block)
+    if group:
+        yield group
 
 
 def merge_blocks(blocks: Sequence[Block]) -> Block:

@@ -340,8 +340,8 @@ class TaskQueue:
 
     def cancel_pending(self, id_ranges: list[IdRange]) -> None:
         """The second half of a `Cancelled` record."""
-        blocks = self.blocks.list_resident(range(id_ranges[0][0], id_ranges[-1][1] + 1))
-        counts = self.ready.count_ready_tasks(blocks)
+        blocks = (b for first, last in id_ranges for b in self.blocks.list_resident(range(first, last + 1)))
+        counts = self.ready.count_ready_tasks(list(dict.fromkeys(blocks)))
         self._finish_pending(id_ranges, states.CANCELLED)
         self.ready.recount_ready_tasks(counts)
 

@@ -13,10 +13,9 @@ from msgspec import Raw, Struct
 from nodelease.pilot import states
 from nodelease.pilot.blocks import (
     BLOCK_DECODER,
-    MAX_BLOCK_BYTES,
-    MAX_BLOCK_ENTRIES,
     Block,
     SavedBlock,
+    group_blocks,
     merge_blocks,
 )
 from nodelease.pilot.durations import DurationModel, DurationState
@@ -115,7 +114,7 @@ class SnapshotWriter:
     async def build_snapshot(self, segment: SegmentBuilder) -> Snapshot:
         """Add the new pages to `segment`."""
         queue, blocks = self._queue, list(self._queue.blocks.saved)
-        for parts in _group_blocks(self._new_blocks):
+        for parts in group_blocks(self._new_blocks):
             block = parts[0]
             if len(parts) > 1:
                 self._merges.append(_Merge(parts, block := merge_blocks(parts)))
@@ -227,18 +226,3 @@ def _adopt_pages(queue: TaskQueue, snapshot: Snapshot) -> None:
     queue.results.buckets, queue.results.buckets_with_files = snapshot.buckets, snapshot.buckets_with_files
     for paged_list, saved in zip(queue.paged_lists, snapshot.lists, strict=True):
         paged_list.adopt_pages(saved.pages, saved.item_count)
-
-
-def _group_blocks(blocks: list[Block]) -> Iterator[list[Block]]:
-    """Yield runs of `blocks` that fit one block."""
-    group: list[Block] = []
-    entry_count = byte_count = 0
-    for block in blocks:
-        entry_count += block.packed.entry_count
-        byte_count += block.packed.byte_count
-        if group and (entry_count > MAX_BLOCK_ENTRIES or byte_count > MAX_BLOCK_BYTES):
-            yield group
-            group, entry_count, byte_count = [], block.packed.entry_count, block.packed.byte_count
-        group.append(block)
-    if group:
-        yield group

@@ -10,8 +10,7 @@ import msgspec
 from msgspec import Raw
 
 from nodelease.pilot.blocks import (
-    MAX_BLOCK_BYTES,
-    MAX_BLOCK_ENTRIES,
+    BlockSize,
     NewEntry,
     PackedBlock,
     encode_spec,
@@ -117,20 +116,20 @@ def _split_entries(submission: Submission, validated: ValidatedSubmission) -> It
     """Validate the entries, record their shapes, and yield them block by block."""
     shared_length = validate_context("", submission.working_directory, submission.environment)
     entries: list[NewEntry] = []
-    byte_count = 0
+    size = BlockSize()
     for index, item in enumerate(submission.tasks):
         spec = _decode_spec(index, item)
         _validate_spec(f"tasks[{index}].", spec, shared_length)
         if (shape := compute_shape(spec)) not in validated.shapes:
             validated.shapes[shape] = index
             require_few_shapes(len(validated.shapes))
-        entries.append(NewEntry(spec, encode_spec(spec), validated.context))
-        byte_count += len(entries[-1].encoded_spec)
-        if len(entries) == MAX_BLOCK_ENTRIES or byte_count >= MAX_BLOCK_BYTES:
+        encoded_spec = encode_spec(spec)
+        size.add_entries(1, len(encoded_spec), (spec.priority,))
+        if size.is_exceeded and entries:
             yield entries
-            entries, byte_count = [], 0
-    if entries:
-        yield entries
+            entries, size = [], BlockSize(1, len(encoded_spec), {spec.priority})
+        entries.append(NewEntry(spec, encoded_spec, validated.context))
+    yield entries
 
 
 def _decode_spec(index: int, item: TaskSpec | Raw) -> TaskSpec:
