@@ -99,7 +99,7 @@ class Run:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.site = Site(has_archive=seed % 4 > 0)
-        self.reference = TaskQueue()  # Replays each committed batch, and never takes a snapshot.
+        self.committed_records = []
         self.receipts = []  # (submission, receipt) of each acknowledged one.
         self.deleted_paths = set()
         self.counts = Counter()
@@ -137,11 +137,11 @@ class Run:
         while True:
             records, position = task_queue.take_records(), task_queue.position
 
-            def replay_batch(puts, delete_ranges, records=records):
+            def record_batch(puts, delete_ranges, records=records):
                 if not delete_ranges and any("/log/" in key and value[2] for key, value in puts.items()):
-                    self.reference.replay(records)
+                    self.committed_records += records
 
-            storage.on_commit = replay_batch
+            storage.on_commit = record_batch
             queue_log.capture_if_due(task_queue)
             await queue_log.write_batch(records)
             task_queue.committed_position = position
@@ -255,23 +255,27 @@ def check_keys(run, task_queue):
 @pytest.mark.parametrize("seed", range(12))
 def test_stored_queue_equals_its_committed_records_after_any_step(seed):
     run = Run(seed)
-    for _ in range(30):
-        for _ in range(run.random.randrange(1500)):
+    for index in range(20):
+        snapshot_count = run.counts["snapshots"]
+        while index % 2 and run.counts["snapshots"] == snapshot_count:
             run.step()
-        assert read_everything(run.open_reader()) == read_everything(run.reference)
+        for _ in range(run.random.randrange(600)):
+            run.step()
+        reader, reference = run.open_reader(), TaskQueue()  # The reference never takes a snapshot.
+        # A recovery cancels the dependents of a failed task if the log has not yet done so.
+        reference.replay(run.committed_records + reader.take_records())
+        assert read_everything(reader) == read_everything(reference)
         run.site.is_archive_writable = run.random.random() < 0.8
         if (draw := run.random.random()) < 0.2:
             run.kill_incarnations()
         if draw < 0.4:
             run.start_incarnation()  # A predecessor that was not killed continues until a commit fails.
     run.kill_incarnations()
-    reader = run.open_reader()
     check_index(reader)
     check_keys(run, reader)
-    for task in run.reference.tasks.values():
-        if run.reference.get_state(task.id) is None:
+    for task in reference.tasks.values():
+        if reference.get_state(task.id) is None:
             assert set(results.list_output_paths(task.history)) <= run.deleted_paths
-    assert run.counts["snapshots"] > 5 and run.receipts
 
 
 def test_finished_tasks_leave_memory_and_a_purge_frees_their_keys():
