@@ -39,3 +39,20 @@ One queue in arrival order put every call behind a flood's 2,048. A token bucket
 both cheap and expensive calls. Instead each user has a lock in front of the shared one, which gives round-robin with no
 parameter. A body that had not arrived yet made the call suspend, and so escape the charge for its CPU time; it is now
 received first.
+
+## Measured
+
+`benchmarks/limits.py`, release 0.1.0 and 7271fdd alternately, three runs each on a quiet 32-core machine.
+
+| Case | 0.1.0 | After |
+| --- | --- | --- |
+| Slowest call beside another user's flood | 4.83 to 4.88 s | 75 to 91 ms |
+| Calls completed in 6 s beside it | 2 to 30 | 584 to 590 |
+| 80 MiB to the scheduler | 0.46 to 0.72 s, 212 to 238 MiB | 59 to 73 ms, 0 MiB |
+| 8 MiB of empty lists (the second decoding) | 356 to 393 ms, 198 to 243 MiB | 42 to 56 ms, 12 MiB |
+| 100 million numbers to a pilot | 2.2 to 3.5 s, 950 MiB | 0.83 to 0.88 s, 381 MiB |
+| 10 million entries | 15 to 22 s, 3.3 GiB | 1.8 to 2.0 s, 745 MiB |
+
+The last row's gain comes from the pilot's decoding of entries block by block, not from these limits. That change is
+also why the commas are counted: 0.1.0 failed at the first number, but a list of undecoded entries accepts any value.
+A command of 4 MiB is refused about 8 ms later than before, with 10 MiB more; the cause was not examined.
