@@ -36,6 +36,7 @@ class ContainmentSettings:
     daemon_tag: int
     spool: Spool
     output_directory: str
+    shares_session: bool = False
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -63,6 +64,10 @@ def _run_and_exit(function: Callable[[], None]) -> NoReturn:
 
 def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: socket.socket) -> None:
     _detach_from_agent(agent_socket.fileno())
+    if settings.shares_session:
+        os.setpgid(0, 0)
+    else:
+        os.setsid()
     try:
         set_daemon_tag(settings.daemon_tag)
         timer = linux.KillTimer()
@@ -115,7 +120,6 @@ def _detach_from_agent(kept_descriptor: int) -> None:
     signal.set_wakeup_fd(-1)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, signal.SIG_IGN)
-    os.setsid()
     os.chdir("/")
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-keep")
     null_descriptor = os.open(os.devnull, os.O_RDWR)

@@ -41,6 +41,10 @@ class AgentOptions:
     advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
     is_in_batch_job: bool = False  # A batch system may signal the tasks; see witness.py.
     holder: HolderOptions | None = None
+    # Keeps commands in the agent's session, so that autogroup scheduling gives many nodes on one machine one
+    # CPU share and the store is not starved. Off by default, because commands then compete with the agent
+    # and reach its terminal. The local cluster turns it on; see journal/handoff-latency.md.
+    shares_session: bool = False
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -95,7 +99,9 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
             departure = Departure(holder)
         output_directory = os.path.abspath(config.output_directory)
-        settings = ContainmentSettings(daemon_tag, Spool(options.run_directory), output_directory)
+        settings = ContainmentSettings(
+            daemon_tag, Spool(options.run_directory), output_directory, options.shares_session
+        )
         service = AgentService(
             options.name,
             description,

@@ -88,6 +88,7 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
                 address=daemon.address,
                 run_directory=data_directory,
                 slots=manifest.topology.slots,
+                shares_session=True,
             )
             run_agent(config, options)
 
