@@ -195,6 +195,18 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
 }
 
 
+@pytest.mark.parametrize(
+    ("script", "expected_state"), [([GRANT, REVOKE], "draining"), ([TIMER, RANK_GRANT], "owned")]
+)
+def test_slow_transition_is_reported_before_the_substitution_timeout(script, expected_state):
+    driver = Driver(script)
+    assert not driver.select_effects(SendReport)
+    driver.apply_event(driver.fence.get_timer())
+    driver.apply_event(TIMER)
+    assert driver.now_s < Timeouts().substitution_timeout_s / 2
+    assert [effect.report.state for effect in driver.select_effects(SendReport)] == [expected_state]
+
+
 @pytest.mark.parametrize(("script", "expected_fields"), REPORT_CASES.values(), ids=REPORT_CASES)
 def test_event_causes_one_report(script, expected_fields):
     (effect,) = Driver(script).select_effects(SendReport)

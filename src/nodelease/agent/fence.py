@@ -53,6 +53,7 @@ from nodelease.protocol.node import (
 )
 
 CLEAN_TIMEOUT_S = 10.0  # A revoked node whose processes outlive SIGKILL this long is faulty.
+REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
 
@@ -135,6 +136,7 @@ class Fence:
             if (ownership := self._get_current_ownership(message.epoch)) and ownership.is_active:
                 ownership.lease_until_s = max(ownership.lease_until_s, message.lease_until_s)
             return self._finish_step(now_s)
+        previous_epoch = self.epoch
         if isinstance(message, Grant):
             self._apply_grant(message, now_s)
         elif isinstance(message, Revoke):
@@ -142,7 +144,13 @@ class Fence:
         self._apply_deadlines(now_s)
         for key in [key for key in self._early_attaches if key[1] <= self.epoch]:
             self._attach(key[0], self._early_attaches.pop(key), now_s)
-        self._request_report()
+        ownership = self._get_occupant()
+        if self.epoch > previous_epoch and ownership is not None and ownership.is_in_transition:
+            # The report of the proof or of the start usually follows at once, and then it is the answer.
+            delay_s = REPORT_DELAY_FRACTION * self._timeouts.substitution_timeout_s
+            self._report_at_s = min(self._report_at_s, now_s + delay_s)
+        else:
+            self._request_report()
         return self._finish_step(now_s)
 
     def handle_pilot_message(self, peer: Hashable, message: PilotCommand, now_s: float) -> list[Effect]:

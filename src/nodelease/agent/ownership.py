@@ -61,6 +61,13 @@ class Ownership:
         return self.is_revoked and self.is_empty
 
     @property
+    def is_in_transition(self) -> bool:
+        """Whether its processes are being killed for a Revoke, or its command is being started."""
+        if self.is_revoked:
+            return self.close_kind is not None
+        return self.grant.rank_command is not None and not self.is_started
+
+    @property
     def end_at_s(self) -> float:
         """When the agent closes the containment for the walltime or the return time."""
         return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S

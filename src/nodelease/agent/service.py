@@ -203,7 +203,7 @@ class AgentService:
                     self._containment.set_kill_timer(effect.kill_at_s)
                 case _:
                     self._containment.send(effect)
-        if (timer_at_s := self._fence.get_timer()) < self._timer_at_s:
+        if (timer_at_s := self._fence.get_timer()) != self._timer_at_s:
             if self._timer is not None:
                 self._timer.cancel()
             self._timer_at_s = timer_at_s
