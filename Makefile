@@ -64,7 +64,7 @@ benchmark: install
 	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl $(ARGS)
 	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
-	$(BIN)/python benchmarks/waste.py --nodes $(NODES) equal log-normal > $(RESULTS)/waste.txt
+	$(BIN)/python benchmarks/waste.py equal $(CLUSTER_OPTIONS) > $(RESULTS)/waste.txt
 	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) > $(RESULTS)/slurm.json
 	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl --slurm $(RESULTS)/slurm.json
 	@cat $(RESULTS)/waste.txt
