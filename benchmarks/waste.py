@@ -36,15 +36,18 @@ class Scenario:
     pause: float = 0.0  # From full regrowth to the next request.
     grace: float = 0.0
     start_after: float = 0.0
+    tasks_per_slot: int = 2  # Running and queued.
 
 
 LOG_NORMAL = Scenario("<= 0.4 at 7 slots", sigma=1.0, warm_up=6.0, request_count=3, pause=2.0)
+START_AFTER = replace(LOG_NORMAL, target="none", request_count=1, start_after=5.0)
 SCENARIOS = {
     "equal": Scenario("within 10% of the best choice"),
     "back-to-back": Scenario("none", request_count=25),
     "log-normal": LOG_NORMAL,
     "grace": replace(LOG_NORMAL, request_count=2, grace=1.0),
-    "start-after": replace(LOG_NORMAL, target="none", request_count=1, start_after=5.0),
+    "start-after": START_AFTER,
+    "start-after-backlog": replace(START_AFTER, tasks_per_slot=5),
 }
 
 
@@ -59,6 +62,7 @@ def measure_scenario(options: argparse.Namespace) -> bool:
     terms["deadline_s"] = sum(terms.values()) + DEADLINE_S
     estimates = []
     with start_busy_cluster(options, task_duration_s, scenario.sigma) as (_, workload):
+        workload.tasks_per_slot = scenario.tasks_per_slot
         for index in range(scenario.request_count):
             time.sleep((scenario.pause if index else scenario.warm_up) * task_duration_s)
             estimates.append(workload.client.estimate_urgent(nodes=node_count, walltime_s=60, **terms))

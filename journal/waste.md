@@ -32,6 +32,9 @@ after a few requests those nodes looked dearer than nodes with old tasks, and th
 The quadratic penalty also starved tasks more than the linear one: it moved on before any task could finish. Plain
 lost work pays once for the first kill's sunk cost: 0.28* against 0.20* over 25 requests.
 
+With real processes (30 of 100 nodes, 25 requests, alternately on a loaded machine) the old version lost 0.37, 0.39 and
+0.49, and the new one 0.07, 0.13 and 0.10. The best choice was 0.05 to 0.10; the rest is the handoff's own duration.
+
 ## Placement
 
 | Policy | 8 nodes | 30 nodes | 60 nodes | Makespan of 20 tasks a slot* |
@@ -45,7 +48,8 @@ lost work pays once for the first kill's sunk cost: 0.28* against 0.20* over 25 
 A fixed set has to know the size of the request. Quantiles do not, and a hash of the node's name needs no state and
 survives regrowth. No slot ever waits, so a full queue loses no throughput; a finite queue ends later because long
 tasks start later. The lookahead of a quarter of the running tasks keeps that under 1%. Estimates with a log-normal
-error of sigma 0.3 give the same 0.31. Without estimates there is nothing to sort by.
+error of sigma 0.3 give the same 0.31. Without estimates there is nothing to sort by. Three real clusters of each
+version, side by side, lost 0.53 to 0.55 before and 0.31 to 0.33 after.
 
 It misled us once. The workload cuts each slot's first task to spread the phases, and gave it its true estimate.
 Equal tasks then landed on nodes in phase order, and the "best choice" fell from 0.75 to 0.59.
@@ -82,6 +86,7 @@ What did not work, or only in part:
 - Equal tasks gain nothing from any grace or notice. The idle time replaces the killed time.
 - With a backlog of at most one task a slot the short tasks run out: 0.19 in place of 0.06. The real benchmark has such a
   backlog and lost 0.25, of which 0.07 is the 2 s notice against its 25 s tasks. Its dry run said half of that.
+  With four queued tasks a slot and 50 s tasks it lost 0.12 and killed nothing.
 - With inexact estimates, tasks that overrun are killed late and dearly: 0.26. A margin of 1.5 on each estimate gave
   0.20* against 0.24*, but 0.15* against 0.06* with exact ones, so it was dropped. A margin learned from each
   queue's errors is the next thing to try.

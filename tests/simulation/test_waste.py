@@ -34,7 +34,7 @@ def test_requests_that_outpace_the_tasks_starve_none():
 
 
 def test_estimates_keep_long_tasks_off_the_nodes_that_go():
-    waste = simulate_waste(LOG_NORMAL)
+    waste = simulate_waste(LOG_NORMAL, node_count=60, request_node_count=18, request_count=4)
     assert waste.wasted_slot_s <= 0.4 * waste.random_slot_s
 
 

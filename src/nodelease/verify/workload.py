@@ -64,6 +64,7 @@ class Workload:
         self.evidence = Evidence(evidence_directory, node_names or [node.name for node in nodes])
         self.history = History()
         self.pilots: list[str] = []
+        self.tasks_per_slot = 2
         self._config_path = config_path
         self._task_duration_s = task_duration_s
         self._duration_sigma = duration_sigma
@@ -213,7 +214,7 @@ class Workload:
                 feeder.result()
 
     def _feed_pilot(self, pilot: str, slot_count: int) -> None:
-        """Keep between 1.5 and 2 unfinished tasks for each slot."""
+        """Keep `tasks_per_slot` unfinished tasks for each slot, or half a task less."""
         owner = format_owner("pilot", pilot)
         accepted_ids = self.history.accepted_task_ids[owner]
         generator = random.Random()
@@ -221,8 +222,9 @@ class Workload:
             while not self._is_feeding_stopped.is_set():
                 self.evidence.read_new_records()
                 unfinished_count = len(accepted_ids) - len(self.evidence.completed_task_ids.get(owner, ()))
-                if unfinished_count <= 1.5 * slot_count:
-                    indexes = range(len(accepted_ids), len(accepted_ids) + 2 * slot_count - unfinished_count)
+                missing_count = self.tasks_per_slot * slot_count - unfinished_count
+                if missing_count >= slot_count / 2:
+                    indexes = range(len(accepted_ids), len(accepted_ids) + missing_count)
                     tasks = [self._create_task(owner, generator, index < slot_count) for index in indexes]
                     receipt = client.submit_tasks(pilot, tasks, key=f"from-{indexes.start}")
                     task_ids = [id for first, last in receipt.id_ranges for id in range(first, last + 1)]
