@@ -26,12 +26,3 @@ workers, alternating. The machine was overloaded (load average 50 to 120), so on
 
 Small batches are slower than Dask's, probably because of the commits for the submission, the admission and
 the outcome. Nothing is profiled or tuned yet.
-
-**Result directories.** Renaming on the node at exit code 0 publishes attempts whose outcome is then lost with
-the node. Renaming in the pilot needs a privileged process to write in users' directories. So the client
-renames, and dependent tasks cannot rely on the published path.
-
-**An unexplained failure.** In 1 of 13 runs of the Snakemake reclaim test, Snakemake exited with an error, and
-its log was lost. Three further workflows under constant reclaims (178 jobs killed at random moments) had no
-failed job. Snakemake writes its metadata files in place, so a kill or a concurrent reader could meet a partial
-one, but that is a guess. The test now prints the logs of Snakemake and of each failed job.

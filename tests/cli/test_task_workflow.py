@@ -48,7 +48,8 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
         "-c",
         "echo =$(wc -l < sum); head -c 9000 /dev/zero | tr -c x x",
     )
-    run_command("task", "wait", "--pilot", "p", exit_code=1)
+    assert run_command("task", "wait", "--pilot", "p", "12", "10-11") == "3 succeeded\n"
+    assert run_command("task", "wait", "--pilot", "p", "6-7", exit_code=1) == "1 succeeded, 1 failed\n"
     export = ("task", "export", "--pilot", "p", "--stdout")
     rows = csv.DictReader(run_command(*export, "--format", "csv").splitlines(keepends=True))
     outputs = {row["id"]: row["stdout"] for row in rows}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from nodelease import Allocation, Client, ConflictError, Work
+from nodelease import Allocation, Client, ConflictError, InvalidInputError, Work
 from nodelease.verify.waiting import start_thread, wait_until
 
 TIMEOUT_S = 120
@@ -96,6 +96,8 @@ def test_worker_command_survives_a_failover_and_ends_with_the_pilot(cluster):
     with Client() as client:
         wait_for_running_ids(client, 2)
         wait_until(lambda: client.read_task_logs("p", 1) == b"hello 2\n", TIMEOUT_S, "the worker's output")
+        with pytest.raises(InvalidInputError, match=r"^slots=3 fits no node"):
+            Allocation("p", ["true"], slots=3)
         with pytest.raises(ConflictError, match="already runs the workers"):
             Allocation("p", ["true"])
         os.kill(next(p.pid for p in cluster.list_processes() if p.role == "pilot"), signal.SIGKILL)

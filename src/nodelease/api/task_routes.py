@@ -54,6 +54,7 @@ class TaskRoutes:
             submit,
             self._create_route("GET", "", self._list_tasks),
             self._create_route("GET", "/summary", self._summarize_tasks),
+            self._create_route("POST", "/summary", self._summarize_selection),
             self._create_route("GET", "/results", self._list_results),
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
@@ -105,6 +106,11 @@ class TaskRoutes:
     async def _summarize_tasks(self, _: web.Request, wait: Wait = 0.0) -> TaskSummary:
         return await self._service.wait_for_tasks(wait)
 
+    async def _summarize_selection(
+        self, _: web.Request, body: TaskSelection, wait: Wait = 0.0
+    ) -> TaskSummary:
+        return await self._service.wait_for_selection(body, wait)
+
     async def _list_results(
         self, _: web.Request, cursor: Index | None = None, wait: Wait = 0.0
     ) -> ResultPage:
@@ -123,7 +129,7 @@ class TaskRoutes:
         return await self._service.delete_stdout_files(body.task_ids)
 
     async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
-        return await self._service.workers.start_pool(body)
+        return await self._service.start_workers(body)
 
     async def _get_workers(
         self, _: web.Request, id: PoolId, incarnation: Index = 0, counter: Index = 0, wait: Wait = 0.0

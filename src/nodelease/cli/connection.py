@@ -60,6 +60,7 @@ TimeoutOption = Annotated[
     str | None, create_duration_option("Stop waiting after this time, with exit code 4.")
 ]
 PilotOption = Annotated[str, typer.Option(metavar="NAME", help="The pilot that holds the tasks.")]
+TaskIdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of the task.")]
 PriorityOption = Annotated[int, typer.Option(metavar="N", help="Higher starts first.")]
 EnvironmentOption = Annotated[
     list[str] | None,

@@ -3,8 +3,6 @@
 import itertools
 import re
 import shlex
-import time
-from collections.abc import Iterator
 from typing import Annotated, Any
 
 import typer
@@ -13,9 +11,9 @@ from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, 
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
-    FollowOption,
     PilotOption,
     PriorityOption,
+    TaskIdArgument,
     TimeoutOption,
     create_command_argument,
     create_duration_option,
@@ -23,20 +21,18 @@ from nodelease.cli.connection import (
     parse_duration_option,
 )
 from nodelease.cli.display import (
-    FOLLOW_INTERVAL_S,
     format_counts,
     format_duration,
-    print_chunks,
-    read_chunks,
     show_progress,
 )
 from nodelease.cli.task_export import export_tasks
+from nodelease.cli.task_logs import print_logs
 from nodelease.client.client import Client
 from nodelease.client.result_directories import get_submitted_command
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import read_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
-from nodelease.client.tasks import PAGE_SIZE, OutputStream, count_unfinished_tasks
+from nodelease.client.tasks import PAGE_SIZE, count_unfinished_tasks
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSpec, TaskState, TaskSummary
 
@@ -44,7 +40,6 @@ MAX_DEPENDENCY_IDS = 100_000
 
 app = typer.Typer()
 
-IdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id of the task.")]
 IdRangesArgument = Annotated[
     list[str] | None, typer.Argument(metavar="ID...", help="Such as 7 or 1-100,205.")
 ]
@@ -170,14 +165,20 @@ def list_tasks(
 
 
 @app.command("wait")
-def wait_for_tasks(pilot: PilotOption, timeout: TimeoutOption = None, config: ConfigOption = None) -> None:
-    """Wait for all of a pilot's tasks. The exit code is 0 only if every task succeeded."""
+def wait_for_tasks(
+    pilot: PilotOption,
+    task_ids: IdRangesArgument = None,
+    timeout: TimeoutOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Wait for these tasks, or for all of a pilot's. The exit code is 0 only if each succeeded."""
+    id_ranges = _parse_selection(task_ids, is_all=not task_ids)
     with open_client(config) as client:
-        _wait_and_report(client, pilot, parse_duration_option("--timeout", timeout))
+        _wait_and_report(client, pilot, parse_duration_option("--timeout", timeout), id_ranges=id_ranges)
 
 
 @app.command("show")
-def show_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
+def show_task(task_id: TaskIdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
     """Show a task, its attempts, and why it is in its state."""
     with open_client(config) as client:
         task = client.get_task(pilot, task_id)
@@ -185,7 +186,7 @@ def show_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = No
 
 
 @app.command("explain")
-def explain_task(task_id: IdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
+def explain_task(task_id: TaskIdArgument, pilot: PilotOption, config: ConfigOption = None) -> None:
     """Say why a task is waiting, or how it ended."""
     with open_client(config) as client:
         task = client.get_task(pilot, task_id)
@@ -215,25 +216,7 @@ def resubmit_tasks(pilot: PilotOption, config: ConfigOption = None) -> None:
     print_result(receipt, _describe_receipt(receipt) if receipt.task_count else "no task to resubmit")
 
 
-@app.command("logs")
-def print_logs(
-    task_id: IdArgument,
-    pilot: PilotOption,
-    stderr: Annotated[bool, typer.Option("--stderr", help="Print standard error instead.")] = False,
-    attempt: Annotated[int | None, typer.Option(min=1, metavar="N", help="Default: the latest.")] = None,
-    follow: FollowOption = False,
-    config: ConfigOption = None,
-) -> None:
-    """Print a task's standard output."""
-    stream: OutputStream = "stderr" if stderr else "stdout"
-    with open_client(config) as client:
-        if follow and attempt is None:
-            print_chunks(_follow_task(client, pilot, task_id, stream))
-        else:
-            attempt = attempt or _get_latest_attempt(client.get_task(pilot, task_id))
-            print_chunks(
-                _read_attempt(client, pilot, task_id, stream, attempt, follow) if attempt else iter(())
-            )
+app.command("logs")(print_logs)
 
 
 @app.command("cancel")
@@ -323,7 +306,11 @@ def _describe_summary(pilot: str, summary: TaskSummary) -> str:
 
 
 def _wait_and_report(
-    client: Client, pilot: str, timeout_s: float | None, result_directory: str | None = None
+    client: Client,
+    pilot: str,
+    timeout_s: float | None,
+    result_directory: str | None = None,
+    id_ranges: list[tuple[int, int]] | None = None,
 ) -> None:
     with show_progress() as update:
 
@@ -331,44 +318,12 @@ def _wait_and_report(
             total = sum(summary.counts.values())
             update(format_counts(summary.counts), total - count_unfinished_tasks(summary), total)
 
-        summary = client.wait_for_tasks(pilot, timeout_s=timeout_s, on_progress=report_progress)
+        summary = client.wait_for_tasks(pilot, id_ranges, timeout_s=timeout_s, on_progress=report_progress)
     if result_directory is not None:
         client.publish_results(pilot, result_directory)
     print_result(summary, _describe_summary(pilot, summary))
     if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
         raise typer.Exit(1)
-
-
-def _get_latest_attempt(task: TaskDetail) -> int:
-    """Return 0 before the first attempt. A pilot's failover can skip numbers, so this is not the count."""
-    return max((attempt.attempt for attempt in task.attempts), default=0)
-
-
-def _read_attempt(
-    client: Client, pilot: str, task_id: int, stream: OutputStream, attempt: int, follow: bool
-) -> Iterator[bytes]:
-    def is_finished() -> bool:
-        task = client.get_task(pilot, task_id)
-        return task.state != "running" or _get_latest_attempt(task) != attempt
-
-    return read_chunks(
-        lambda offset: client.read_task_logs(pilot, task_id, stream=stream, attempt=attempt, offset=offset),
-        is_finished if follow else lambda: True,
-    )
-
-
-def _follow_task(client: Client, pilot: str, task_id: int, stream: OutputStream) -> Iterator[bytes]:
-    """Yield the output of the latest attempt and of each later one, until the task has a result."""
-    printed_attempt = 0
-    while True:
-        task = client.get_task(pilot, task_id)
-        if _get_latest_attempt(task) > printed_attempt:
-            printed_attempt = _get_latest_attempt(task)
-            yield from _read_attempt(client, pilot, task_id, stream, printed_attempt, follow=True)
-        elif task.state in ("queued", "running"):
-            time.sleep(FOLLOW_INTERVAL_S)
-        else:
-            return
 
 
 def _print_details(task: TaskDetail) -> None:

@@ -144,11 +144,16 @@ class TaskMethods(PilotMethods):
     async def wait_for_tasks(
         self,
         pilot: str,
+        task_ids: Iterable[int | tuple[int, int]] | None = None,
         *,
         timeout_s: DurationLike | None = None,
         on_progress: Callable[[TaskSummary], object] | None = None,
     ) -> TaskSummary:
-        """Wait until no task is queued or running, or until the pilot has ended and left some queued."""
+        """Wait until no task is queued or running, or until the pilot has ended and left some queued.
+
+        With `task_ids`, as for `cancel_tasks`, only those tasks are awaited and counted.
+        """
+        method, body = ("GET", None) if task_ids is None else ("POST", _select_tasks(task_ids))
 
         async def is_done(summary: TaskSummary) -> bool:
             if count_unfinished_tasks(summary) == 0:
@@ -158,7 +163,7 @@ class TaskMethods(PilotMethods):
         return await wait_until(
             self._session,
             lambda wait_s, deadline_s: self._session.request(
-                "GET", "/summary", TaskSummary, pilot=pilot, wait_s=wait_s, deadline_s=deadline_s
+                method, "/summary", TaskSummary, body, pilot=pilot, wait_s=wait_s, deadline_s=deadline_s
             ),
             is_done,
             lambda summary: f"{count_unfinished_tasks(summary)} tasks of pilot {pilot} are unfinished",

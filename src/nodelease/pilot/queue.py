@@ -34,7 +34,7 @@ from nodelease.protocol.tasks import TaskState
 MAX_LOST_ATTEMPTS = 20
 JOB_SLICE_US = 3_000
 
-_FINISHED_MASKS: dict[TaskState, bytes] = {
+FINISHED_MASKS: dict[TaskState, bytes] = {
     "succeeded": states.IS_SUCCEEDED,
     "failed": states.IS_FAILED,
     "cancelled": states.IS_CANCELLED,
@@ -357,7 +357,7 @@ class TaskQueue:
     def _purge_tasks(self, id_ranges: list[IdRange]) -> None:
         self.is_cleanup_requested = True
         for first, last in id_ranges:
-            for state, mask in _FINISHED_MASKS.items():
+            for state, mask in FINISHED_MASKS.items():
                 self.counts[state] -= self.states.count_ids(range(first, last + 1), mask)
             self.states.translate_range(range(first, last + 1), _PURGE_TABLE)
 

@@ -1,4 +1,4 @@
-"""The requests that take a `TaskSelection`: cancellation and purge."""
+"""The requests that take a `TaskSelection`: cancellation, purge and waiting."""
 
 from bisect import bisect_right
 from collections import defaultdict
@@ -6,14 +6,16 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from nodelease.pilot import states
 from nodelease.pilot.entries import IdRange
-from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.queue import FINISHED_MASKS, TaskQueue
 from nodelease.pilot.records import Cancelled, Purged
 from nodelease.pilot.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
-from nodelease.protocol.tasks import TaskSelection
+from nodelease.protocol.tasks import TaskSelection, TaskState
 
 CANCELLATION_BLOCK_COUNT = 8  # For one record.
 PURGE_ID_COUNT = 4 * states.CHUNK_SIZE  # For one record.
+
+_SUMMARY_MASKS: dict[TaskState, bytes] = {"queued": states.IS_UNFINISHED, **FINISHED_MASKS}
 
 
 def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:
@@ -68,6 +70,37 @@ async def list_output_files(queue: TaskQueue, id_ranges: list[IdRange]) -> list[
                     paths += list_output_paths((await queue.results.load_row(task_id))[0])
             await queue.source.yield_control()
     return paths
+
+
+def create_finish_check(queue: TaskQueue, selection: TaskSelection) -> Callable[[], bool]:
+    """Return a test of whether every task of `selection` has finished. It scans each id once in all."""
+    remaining = [range(first, last + 1) for first, last in reversed(_merge_ranges(queue, selection))]
+
+    def is_finished() -> bool:
+        while remaining:
+            if (task_id := queue.states.find_id(remaining[-1], states.IS_UNFINISHED)) is not None:
+                remaining[-1] = range(task_id, remaining[-1].stop)
+                return False
+            remaining.pop()
+        return True
+
+    return is_finished
+
+
+def count_states(queue: TaskQueue, selection: TaskSelection) -> dict[TaskState, int]:
+    id_ranges = _merge_ranges(queue, selection)
+    counts = {
+        state: sum(queue.states.count_ids(range(first, last + 1), mask) for first, last in id_ranges)
+        for state, mask in _SUMMARY_MASKS.items()
+    }
+    first_ids = [first for first, _ in id_ranges]
+    running_count = sum(
+        task.phase == "running"
+        and (index := bisect_right(first_ids, task.id)) > 0
+        and task.id <= id_ranges[index - 1][1]
+        for task in queue.unfinished_tasks.values()
+    )
+    return counts | {"queued": counts["queued"] - running_count, "running": running_count}
 
 
 def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:

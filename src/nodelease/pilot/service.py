@@ -25,9 +25,10 @@ from nodelease.pilot.worker_service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
+from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
 from nodelease.transport.leader_link import LeaderLink
@@ -154,6 +155,17 @@ class PilotService:
         counts = self._get_dispatcher().queue.counts
         await self._wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
         return await self.summarize_tasks()
+
+    async def wait_for_selection(self, selection: TaskSelection, timeout_s: float) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            await self._wait_until(selections.create_finish_check(dispatcher.queue, selection), timeout_s)
+            return TaskSummary(selections.count_states(dispatcher.queue, selection), dispatcher.is_active)
+
+    async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
+        shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}
+        if message := find_oversized_task(shapes, (await self._read_conditions(shapes)).node_sizes):
+            raise InvalidInputError(message.removeprefix("tasks[0]").lstrip(".: "))
+        return await self.workers.start_pool(spec)
 
     async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
         finished_ids = self._get_dispatcher().queue.finished_ids

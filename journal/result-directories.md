@@ -1,0 +1,25 @@
+# Who publishes a result directory
+
+**Problem.** The client renamed a task's directory to `DIR/ID`. So it did not appear until someone ran `task publish`,
+and the reduce step of a pipeline could not read the results of the tasks that it depends on.
+
+The rename must follow the commit of the success, and it must run as the task's user. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| The node renames at exit code 0 | If the node is lost before the outcome is recorded, an unrecorded attempt is published |
+| The node renames when the outcome is confirmed | After a reclaim the user has no process there, and a dead node never renames |
+| A follow-up task | It needs a node, so nothing is published after the pilot ends, and it doubles the tasks |
+| The pilot's process renames | It is root, and the paths come from the user. Root may also have no access to the file system |
+| **A child of the pilot that has become the user** | Chosen |
+
+The rename sits between the write of a batch and the moment at which the pilot treats it as committed. Answers to
+clients and launches of dependents already wait for that moment, so neither needed a change. The cost is that a hung
+file system stalls that pilot's queue. A timeout would let a dependent start without its input, which is a wrong result.
+
+A crash between the commit and the rename needs a record of what is left to do. A list of tasks would cost a second
+commit for each batch. The list of staging directories changes once for each submission, and a new incarnation finds the
+rest by listing them. A queue without result directories starts no process and writes nothing.
+
+A second queue that used the same `DIR` would have left the first one's `DIR/ID` in place as if it were its own. Such a
+task now fails before its command starts.

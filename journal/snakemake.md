@@ -1,0 +1,34 @@
+# Snakemake jobs
+
+**Problem.** Of all interfaces, Snakemake was the slowest by two orders of magnitude. Each job is a new
+`python -m snakemake`. These are the parts of one job that does nothing, on a shared machine, so only their proportions
+count:
+
+| Part | Time |
+| --- | --- |
+| Importing `snakemake.cli`, of which this plugin is 0.06 s | 0.75 s |
+| Parsing the Snakefile and running the job | 0.08 s of CPU |
+| Waiting at exit for the `threading.Timer` of Snakemake's rate limiter | 1 s |
+
+**Change.** A worker imports Snakemake once and forks for each job, so no state passes from one job to the next. The
+first guess was that the import is the whole cost, but with the fork alone a job still took 1.2 s, with 0.08 s of CPU.
+That led to the timer. Cancelling it after `main` returns gave 0.15 to 0.3 s. A job whose command does more than start
+Snakemake still runs under `sh`. The cost is an idle Python process in each slot.
+
+Reading the interface's source also showed that it empties its list of active jobs during each status check, so Ctrl-C
+at that moment cancelled nothing. The executor now keeps its own set.
+
+## One failure in 13 runs
+
+The reclaim test failed once while the adapter was written, and its log was lost. **The cause is not found.** What was
+ruled out:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| A kill leaves a half-written file in `.snakemake` | `strace` shows that a job changes only its outputs and their incomplete markers there. A job was started on each state that a kill can leave: an empty marker with and without an output, and an output without a marker | All succeed, with the right output |
+| A kill at some other moment | 11 workflows under constant reclaims with grace 0 and 0.3 s: 143 jobs, 283 killed attempts | No failure |
+| A timeout or failover on the overloaded machine | 13 workflows during 25 faults: the pilot killed or paused, and an agent or either leader paused, for 2 or 13 s | No failure |
+
+One explanation remains that needs no bug. Every job imported this plugin, and through it the SDK, from an editable
+install, and that working tree took several commits and rebases in the 11 minutes in which the test ran. A job that
+starts during a rebase fails on import. That is an inference from the commit times.
