@@ -29,8 +29,12 @@ class AttemptEnded(Message):
     outcome: Outcome
 
 
+class Emptied(Message):
+    """The init has no child left, and starts none. It waits for its keeper to kill it."""
+
+
 AgentToInit = ContainmentEffect | ReadAttemptOutput
-InitToAgent = RankStarted | AttemptEnded | OutputChunk
+InitToAgent = Emptied | RankStarted | AttemptEnded | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent)
 
