@@ -29,12 +29,8 @@ class AttemptEnded(Message):
     outcome: Outcome
 
 
-class Emptied(Message):
-    """The init has no child left, and starts none. It waits for its keeper to kill it."""
-
-
 AgentToInit = ContainmentEffect | ReadAttemptOutput
-InitToAgent = Emptied | RankStarted | AttemptEnded | OutputChunk
+InitToAgent = RankStarted | AttemptEnded | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent)
 

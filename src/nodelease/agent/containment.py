@@ -4,11 +4,12 @@ import asyncio
 import socket
 from collections.abc import Callable
 
-from nodelease.agent.channel import AGENT_DECODER, AgentToInit, Channel, Emptied, InitToAgent
+from nodelease.agent.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
 from nodelease.agent.effects import CloseContainment, StartProcess
 from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.keeper_handle import KeeperHandle
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.succession import wait_until_readable
 
 
 class Containment:
@@ -36,7 +37,6 @@ class Containment:
         self._kill_at_s: float | None = None
         self._is_closing = False
         self._is_killed = False
-        self._is_empty = asyncio.Event()
         self._is_keeper_released = asyncio.Event()  # It has died, or `take_keeper` has returned it.
         self.task = self._loop.create_task(self._run(settings))
 
@@ -118,12 +118,10 @@ class Containment:
         self._loop.add_reader(init_socket.fileno(), self.receive_messages)
         try:
             # The proof: the kernel lets an init exit only after every other process of its namespace.
-            self._loop.add_reader(init_pidfd, self._is_empty.set)
-            await self._is_empty.wait()
+            await wait_until_readable(init_pidfd)
             self.receive_messages()
         finally:
             self._channel = None
-            self._loop.remove_reader(init_pidfd)
             self._loop.remove_reader(init_socket.fileno())
             self._loop.remove_writer(init_socket.fileno())
 
@@ -140,8 +138,5 @@ class Containment:
             messages = self._channel.receive()
             if self._channel.is_at_end:
                 self._loop.remove_reader(self._channel.socket.fileno())
-            if messages and isinstance(messages[-1], Emptied):
-                messages.pop()
-                self._is_empty.set()
             if messages:
                 self._on_messages(messages)

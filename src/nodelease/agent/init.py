@@ -17,7 +17,6 @@ from nodelease.agent.channel import (
     AgentToInit,
     AttemptEnded,
     Channel,
-    Emptied,
     RankStarted,
     ReadAttemptOutput,
 )
@@ -144,12 +143,7 @@ class _Init:
             commands = []
             self._finish_attempts()
             if self._closed_at_s is not None and not self._running and not self._ending:
-                with contextlib.suppress(ChildProcessError):
-                    while True:
-                        os.wait()
-                self._channel.enqueue(Emptied())
-                while self._channel.flush():
-                    signal.pause()
+                self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
             answered_attempts, has_child_signal = [], False
             for descriptor, _ in self._flush_and_poll():

@@ -81,7 +81,6 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
                 if init_socket is not None:
                     init_socket.close()
                     # Only now, so that the pid stays valid for as long as the agent may need it.
-                    os.kill(init_pid, signal.SIGKILL)
                     os.waitpid(init_pid, 0)
                     linux.reset_child_pid_namespace()
                 _unshare_pid_namespace()
