@@ -16,7 +16,6 @@ MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the dea
 SELECTION_INTERVAL_S = 0.25  # Between searches for nodes while a request is short of them.
 # Substitutes fail as often as the nodes that they replace, and each round costs `substitution_timeout_s`.
 FAILURES_PER_SPARE_NODE = 3
-SPARE_NODE_FRACTION = 0.08  # Reclaimed beyond a request, so that silent nodes cost no timeout.
 MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
 REJOIN_WAIT_S = 60.0  # After its last report, an unreachable node can defer a refusal for this long.
 QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
@@ -273,8 +272,6 @@ def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
     """Add nodes to an urgent claim, and return False if the request is refused instead."""
     claim.next_selection_time_s = ledger.now_s + SELECTION_INTERVAL_S
     spare_count = min(shortage, len(claim.failed)) // FAILURES_PER_SPARE_NODE
-    if not claim.nodes:
-        spare_count = int(SPARE_NODE_FRACTION * shortage)
     selection = select_nodes(ledger, claim, shortage + spare_count)
     secured_count = claim.node_count - shortage + len(selection.nodes)
     is_time_left = ledger.now_s + 2 * SELECTION_INTERVAL_S < claim.cutoff_time_s - claim.stall_timeout_s
