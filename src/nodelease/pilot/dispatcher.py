@@ -10,7 +10,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from nodelease.config import Timeouts
-from nodelease.pilot.entries import TaskStatus, create_command
+from nodelease.pilot.entries import TaskStatus
+from nodelease.pilot.free_slots import FreeSlots, create_launch
 from nodelease.pilot.placement import Placement
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
@@ -26,7 +27,6 @@ from nodelease.protocol.attempts import (
     Authority,
     Cancel,
     ConfirmOutcomes,
-    Launch,
     LeaseExtended,
     Outcome,
     OwnershipEnded,
@@ -71,8 +71,7 @@ class Dispatcher:
         self.placement = Placement(queue, timeouts.return_margin_s)
         self._sessions: dict[str, dict[int, Session]] = {}  # The open ones, by node and epoch.
         self._connected_nodes: set[str] = set()
-        self._free_sessions: dict[Session, None] = {}  # Those with a free slot, in a stable order.
-        self._dirty_sessions: dict[Session, None] = {}  # Those that `dispatch` has to examine.
+        self._free_slots = FreeSlots(queue, self.window, self.placement)
         self._effects: list[Send | Connect] = []
         self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
         self._cancellations: deque[tuple[int, TaskStatus]] = deque()
@@ -179,7 +178,7 @@ class Dispatcher:
     def handle_commit(self, position: int) -> None:
         self.queue.committed_position = position
         if self.window.handle_commit():
-            self._dirty_sessions.update(self._free_sessions)
+            self._free_slots.mark_all_dirty()
 
     def handle_tick(self, now_s: float, lease_renewed_at_s: float, clock_offset_s: float) -> None:
         """`lease_renewed_at_s` is when the latest confirmed renewal of the pilot lease was sent."""
@@ -187,7 +186,7 @@ class Dispatcher:
         self._active_s += min(now_s - self._ticked_at_s, MAX_TICK_GAP_S)
         self._ticked_at_s = now_s
         self._lease_renewed_at_s, self._clock_offset_s = lease_renewed_at_s, clock_offset_s
-        self._dirty_sessions.update(self._free_sessions)
+        self._free_slots.mark_all_dirty()
         # Without the scheduler, this process may be the one that is cut off.
         is_isolated = now_s - lease_renewed_at_s > 3 * timeouts.pilot_renewal_interval_s
         for session in self._list_sessions():
@@ -217,7 +216,10 @@ class Dispatcher:
                 queue.append(Withdrawn(task_id, may_have_started=True, is_counted=self._has_lost_attempts))
             self.held_task_ids.clear()
         if self.is_active:
-            self._fill_sessions(now_s)
+            for session, task in self._free_slots.iterate_matches(now_s, self._clock_offset_s):
+                launch = create_launch(self._create_authority(session), task)
+                self._effects.append(Send(session.record.node, launch))
+                self._place_attempt(session, task, now_s)
             self.window.refill(self._slot_count)
 
     def _list_sessions(self) -> list[Session]:
@@ -252,7 +254,7 @@ class Dispatcher:
     def _mark_changed(self, session: Session) -> None:
         self.changed_nodes.add(session.record.node)
         if not session.is_closed:
-            self._free_sessions[session] = self._dirty_sessions[session] = None
+            self._free_slots.add_session(session)
 
     def _create_authority(self, session: Session) -> Authority:
         self._sequence += 1
@@ -400,42 +402,8 @@ class Dispatcher:
         session.unanswered_since_active_s = None
         self.queue.append(SessionClosed(node, epoch))
         self.changed_nodes.add(node)
-        self._free_sessions.pop(session, None)
+        self._free_slots.discard_session(session)
         del self._sessions[node][epoch]
         if not self._sessions[node]:
             del self._sessions[node]
             self._effects.append(Connect(node, None))
-
-    def _fill_sessions(self, now_s: float) -> None:
-        sessions, self._dirty_sessions = self._dirty_sessions, {}
-        candidates = self.window.list_candidates() if sessions else []
-        for session in sessions:
-            if not candidates:
-                return
-            if session.position > self.queue.committed_position:
-                self._dirty_sessions[session] = None
-                continue
-            while session.is_accepting and session.used_slots < session.capacity.slots:
-                selection = self.placement.select_task(session, candidates, now_s, self._clock_offset_s)
-                if selection is None:
-                    break
-                self.window.take_task(selection[1])
-                self._launch_task(session, self.queue.tasks[selection[0]], now_s)
-                candidates = self.window.list_candidates()
-            if session.used_slots >= session.capacity.slots:
-                self._free_sessions.pop(session, None)
-
-    def _launch_task(self, session: Session, task: TaskStatus, now_s: float) -> None:
-        entry, spec = task.entry, task.entry.spec
-        launch = Launch(
-            self._create_authority(session),
-            AttemptId(task.id, task.attempt),
-            create_command(spec, entry.submission),
-            entry.get_array_index(task.id),
-            spec.slots,
-            spec.memory_mb,
-            spec.gpus,
-            spec.time_limit_s,
-        )
-        self._effects.append(Send(session.record.node, launch))
-        self._place_attempt(session, task, now_s)

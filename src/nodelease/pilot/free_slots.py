@@ -1,0 +1,64 @@
+"""Matching the sessions that have a free slot with the launch window's tasks."""
+
+from collections.abc import Iterator
+
+from nodelease.pilot.entries import TaskStatus, create_command
+from nodelease.pilot.placement import Placement
+from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.session import Session
+from nodelease.pilot.window import LaunchWindow
+from nodelease.protocol.attempts import AttemptId, Authority, Launch
+
+
+class FreeSlots:
+    """A session is examined once after each change, so no event scans the busy ones."""
+
+    def __init__(self, queue: TaskQueue, window: LaunchWindow, placement: Placement) -> None:
+        self._queue = queue
+        self._window = window
+        self._placement = placement
+        self._free_sessions: dict[Session, None] = {}  # Those with a free slot, in a stable order.
+        self._dirty_sessions: dict[Session, None] = {}  # Those that `iterate_matches` has to examine.
+
+    def add_session(self, session: Session) -> None:
+        self._free_sessions[session] = self._dirty_sessions[session] = None
+
+    def discard_session(self, session: Session) -> None:
+        self._free_sessions.pop(session, None)
+
+    def mark_all_dirty(self) -> None:
+        self._dirty_sessions.update(self._free_sessions)
+
+    def iterate_matches(self, now_s: float, clock_offset_s: float) -> Iterator[tuple[Session, TaskStatus]]:
+        """Take tasks from the window. The caller adds each to its session before it asks for the next."""
+        sessions, self._dirty_sessions = self._dirty_sessions, {}
+        candidates = self._window.list_candidates() if sessions else []
+        for session in sessions:
+            if not candidates:
+                return
+            if session.position > self._queue.committed_position:
+                self._dirty_sessions[session] = None
+                continue
+            while session.is_accepting and session.used_slots < session.capacity.slots:
+                selection = self._placement.select_task(session, candidates, now_s, clock_offset_s)
+                if selection is None:
+                    break
+                self._window.take_task(selection[1])
+                yield session, self._queue.tasks[selection[0]]
+                candidates = self._window.list_candidates()
+            if session.used_slots >= session.capacity.slots:
+                self.discard_session(session)
+
+
+def create_launch(authority: Authority, task: TaskStatus) -> Launch:
+    entry, spec = task.entry, task.entry.spec
+    return Launch(
+        authority,
+        AttemptId(task.id, task.attempt),
+        create_command(spec, entry.submission),
+        entry.get_array_index(task.id),
+        spec.slots,
+        spec.memory_mb,
+        spec.gpus,
+        spec.time_limit_s,
+    )
