@@ -204,6 +204,10 @@ def test_task_wait_ends_when_every_server_is_gone(mock_api):
     client = mock_api.create_client(endpoint, timeout_s=3)
     with pytest.raises(UnavailableError, match="Connection refused"):
         client.wait_for_tasks("tomo", on_progress=lambda _: mock_api.stop_server(endpoint))
+    started_at_s = read_clock_s()
+    with pytest.raises(UnavailableError):  # A later call gets its own `timeout_s` to find the pilot again.
+        client.get_task_summary("tomo")
+    assert read_clock_s() - started_at_s > 2.5
 
 
 def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api, create_client):

@@ -46,6 +46,7 @@ class _Call:
     response_timeout_s: float
     deadline_s: float
     is_for_pilot: bool
+    started_at_s: float
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
@@ -90,6 +91,7 @@ class Session:
             response_timeout_s + transfer_s,
             started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
             pilot is not None,
+            started_at_s,
         )
         give_up_at_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
         if pilot is None:
@@ -143,7 +145,8 @@ class Session:
             backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
             resume_at_s = read_clock_s() + backoff_s
             # With the pilot and every replica refusing connections, the cluster is stopped, not failing over.
-            is_stopped = call.is_for_pilot and resume_at_s >= self._refused_since_s + self.timeout_s
+            refused_since_s = max(self._refused_since_s, call.started_at_s)
+            is_stopped = call.is_for_pilot and resume_at_s >= refused_since_s + self.timeout_s
             is_absent = resume_at_s >= give_up_at_s and not self._has_reached_server
             if resume_at_s >= call.deadline_s or is_stopped or is_absent:
                 failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())

@@ -15,14 +15,13 @@ from nodelease.pilot import views
 from nodelease.pilot.log import QueueLog
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Ended, Record
-from nodelease.pilot.storage import SiteStorage
+from nodelease.pilot.values import ValueStorage, load_value, store_value
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import STAGING_VARIABLE
 
-LIST_NAME = "staging_directories"  # Its value is `LIST_FORMAT_VERSION` in one byte, then a MessagePack array.
-LIST_FORMAT_VERSION = 1
+LIST_NAME = "staging_directories"
 RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
@@ -33,7 +32,7 @@ _logger = logging.getLogger(__name__)
 class Publisher:
     """Call `recover` before the first batch, and then `write_batch` instead of the log's."""
 
-    def __init__(self, log: QueueLog, storage: SiteStorage, queue: TaskQueue, user: str) -> None:
+    def __init__(self, log: QueueLog, storage: ValueStorage, queue: TaskQueue, user: str) -> None:
         self._log = log
         self._storage = storage
         self._queue = queue
@@ -42,13 +41,8 @@ class Publisher:
         self._process: asyncio.subprocess.Process | None = None
 
     async def recover(self) -> None:
-        if (value := await self._storage.read_value(LIST_NAME)) is None:
+        if (directories := await load_value(self._storage, LIST_NAME, list[str])) is None:
             return
-        if value[0] != LIST_FORMAT_VERSION:
-            raise NodeleaseError(
-                f"{LIST_NAME} has format version {value[0]}; this release reads {LIST_FORMAT_VERSION}"
-            )
-        directories = msgspec.msgpack.decode(value[1:], type=list[str])
         reply = await self._send_request(PublicationRequest(listed_directories=directories))
         attempts = []
         for directory, task_ids in reply.staged_task_ids.items():
@@ -79,8 +73,7 @@ class Publisher:
         self._used_times_s.update(dict.fromkeys(directories, now_s))
         if not is_stored:
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
-            value = bytes([LIST_FORMAT_VERSION]) + msgspec.msgpack.encode(list(self._used_times_s))
-            await self._storage.write_value(LIST_NAME, value)
+            await store_value(self._storage, LIST_NAME, list(self._used_times_s))
 
     async def _send_request(self, request: PublicationRequest) -> PublicationReply:
         """Errors are only logged: the result is recorded, and `task publish` repeats the rename."""

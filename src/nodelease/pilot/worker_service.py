@@ -5,14 +5,12 @@ Reports and status reads need no commit, so a program gets its reclaims during a
 
 import contextlib
 from collections.abc import Awaitable, Callable
-from typing import Protocol
-
-import msgspec
 
 from nodelease.pilot.core import PilotCore
+from nodelease.pilot.values import ValueStorage, load_value, store_value
 from nodelease.pilot.worker_advice import AdvisedWorkload
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import ConflictError, NodeleaseError, UnavailableError
+from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.workers import (
     Version,
     WorkerPoolReceipt,
@@ -21,26 +19,13 @@ from nodelease.protocol.workers import (
     WorkerPoolStatus,
 )
 
-SPEC_NAME = "workers"  # Its value is `SPEC_FORMAT_VERSION` in one byte, then the spec as MessagePack.
-SPEC_FORMAT_VERSION = 1
+SPEC_NAME = "workers"
 STORE_TIMEOUT_S = 10.0
 RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started again.
 
 
-class ValueStorage(Protocol):
-    async def read_value(self, name: str) -> bytes | None: ...
-
-    async def write_value(self, name: str, value: bytes | None) -> None: ...
-
-
 async def read_pool_spec(storage: ValueStorage) -> WorkerPoolSpec | None:
-    if (value := await storage.read_value(SPEC_NAME)) is None:
-        return None
-    if value[0] != SPEC_FORMAT_VERSION:
-        raise NodeleaseError(
-            f"the worker pool has format version {value[0]}; this release reads {SPEC_FORMAT_VERSION}"
-        )
-    return msgspec.msgpack.decode(value[1:], type=WorkerPoolSpec)
+    return await load_value(storage, SPEC_NAME, WorkerPoolSpec)
 
 
 class WorkerService:
@@ -66,8 +51,7 @@ class WorkerService:
                 await self._wait_for_commit()  # Of the cancellation of an ended pool's workers.
                 self._is_storing = True
             if self._is_storing:
-                value = None if spec is None else bytes([SPEC_FORMAT_VERSION]) + msgspec.msgpack.encode(spec)
-                await storage.write_value(SPEC_NAME, value)
+                await store_value(storage, SPEC_NAME, spec)
                 pool.stored_spec, self._is_storing = spec, False
 
     async def start_pool(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
