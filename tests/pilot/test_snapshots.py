@@ -1,5 +1,7 @@
 """Snapshots, the archive and purges under crashes and fences at any step, with pages of a few tasks."""
 
+import contextlib
+import itertools
 import random
 from collections import Counter
 
@@ -23,7 +25,7 @@ from nodelease.pilot.log import QueueLog
 from nodelease.pilot.pages import run_synchronously
 from nodelease.pilot.queue import TaskQueue
 from nodelease.pilot.records import Admitted, Ended, Placed, Withdrawn
-from nodelease.pilot.submissions import Conditions, submit_tasks
+from nodelease.pilot.submissions import Conditions, append_tasks, submit_tasks
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
@@ -104,6 +106,7 @@ class Run:
         self.deleted_paths = set()
         self.counts = Counter()
         self.coroutines = []
+        self.stalled_coroutines = []  # They miss their steps, like a slow disk or a paused process.
         self.start_incarnation()
 
     def start_incarnation(self):
@@ -121,7 +124,13 @@ class Run:
             assert storage.term < self.site.term or "a purge has deleted" in str(error)
             self.coroutines.remove(item)
 
+    def stall_coroutines(self, is_stalled):
+        self.coroutines += self.stalled_coroutines
+        self.stalled_coroutines = list(filter(is_stalled, self.coroutines))
+        self.coroutines = [item for item in self.coroutines if item not in self.stalled_coroutines]
+
     def kill_incarnations(self):
+        self.stall_coroutines(lambda _: False)
         while self.coroutines:
             self.coroutines.pop()[1].close()
 
@@ -259,8 +268,11 @@ def test_stored_queue_equals_its_committed_records_after_any_step(seed):
         snapshot_count = run.counts["snapshots"]
         while index % 2 and run.counts["snapshots"] == snapshot_count:
             run.step()
+        if run.random.random() < 0.4:  # A commit takes long, or the pilot dies before it.
+            run.stall_coroutines(lambda item: item[1].__name__ == "serve_queue" and len(run.coroutines) > 4)
         for _ in range(run.random.randrange(600)):
             run.step()
+        run.stall_coroutines(lambda _: False)
         reader, reference = run.open_reader(), TaskQueue()  # The reference never takes a snapshot.
         # A recovery cancels the dependents of a failed task if the log has not yet done so.
         reference.replay(run.committed_records + reader.take_records())
@@ -311,3 +323,38 @@ def test_finished_tasks_leave_memory_and_a_purge_frees_their_keys():
     with pytest.raises(UnavailableError, match="fenced"):
         MemoryStorage(site)
         save_snapshot()
+
+
+def finish_task(queue_log, task_queue):
+    """Commit a new task with its result, and capture the queue."""
+    task_id = task_queue.next_id
+    append_tasks(task_queue, Submission(key=str(task_id), tasks=[TaskSpec(command=("true",))]))
+    task_queue.append(Admitted(task_id))
+    task_queue.append(Ended(Outcome(AttemptId(task_id, 1), 1, "exited", 0, 1.0)))
+    task_queue.is_cleanup_requested = True
+    queue_log.capture_if_due(task_queue)
+    run_synchronously(queue_log.write_batch(task_queue.take_records()))
+
+
+def test_incarnation_that_pauses_at_any_step_of_a_cleanup_deletes_only_committed_purges():
+    for step_count in itertools.count():
+        site = Site()
+        old_log = QueueLog(storage := MemoryStorage(site), "q")
+        old_queue = run_synchronously(old_log.recover_queue())
+        finish_task(old_log, old_queue)
+        run_synchronously(old_log.save_snapshot())
+        finish_task(old_log, old_queue)
+        run_synchronously(selections.purge_tasks(old_queue, TaskSelection(), None))  # It is never committed.
+        storage.can_suspend = True
+        steps = old_log.save_snapshot().__await__()
+        is_complete = len(list(itertools.islice(steps, step_count))) < step_count
+
+        new_log = QueueLog(MemoryStorage(site), "q")
+        finish_task(new_log, run_synchronously(new_log.recover_queue()))
+        run_synchronously(new_log.save_snapshot())
+        with contextlib.suppress(UnavailableError):
+            list([] if is_complete else steps)
+        reader = run_synchronously(QueueLog(MemoryStorage(site), "q").recover_queue())
+        assert [(task.id, task.exit_code) for task in read_everything(reader)[0]] == [(1, 0), (2, 0), (3, 0)]
+        if is_complete:
+            break

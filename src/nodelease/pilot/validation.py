@@ -43,7 +43,7 @@ class EncodedSubmission(Submission, frozen=True, kw_only=True):
 class Chunk(NamedTuple):
     """The entries of one future block."""
 
-    encoded_specs: bytes  # Concatenated.
+    encoded_specs: bytes  # Concatenated. With `packed`, it and `lengths` are empty.
     lengths: list[int]  # Of each encoded spec.
     sizes: list[int]  # The task count of each entry.
     packed: PackedBlock | None  # None if an entry has `key` or `after`, whose meaning depends on the queue.
@@ -77,17 +77,15 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
     digest = hashlib.sha256(head)
     for entries in _split_entries(submission, validated):
         await source.yield_control()
-        encoded_specs = [entry.encoded_spec for entry in entries]
-        has_references = any(entry.spec.key is not None or entry.spec.after for entry in entries)
-        chunk = Chunk(
-            b"".join(encoded_specs),
-            list(map(len, encoded_specs)),
-            [count_tasks(entry.spec) for entry in entries],
-            None if has_references else pack_block(entries),
-        )
+        encoded_specs = b"".join(entry.encoded_spec for entry in entries)
+        sizes = [count_tasks(entry.spec) for entry in entries]
+        if any(entry.spec.key is not None or entry.spec.after for entry in entries):
+            chunk = Chunk(encoded_specs, [len(entry.encoded_spec) for entry in entries], sizes, None)
+        else:
+            chunk = Chunk(b"", [], sizes, pack_block(entries))
         validated.chunks.append(chunk)
-        validated.task_count += sum(chunk.sizes)
-        digest.update(chunk.encoded_specs)
+        validated.task_count += sum(sizes)
+        digest.update(encoded_specs)
     if (task_count := validated.task_count) > MAX_SUBMISSION_TASKS:
         raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
     digest.update(tail)
