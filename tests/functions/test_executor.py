@@ -130,3 +130,20 @@ def test_futures_stay_pending_across_reclaim_and_failover(cluster, tmp_path):
         results = [future.result(TIMEOUT_S) for future in futures]
     assert [index for index, _ in results] == list(range(12))
     assert sum(attempt > 1 for _, attempt in results) >= 2
+
+
+def test_call_whose_result_is_purged_unread_fails(cluster, monkeypatch):
+    read_task_results, is_purged = Client.read_task_results, threading.Event()
+
+    def read_after_purge(client, pilot, cursor=None, **options):
+        assert cursor is None or is_purged.wait(TIMEOUT_S)
+        return read_task_results(client, pilot, cursor, **options)
+
+    monkeypatch.setattr(Client, "read_task_results", read_after_purge)
+    with Executor("functions") as executor, Client(timeout_s=TIMEOUT_S) as client:
+        future = executor.submit(abs, -1)
+        wait_until(lambda: client.get_task_summary("functions").counts["succeeded"], TIMEOUT_S, "the result")
+        client.purge_tasks("functions", None)
+        is_purged.set()
+        with pytest.raises(NotFoundError, match="task 1 of pilot functions was purged"):
+            future.result(TIMEOUT_S)

@@ -60,12 +60,14 @@ def read_everything(task_queue):
     """Return all that a client can read."""
     statuses = [run_synchronously(views.find_status(task_queue, id)) for id in range(1, task_queue.next_id)]
     details = [status and (status.entry.spec, status.entry.submission, status.history) for status in statuses]
-    finished, cursor = [], 0
+    finished, purged_ids, cursor = [], set(), 0
     while cursor < len(task_queue.finished_ids):
         page = run_synchronously(views.list_results(task_queue, cursor))
         finished += [(result.task.id, result.stdout) for result in page.results]
         finished += [(id, None) for first, last in page.cancelled_id_ranges for id in range(first, last + 1)]
+        purged_ids.update(*(range(first, last + 1) for first, last in page.purged_id_ranges))
         cursor = page.next_cursor
+    assert purged_ids == {id for id, status in enumerate(statuses, start=1) if status is None}
     tasks = calls.list_tasks(task_queue).tasks
     assert Counter(task.state for task in tasks) == +Counter(task_queue.counts)
     assert sorted(id for id, _ in finished) == [t.id for t in tasks if t.state not in ("queued", "running")]

@@ -22,7 +22,7 @@ from nodelease.client.specs import PathLike, create_spec, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
 from nodelease.functions.payload_files import PayloadFiles
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import TaskResult, TaskSpec
 
 TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s")
@@ -232,7 +232,8 @@ class Executor(concurrent.futures.Executor):
                 partial(self._client.read_task_results, self.pilot, self._cursor, wait_s=RESULT_WAIT_S)
             )
             self._cursor = page.next_cursor
-            if page.cancelled_id_ranges or any(item.task.id not in self._sent_calls for item in page.results):
+            has_ranges = page.cancelled_id_ranges or page.purged_id_ranges
+            if has_ranges or any(item.task.id not in self._sent_calls for item in page.results):
                 self._wait_for_batch()
             file_results = []
             for result in page.results:
@@ -242,17 +243,19 @@ class Executor(concurrent.futures.Executor):
                     else:
                         self._finish_call(call, result)
             self._finish_calls_from_files(file_results)
-            for first, last in page.cancelled_id_ranges:
-                with self._condition:
-                    task_ids = range(first, last + 1)
-                    candidate_ids = (
-                        task_ids if len(task_ids) < len(self._sent_calls) else list(self._sent_calls)
-                    )
-                for task_id in candidate_ids:
-                    if task_id in task_ids and (call := self._take_call(task_id)):
-                        self._fail_call(
-                            call, CancelledError(f"task {task_id} of pilot {self.pilot} was cancelled")
-                        )
+            self._fail_ranges(page.cancelled_id_ranges, CancelledError, "was cancelled")
+            self._fail_ranges(page.purged_id_ranges, NotFoundError, "was purged before its result was read")
+
+    def _fail_ranges(
+        self, id_ranges: list[tuple[int, int]], error_type: type[Exception], problem: str
+    ) -> None:
+        for first, last in id_ranges:
+            with self._condition:
+                task_ids = range(first, last + 1)
+                candidate_ids = task_ids if len(task_ids) < len(self._sent_calls) else list(self._sent_calls)
+            for task_id in candidate_ids:
+                if task_id in task_ids and (call := self._take_call(task_id)):
+                    self._fail_call(call, error_type(f"task {task_id} of pilot {self.pilot} {problem}"))
 
     def _start_call(self, call: _Call) -> bool:
         """Return False if the call's future is cancelled. Otherwise it can no longer be."""

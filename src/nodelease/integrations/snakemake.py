@@ -157,8 +157,12 @@ class Executor(RemoteExecutor):
             for task in (result.task for result in page.results)
         }
         with self._lock:
-            for first, last in page.cancelled_id_ranges:
-                errors |= {id: "was cancelled" for id in self._unfinished_ids if first <= id <= last}
+            for id_ranges, error in (
+                (page.purged_id_ranges, "was purged before its result was read"),
+                (page.cancelled_id_ranges, "was cancelled"),
+            ):
+                for first, last in id_ranges:
+                    errors = {id: error for id in self._unfinished_ids if first <= id <= last} | errors
             for task_id in errors.keys() & self._unfinished_ids:
                 self._unfinished_ids.remove(task_id)
                 self._errors[task_id] = errors[task_id]

@@ -34,6 +34,7 @@ IS_FAILED = create_mask([FAILED])
 IS_CANCELLED = create_mask(range(CANCELLED, MAX_CODE + 1))
 IS_FINISHED = create_mask([SUCCEEDED, *range(FAILED, MAX_CODE + 1)])  # And not purged.
 IS_UNSUCCESSFUL = create_mask(range(PURGED_FAILURE, MAX_CODE + 1))
+IS_PURGED = create_mask([PURGED_SUCCESS, PURGED_FAILURE])
 IS_UNPURGED = create_mask([PENDING, ACTIVE, SUCCEEDED, *range(FAILED, MAX_CODE + 1)])
 
 _RUN_PATTERN = re.compile(b"\x01+")

@@ -4,7 +4,7 @@ from msgspec.structs import asdict
 
 from nodelease.pilot import states
 from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.entries import Entry, TaskStatus
+from nodelease.pilot.entries import Entry, IdRange, TaskStatus
 from nodelease.pilot.queue import MAX_LOST_ATTEMPTS, TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import (
@@ -54,19 +54,23 @@ async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState 
 
 
 async def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
-    """Return the tasks that finished after `cursor`, except purged ones. None is the present."""
+    """Return the tasks that finished after `cursor`. None is the present."""
     if cursor is None:
         cursor = len(queue.finished_ids)
     elif cursor > len(queue.finished_ids):
         raise NotFoundError(f"{cursor=} is beyond the last result, {len(queue.finished_ids)}")
-    cursor, items = await queue.finished_ids.read_items(cursor, MAX_RESULT_COUNT)
-    page, byte_count = ResultPage([], [], cursor), 0
+    start, items = await queue.finished_ids.read_items(cursor, MAX_RESULT_COUNT)
+    page, byte_count = ResultPage([], [], start), 0
+    if start > cursor:  # The ids of the skipped items are deleted too.
+        page.purged_id_ranges = _list_id_ranges(queue, (1, queue.next_id - 1), states.IS_PURGED)
     for item in items:
         page.next_cursor += 1
         if not isinstance(item, int):
-            runs = queue.states.list_runs(range(item[0], item[1] + 1), states.IS_CANCELLED)
-            page.cancelled_id_ranges += [(ids.start, ids[-1]) for ids in runs]
-        elif (status := await find_status(queue, item)) is not None:
+            page.cancelled_id_ranges += _list_id_ranges(queue, item, states.IS_CANCELLED)
+            page.purged_id_ranges += _list_id_ranges(queue, item, states.IS_PURGED)
+        elif (status := await find_status(queue, item)) is None:
+            page.purged_id_ranges.append((item, item))
+        else:
             output = status.history[-1].outcome.stdout
             stdout = b"" if output is None else None if output.path else output.inline
             page.results.append(TaskResult(_describe_status(queue, status), stdout))
@@ -86,6 +90,10 @@ async def list_stdout_files(queue: TaskQueue, task_ids: list[int]) -> list[str]:
             paths += [output.path for output in outputs if output is not None and output.path]
         await queue.source.yield_control()
     return paths
+
+
+def _list_id_ranges(queue: TaskQueue, id_range: IdRange, mask: bytes) -> list[IdRange]:
+    return [(ids.start, ids[-1]) for ids in queue.states.list_runs(range(id_range[0], id_range[1] + 1), mask)]
 
 
 async def find_status(queue: TaskQueue, task_id: int) -> TaskStatus | None:

@@ -89,6 +89,8 @@ class ResultPage(Struct):
     results: list[TaskResult]  # Succeeded or failed.
     cancelled_id_ranges: list[tuple[int, int]]
     next_cursor: int  # The `cursor` parameter of the next page. It stays valid across failovers.
+    # Includes each task that this page would have if it were not purged, and may include other purged ones.
+    purged_id_ranges: list[tuple[int, int]] = []
 
 
 class Attempt(Struct):
