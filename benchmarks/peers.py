@@ -125,7 +125,7 @@ def start_dask(directory: Path, node_count: int, slots: int) -> Iterator[RunComm
 
 
 def run_hyperqueue_process(directory: Path, server_directory: Path, slots: int, is_ready: Any) -> None:
-    """Run the server, or a worker. A worker forks for each task, so it gets a small process of its own."""
+    """Run the server, or a worker. Each has a small process of its own, which is cheap to fork."""
     from hyperqueue.cluster import LocalCluster, WorkerConfig
 
     os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # It prints a table at its start.

@@ -25,4 +25,4 @@ workers, alternating. The machine was overloaded (load average 50 to 120), so on
 | 5,000 | 1,416, 1,100, 1,206 a second | 590, 370, 594 a second |
 
 Small batches are slower than Dask's, probably because of the commits for the submission, the admission and
-the outcome. Nothing is profiled or tuned yet.
+the outcome. [task-throughput.md](task-throughput.md) has the tuning, and a faster Dask set-up.

@@ -44,11 +44,33 @@ its samples).
 
 With 8 workers the pilot used 92% of a core for 2,500 calls a second. Each read of results needs a commit, and
 the client read again at once. It now waits 50 ms between reads while it has a backlog, and the pilot used 57%.
+Trimming the worker (only changed variables reset, no `cloudpickle.Pickler` for plain values, no file object)
+changed nothing: 4,795 to 5,903 calls a second without it and 5,005 to 5,924 with it, so it was dropped.
+
+With 8 slots against 8 Dask workers on 8 busy cores the ratio is only 1.1 to 1.2 (2,336 to 2,705 against 2,105 to
+2,182 a second). No process is saturated: a slot waits for six wake-ups between two calls, while Dask queues calls
+on its workers. With 32 slots on the same cores it is 1.8 to 2.1 (3,746 to 4,327).
+
 Results above 4 KiB were read one by one, at four commits each: 52 to 56 results of 100 kB a second. With 16
 threads it is 275 to 326.
 
 Their files are deleted by a call of their own. `task purge` would do it, but forces a snapshot and erases the
 task's record. A worker cannot delete a payload, because it does not know that its attempt will be recorded.
+
+## Peers
+
+Our first Dask set-ups flattered us. `LocalCluster` and `SubprocessCluster` ran 770 to 980 empty functions a
+second; `dask scheduler` and `dask worker --no-nanny`, with the settings in their environment, run 2,100.
+
+On 8 busy cores, three alternating runs of 8,000 commands, in tasks a second:
+
+| Nodes x slots | nodelease | Parsl | Dask | HyperQueue |
+| --- | --- | --- | --- | --- |
+| 8 x 1 | 1,047, 1,716, 1,571 | 783, 1,319, 1,174 | 622, 965, 876 | 724, 1,206, 1,169 |
+| 8 x 4 | 2,022, 2,748, 2,417 | 1,182, 1,331, 1,242 | 869, 1,280, 1,137 | 1,283, 1,228, 1,115 |
+
+conda-forge had no `hq` program, so HyperQueue runs inside its Python package. If it forks for each task, as we
+believe, the interpreter's memory makes that slower than in `hq worker`.
 
 ## The storm
 
