@@ -34,7 +34,8 @@ held until all of them have answered or timed out. One silent node delays about 
 
 Results are most of the state and have to stay readable, so a snapshot would not bound the store. Sealing
 does: it merges small batches, and moves them to `archive_directory`. A snapshot would shorten replay, and
-is the next step if failover after millions of finished tasks matters.
+is the next step if failover after millions of finished tasks matters. It did, and snapshots have since replaced
+sealing: see [queue-depth.md](queue-depth.md).
 
 ## Figures
 

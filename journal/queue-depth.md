@@ -58,9 +58,13 @@ machine's cost for each task, and the fault simulator could not interrupt it.
 - **Random crashes alone missed two planted bugs** in 12 seeds: deleting files without comparing terms, and dropping
   pages by the live instead of the captured states. Both need a pilot that pauses at one step while its successor
   completes a snapshot. A test now pauses at every step in turn, and catches both.
+- **A purge could strand a waiting client.** Result pages first skipped purged tasks silently, so an `Executor` whose
+  result was purged unread would have waited for ever. Pages now name the purged ids.
 - **Submitting did not get faster**: 11.2 to 12.8 s a million, against 13.1 to 20.6 s. It is the per-entry validation
   in Python. The cost of running a task is level too: 19 to 25 µs in an array against 20 to 22, and 26 to 29 µs
   for a distinct command in both.
+
+The crash test then passed 300 seeds, and the fault simulator 1,000 with snapshots and purges.
 
 ## Version 1
 
@@ -75,5 +79,7 @@ tasks of the same array that a user had cancelled before.
   their dependencies are close would remove both.
 - A large submission is one batch, so other commits wait behind it: 0.5 s for 500,000 commands, and up to 4.7 s for
   a chain, whose indexing slows each step of the commit. The loop and the lease renewals continue.
+- The key index is rebuilt at each failover. With 10 million keys, the first submission with a key waited 23 s on a
+  loaded machine. Sorted runs of fingerprints in the segments could be searched as they are.
 - The snapshot lists every page. At some 100 million unpurged tasks that list should become pages itself.
 - The record of an ended pilot, and its last snapshot, stay in the store for ever.
