@@ -150,5 +150,5 @@ class ScaleRun:
                     f"{sum(pilot.incarnation - 1 for pilot in pilots)} were restarted"
                 )
                 if state != previous:
-                    print(f"  {read_clock_s() - started_at_s:6.1f} s: {state}", flush=True)
+                    print(f"  {read_clock_s() - started_at_s:6.1f} s: {state}\n", end="", flush=True)
                 previous = state

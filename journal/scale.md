@@ -1,6 +1,6 @@
 # The scheduler at 10,000 nodes
 
-All cluster figures come from `benchmarks/scale.py`: **model agents** (1,000 in a process, tasks as timers) against
+The first round's figures come from `benchmarks/scale.py`: **model agents** (1,000 in a process, tasks as timers) against
 the real store, three schedulers and real pilots. The 32-core machine was shared, so **every wall time was taken
 under load**, and each column is one run. CPU seconds are the more reliable figures. No run has the 300 samples
 of a p99, and old and new versions were not alternated.
@@ -18,7 +18,7 @@ of a p99, and old and new versions were not alternated.
 
 In each run no owners overlapped, no task completed twice and no node lease expired.
 
-## Faults and fixes
+## Faults and fixes of the first round
 
 Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,000 nodes.
 
@@ -49,15 +49,46 @@ Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,00
   because that would override a site's cryptographic policy.
 - Model agents first listened on port 0. A 10,000-node run soon after another found no free ephemeral port.
 
-## What remains
+## Second round: 100 pilots, on separate machines
 
-- **Failover** grows with the node count: the new leader announces itself to every agent and reads every report.
-  Announcing first to the nodes that a request needs should make it independent of the size.
-- **Cold start** is linear, 5 to 9 ms a node here. Only warm connections were built; a relay tier was not compared.
-  A replica's restart and a restart of all replicas under running tasks were not measured. If all restart at
-  10,000 nodes, reconnecting takes longer than `node_timeout_s`, so requests in that time see too few nodes.
-- Victim selection scans every node: 19 ms without grace, and 60 ms with it. `status` takes 5 ms.
-- An `Allocation` repeats all of a pilot's grants for any change. Deltas would make a handoff independent of the size.
-- Not run: 20,000 nodes, 100 real pilots, separate machines.
-- At 100,000 nodes, by extrapolation: 25,000 reports a second need more than one core, a full collection (3.5 s)
-  exceeds `leader_timeout_s`, and a plan (0.43 s) fills its interval. That size needs a relay tier.
+The benchmark now runs on many machines, and its model agents write the probe's records, so the common gate checks
+it. [reconnect-storm.md](reconnect-storm.md) has the handshakes. This is the leader's work for each event, from 15 s
+of `py-spy` during requests at 10,000 nodes (1,744 samples):
+
+| Path | Share of the samples | Change |
+| --- | --- | --- |
+| Building whole `Allocation`s | 9%, and part of the 7% in encoding | `AllocationDelta`, for pilots that ask for it in `Renew`. The credential cache of fix 6 became unnecessary |
+| Plans that counted every pilot's nodes | 6% | Each pilot keeps a superset of its *irregular* nodes (loans, reclaimed, unusable), which readers prune. Every change already passed through `mark_node`, so no transition can forget an index. `status` and the headroom use it too |
+| The plan interval of 0.2 s | Half of the regrowth | Without a waiting job it depends on the unowned nodes only |
+| A step after each heartbeat | 5% in steady state | Skipped if nothing is pending. No gain could be seen: 19% of a core before, 15 to 26% in later runs. Two thirds of the steady state is the event loop waking up 2,500 times a second |
+| Choosing victims | 9%, about 50 ms a request | Two of four passes are gone. It still reads every pilot's nodes once |
+
+These went in together, and each figure is one run on machines whose speeds vary. Before: start latency p50 0.21 s
+and regrowth p50 0.39 s (40 requests). After, with the handoff's own tuning in between: 0.19 s and 0.16 s (300).
+`tests/simulation/test_incremental_state.py` compares deltas and indexes with a full scan under random faults.
+
+An index of victims by cost was considered and not built. The order of two nodes depends on the kill time, the labels,
+and each pilot's allowance and fair share, so it would have duplicated the policy.
+
+The first gate failure on separate machines was the checker's: it took a task's last attempt from the order of the
+records, and those of different machines arrive in batches. The records' times showed attempts 80 ms apart, in order.
+
+## Missed
+
+- **20,000 nodes.** The machines' hard descriptor limit was 20,000 and could not be raised, so the largest run has 19,500.
+- **The idle agent's 30 MB.** On a machine of its own it has 34.6 MB when free, and 41.1 MB under a pilot. Python with
+  asyncio, ssl, uvloop and msgspec is 23 MB, the agent's modules 5 MB, the command line 1 MB, and each keeper and init
+  about 3 MB. `malloc_trim` returns 0.4 MB. Only a keeper and an init that are not Python would close the gap.
+
+## What would break at 100,000 nodes
+
+By extrapolation from the runs up to 19,500, in the order in which they would appear:
+
+1. **Heartbeats.** They cost about 11% of a core for each 10,000 nodes, so the leader saturates near 80,000. Relays
+   that send a rack's heartbeats as one message would fix that; the relay that was built did not batch them.
+2. **A full garbage collection**, 0.3 s at 10,000 nodes, exceeds `leader_timeout_s` above about 30,000.
+3. **Choosing victims** takes 0.3 to 0.5 s, the whole latency target. It needs an index, or a sample of the nodes.
+4. **A restart of everything** needs minutes of handshakes, longer than `node_lease_s`. This too needs relays.
+5. **A failover** decodes the whole ledger in one call, and a plan with a waiting job (0.4 s) fills its interval.
+6. **A pilot** reads all its grants for each delta and each tick: a fifth of its main thread's samples at 8,570 nodes
+   during requests. Sites of that size need many pilots.

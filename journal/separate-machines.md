@@ -81,3 +81,8 @@ cached, a service host's restart cost its clients 1.7 to 3.3 s.
 
 A real reboot, which changes the kernel's boot id. Power loss of a compute node. Loans. A step of the wall
 clock while every scheduler is down, when cluster time has no other source.
+
+## Later runs, at the site's size and beyond
+
+`benchmarks/scale.py` and `node_host.py` now make such runs repeatable, with up to 336 machines so far.
+[scale.md](scale.md) and [reconnect-storm.md](reconnect-storm.md) record what they found.
