@@ -139,7 +139,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     archive_directory: str | None = None  # Must survive the loss of any one machine.
     admin_token_sha256: str = ""
     admin_user: str = "nobody"  # The Unix account of the admin token's commands.
-    store_quota_mb: Annotated[int, Meta(ge=16)] = 8192
+    store_quota_mb: Annotated[int, Meta(ge=16)] = 6400  # etcd's own limit stays below its maximum, 8 GiB.
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
     pool: Pool | None = None

@@ -6,6 +6,7 @@ import pytest
 from aetcd import rpc
 
 from nodelease.certificates import create_certificates
+from nodelease.config import SiteConfig
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.store import maintenance
 from nodelease.store.binary import find_etcd
@@ -248,3 +249,32 @@ async def test_mostly_free_files_shrink_one_member_at_a_time(store, monkeypatch)
         await wait_until(are_all_small)
         assert set(large_counts) == {3, 2, 1, 0}
         assert await client.get("kept") == b"value"
+
+
+async def test_stale_read_is_repeated_through_the_log(single_store, monkeypatch):
+    monkeypatch.setattr("nodelease.store.client.halt_process", pytest.fail)
+    async with single_store.create_client() as client:
+        await client.put("key", b"old")
+        read_range = client.channels[0].kv.Range
+        stale_response = await read_range(rpc.RangeRequest(key=b"key"))
+        await client.put("key", b"new")
+
+        async def return_stale_response(request, **options):
+            return stale_response if request.key == b"key" else await read_range(request, **options)
+
+        client.channels[0].kv.Range = return_stale_response
+        assert await client.get("key") == b"new"
+
+
+async def test_commit_of_a_single_member_waits_for_a_later_read(single_store):
+    """That read proves the sync of the log, which etcd 3.4.16 does not await."""
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        client.channels[0].kv.Range = lambda *_, **__: asyncio.Event().wait()
+        with pytest.raises(UnavailableError):
+            await writer.commit({"key": b""}, timeout_s=0.5)
+
+
+def test_default_quota_is_within_the_maximum_that_etcd_recommends():
+    config = SiteConfig(tls_directory="", output_directory="", store=[], scheduler=[])
+    assert maintenance.get_backend_quota_bytes(config) <= 8 * 2**30

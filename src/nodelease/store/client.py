@@ -82,6 +82,7 @@ class StoreClient:
         self._usage_fraction, self._usage_read_at_s = 0.0, float("-inf")
         self._preferred_index = 0
         self._log_reads_until_s = -math.inf
+        self._is_single_member = len(config.store) == 1
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
             member_channel.channel.get_state(try_to_connect=True)
 
@@ -185,6 +186,8 @@ class StoreClient:
                     stub_method = getattr(getattr(self.channels[index], service), method)
                     if method == "Range" and (attempts or now_s < self._log_reads_until_s):
                         stub_method = functools.partial(self._read_through_log, index, bool(attempts))
+                    elif method in ("Range", "Txn"):
+                        stub_method = functools.partial(self._call_with_checks, index, stub_method)
                     attempt = _send_request(stub_method, request, ATTEMPT_TIMEOUT_FACTOR * hedge_delay_s)
                     attempts[asyncio.create_task(attempt)] = index
                     index = (index + 1) % len(self.channels)
@@ -209,6 +212,19 @@ class StoreClient:
             for task in attempts:
                 task.cancel()
         raise UnavailableError(f"the store did not complete {method} within {timeout_s=} ({last_error})")
+
+    async def _call_with_checks(self, index: int, stub_method: Any, request: Any, **options: Any) -> Any:
+        """Return a response that is current and durable, which older releases of etcd do not ensure."""
+        minimum_revision = self.revision
+        response = await stub_method(request, **options)
+        if isinstance(request, rpc.RangeRequest) and response.header.revision < minimum_revision:
+            # Before 3.4.42 and 3.5.28, a member that was paused can serve a stale read.
+            return await self._read_through_log(index, True, request, **options)
+        if self._is_single_member:
+            # Before 3.4.21 and 3.5.5, a cluster of one member responds before it has synced its log.
+            # Its Raft loop serves a later linearizable read only after that sync.
+            await self.channels[index].kv.Range(rpc.RangeRequest(key=_WRITE_GUARD_KEY), **options)
+        return response
 
     async def _read_through_log(self, index: int, is_hedge: bool, request: Any, **options: Any) -> Any:
         """Run a Range as a Raft proposal. Its delete never runs, but makes etcd treat it as a write."""

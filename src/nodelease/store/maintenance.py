@@ -18,6 +18,8 @@ HIGH_USAGE_FRACTION = 0.5  # Above it, only the history of one interval is retai
 DEFRAGMENT_TIMEOUT_S = 300.0
 MIN_DEFRAGMENT_FREE_BYTES = 256 << 20
 MAX_DEFRAGMENT_USED_BYTES = 128 << 20  # The member serves nothing while it copies these.
+# A lagging member may be sent a snapshot, which corrupts a defragmentation before etcd 3.4.38 and 3.5.23.
+MAX_DEFRAGMENT_LAG_ENTRIES = 1000
 
 _logger = logging.getLogger(__name__)
 
@@ -61,6 +63,9 @@ async def shrink_one_member(client: StoreClient) -> None:
     """
     statuses = await asyncio.gather(*(channel.get_status() for channel in client.channels))
     if len(statuses) < 3 or None in statuses:
+        return
+    applied_indexes = [status.raftAppliedIndex for status in statuses if status is not None]
+    if max(applied_indexes) - min(applied_indexes) > MAX_DEFRAGMENT_LAG_ENTRIES:
         return
     for channel, status in zip(client.channels, statuses, strict=True):
         if status is not None and _is_mostly_free(status.dbSize, status.dbSizeInUse):

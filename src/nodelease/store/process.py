@@ -15,9 +15,7 @@ from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_etcd
 from nodelease.store.credentials import find_credentials
 from nodelease.store.maintenance import get_backend_quota_bytes
-
-MAX_TRANSACTION_OPERATIONS = 65_536
-MAX_TRANSACTION_BYTES = 32 << 20
+from nodelease.store.redo_log import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 # prctl(PR_SET_PDEATHSIG, SIGKILL) and exec. A preexec_fn is unsafe beside gRPC's threads.
 _EXEC_WITH_DEATH_SIGNAL = """

@@ -14,6 +14,7 @@ from aetcd import rpc
 
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store import redo_log
 from nodelease.store.client import (
     CALL_TIMEOUT_S,
     HEDGE_DELAY_S,
@@ -37,7 +38,7 @@ _GUARD_HEADER = struct.Struct(">BQ16sQH")
 
 
 class FencedError(UnavailableError):
-    """Another writer holds the guard. The failed commit applied before that writer's claim, or never."""
+    """Another writer holds the guard. The failed commit applied before its claim returned, or never."""
 
 
 class Guard(NamedTuple):
@@ -92,25 +93,36 @@ class FencedWriter:
         """Apply the changes atomically and once. After any exception, cancellation too, it is unusable.
 
         A key in both `puts` and `deletes` is put. `delete_ranges` are half-open, and contain no key of
-        `puts`. `payload` replaces the guard's payload.
+        `puts`. `payload` replaces the guard's payload. Only a holder's reads see a commit above
+        `redo_log.MAX_PART_BYTES` atomically; others see its deletes, and then its puts in order.
         """
         async with self._lock:
             if not self._is_usable:
                 raise FencedError(f"an earlier commit of term={self.term} under {self._key!r} failed")
             self._is_usable = False
-            guard = self._guard._replace(sequence=self._guard.sequence + 1, payload=payload)
             operations = [create_delete(key.encode()) for key in deletes if key not in puts]
             operations += [create_delete(start.encode(), end.encode()) for start, end in delete_ranges]
             operations += [create_put(key.encode(), value) for key, value in puts.items()]
-            conditions = [
-                compare_revision(self._key, self._revision),
-                compare_revision(GENERATION_KEY, self._generation_revision),  # A restore reuses revisions.
-            ]
-            self._revision, _ = await _write_guard(
-                self._client, self._key, guard, conditions, operations, timeout_s
-            )
-            self._guard = guard
+            for transaction in redo_log.create_transactions(self._key, operations):
+                guard = self._guard._replace(sequence=self._guard.sequence + 1, payload=payload)
+                await self._write_transaction(guard, transaction, timeout_s)
             self._is_usable = True
+
+    async def apply_redo_log(self) -> None:
+        """Complete the split commit of an earlier holder. The guard stays that of the claim."""
+        parts = await self._client.get_prefix(redo_log.get_redo_prefix(self._key))
+        for transaction in redo_log.create_applying_transactions(parts):
+            await self._write_transaction(self._guard, transaction, CALL_TIMEOUT_S)
+
+    async def _write_transaction(self, guard: Guard, operations: list[Any], timeout_s: float | None) -> None:
+        conditions = [
+            compare_revision(self._key, self._revision),
+            compare_revision(GENERATION_KEY, self._generation_revision),  # A restore reuses revisions.
+        ]
+        self._revision, _ = await _write_guard(
+            self._client, self._key, guard, conditions, operations, timeout_s
+        )
+        self._guard = guard
 
 
 async def _write_guard(
@@ -120,23 +132,25 @@ async def _write_guard(
     conditions: list[Any],
     operations: list[Any],
     timeout_s: float | None,
-) -> tuple[int, Any | None]:
-    """Return the revision at which `guard` was written, and the entry of the generation."""
+    read_keys: Sequence[bytes] = (),
+) -> tuple[int, list[Any | None]]:
+    """Return the revision at which `guard` was written, and the entries of `read_keys`."""
     value = encode_guard(guard)
+    reads = [create_get(read_key) for read_key in read_keys]
     request = rpc.TxnRequest(
         compare=conditions,
-        success=[create_get(GENERATION_KEY), create_put(key, value), *operations],
-        failure=[create_get(GENERATION_KEY), create_get(key)],
+        success=[*reads, create_put(key, value), *operations],
+        failure=[*reads, create_get(key)],
     )
     transfer_s = request.ByteSize() / _BYTES_PER_SECOND + len(operations) / _OPERATIONS_PER_SECOND
     response = await client.call("kv", "Txn", request, timeout_s, HEDGE_DELAY_S + transfer_s)
-    generation_entry = get_first_entry(response.responses[0].response_range)
+    entries = [get_first_entry(result.response_range) for result in response.responses[: len(reads)]]
     if response.succeeded:
-        return response.header.revision, generation_entry
-    entry = get_first_entry(response.responses[1].response_range)
+        return response.header.revision, entries
+    entry = get_first_entry(response.responses[-1].response_range)
     if entry is None or entry.value != value:
         raise FencedError(f"another writer has taken the guard key {key.decode()!r}")
-    return entry.mod_revision, generation_entry
+    return entry.mod_revision, entries
 
 
 async def claim_guard(
@@ -148,8 +162,14 @@ async def claim_guard(
 ) -> FencedWriter:
     """Become the holder of `key` if `condition` holds, which the claim itself must make false."""
     guard = guard._replace(holder_id=uuid.uuid4().bytes, sequence=0)
-    revision, generation_entry = await _write_guard(client, key, guard, [condition], [], timeout_s)
-    return FencedWriter(client, key, guard, revision, generation_entry)
+    read_keys = [GENERATION_KEY, redo_log.get_last_part_key(key).encode()]
+    revision, (generation_entry, last_part_entry) = await _write_guard(
+        client, key, guard, [condition], [], timeout_s, read_keys
+    )
+    writer = FencedWriter(client, key, guard, revision, generation_entry)
+    if last_part_entry is not None:
+        await writer.apply_redo_log()
+    return writer
 
 
 async def acquire_writer(client: StoreClient, key: str, incarnation: int) -> FencedWriter:
