@@ -66,7 +66,7 @@ def create_namespace() -> Namespace:
 
     with init_end:
         keeper_pid = fork_child(run_keeper)
-    return Namespace(keeper_pid, os.pidfd_open(int(agent_end.recv(16))), agent_end)
+    return Namespace(keeper_pid, linux.open_pidfd(int(agent_end.recv(16))), agent_end)
 
 
 def start_processes(namespace: Namespace, packet: bytes) -> None:
@@ -75,14 +75,14 @@ def start_processes(namespace: Namespace, packet: bytes) -> None:
 
 
 def kill_processes(namespace: Namespace) -> None:
-    signal.pidfd_send_signal(namespace.init_pidfd, signal.SIGKILL)
+    linux.signal_pidfd(namespace.init_pidfd, signal.SIGKILL)
     select.select([namespace.init_pidfd], [], [])
 
 
 def delete_namespace(namespace: Namespace) -> None:
     os.kill(namespace.keeper_pid, signal.SIGKILL)
     os.waitpid(namespace.keeper_pid, 0)
-    os.waitid(os.P_PIDFD, namespace.init_pidfd, os.WEXITED)
+    os.waitid(linux.P_PIDFD, namespace.init_pidfd, os.WEXITED)
     os.close(namespace.init_pidfd)
     namespace.init_socket.close()
 

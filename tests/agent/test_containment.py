@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease.agent.linux import open_pidfd, signal_pidfd
 from nodelease.agent.output import MAX_INLINE_BYTES
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.spool import Spool
@@ -348,10 +349,10 @@ async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
     pilot = await site.grant_to_pilot(1)
     pilot.launch(1, SLEEPER.format("first"))
     await site.wait_for_files("first")
-    keeper_pidfd = os.pidfd_open(find_containment(site)["keeper"])
+    keeper_pidfd = open_pidfd(find_containment(site)["keeper"])
     await site.revoke(2)
     with contextlib.suppress(ProcessLookupError):  # Under load, its timer may have fired already.
-        signal.pidfd_send_signal(keeper_pidfd, keeper_signal)
+        signal_pidfd(keeper_pidfd, keeper_signal)
     os.close(keeper_pidfd)
     site.send_grant(3)  # It takes the spare, so the next grant gets the former keeper.
     await site.revoke(4)

@@ -8,6 +8,7 @@ import signal
 
 import pytest
 
+from nodelease.agent.linux import open_pidfd
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
 from tests.agent.harness import open_site, wait_until
 
@@ -69,7 +70,7 @@ def test_pilot_dies_with_its_host(signal_number):
         async with open_site() as site:
             await site.start_daemon("-c", HOST_SCRIPT, site.directory)
             await run_pilots(site, [FIRST], running=[FIRST])
-            with open(os.pidfd_open(read_pids(site)[FIRST])) as pidfd:
+            with open(open_pidfd(read_pids(site)[FIRST])) as pidfd:
                 site.process.send_signal(signal_number)
                 await wait_until(lambda: select.select([pidfd], [], [], 0)[0])
 

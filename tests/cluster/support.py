@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 
+from nodelease.agent.linux import open_pidfd, signal_pidfd
 from nodelease.verify.waiting import wait_until
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -40,15 +41,15 @@ def wait_for_ranks(workload, call):
 def inject_fault(cluster, processes, signal_number):
     """Send SIGKILL or SIGSTOP; afterwards resume `processes`, or restart all of them but pilots."""
     assert processes
-    pidfds = [os.pidfd_open(process.pid) for process in processes]
+    pidfds = [open_pidfd(process.pid) for process in processes]
     try:
         for pidfd in pidfds:
-            signal.pidfd_send_signal(pidfd, signal_number)
+            signal_pidfd(pidfd, signal_number)
         yield
     finally:
         for pidfd in pidfds:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(pidfd, signal.SIGCONT)
+                signal_pidfd(pidfd, signal.SIGCONT)
             os.close(pidfd)
     if signal_number == signal.SIGKILL:
         cluster.start_processes([process.name for process in processes if process.role != "pilot"])

@@ -7,6 +7,7 @@ import shutil
 import signal
 from pathlib import Path
 
+from nodelease.agent.linux import open_pidfd
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 
@@ -67,7 +68,7 @@ def create_fault(cluster, processes, kind):
 
 @contextlib.contextmanager
 def _replace_disks(cluster, processes, kind):
-    pidfds = [os.pidfd_open(process.pid) for process in processes]
+    pidfds = [open_pidfd(process.pid) for process in processes]
     with inject_fault(cluster, processes, signal.SIGKILL):
         for pidfd in pidfds:
             select.select([pidfd], [], [], RECOVERY_TIMEOUT_S)

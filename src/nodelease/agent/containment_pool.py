@@ -36,7 +36,10 @@ class ContainmentPool:
     async def create_first_spare(self) -> str:
         """Return why this machine does not support the containment, or an empty string."""
         self._spare = spare = self._create_containment()
+        spare.task.add_done_callback(lambda _: spare.is_settled.set())
         await spare.is_settled.wait()
+        if spare.task.done():
+            spare.task.result()  # Raises an unexpected exception.
         return spare.error
 
     def take_containment(self) -> Containment:

@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Callable, Sequence
 
 from nodelease.agent.effects import RunHooks
-from nodelease.agent.linux import bind_to_parent
+from nodelease.agent.linux import bind_to_parent, create_memory_file, open_pidfd
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
 from nodelease.config import Hook
@@ -43,7 +43,7 @@ class HookRunner:
         async with contextlib.AsyncExitStack() as stack:
             output = ""
             try:
-                output_descriptor = os.memfd_create("hook-output")
+                output_descriptor = create_memory_file("hook-output")
                 stack.callback(os.close, output_descriptor)
                 process = self._start_process(hook, environment, output_descriptor)
                 # A failure is reported first, because a process in a hung file system outlives SIGKILL.
@@ -83,7 +83,7 @@ class HookRunner:
 
 async def _wait_for_failure(pid: int, timeout_s: float) -> str | None:
     """Return how the process failed, or None. It is not reaped, so its process group id stays valid."""
-    pidfd = os.pidfd_open(pid)
+    pidfd = open_pidfd(pid)
     try:
         async with asyncio.timeout(timeout_s):
             await wait_until_readable(pidfd)

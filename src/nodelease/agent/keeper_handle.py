@@ -6,6 +6,7 @@ import signal
 import socket
 
 from nodelease.agent.keeper import CREATE_INIT_PACKET, DEADLINE_FORMAT, ContainmentSettings, fork_keeper
+from nodelease.agent.linux import P_PIDFD, open_pidfd, signal_pidfd
 from nodelease.agent.succession import wait_until_readable
 
 
@@ -16,7 +17,7 @@ class KeeperHandle:
         self._socket, keeper_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with keeper_end:
             try:
-                self.pidfd = os.pidfd_open(fork_keeper(settings, keeper_end))
+                self.pidfd = open_pidfd(fork_keeper(settings, keeper_end))
             except OSError:
                 self._socket.close()
                 raise
@@ -38,7 +39,7 @@ class KeeperHandle:
                 answer = self._socket.recv(1024)
             if not answer.isdigit():
                 raise OSError(answer.decode() or "the keeper was killed")
-            previous_pidfd, self._init_pidfd = self._init_pidfd, os.pidfd_open(int(answer))
+            previous_pidfd, self._init_pidfd = self._init_pidfd, open_pidfd(int(answer))
         except BaseException:
             init_socket.close()
             raise
@@ -57,7 +58,7 @@ class KeeperHandle:
     def kill(self) -> None:
         for pidfd in self._list_pidfds():
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+                signal_pidfd(pidfd, signal.SIGKILL)
 
     async def close(self) -> None:
         """Kill and reap the keeper, and then its init, which has become our child."""
@@ -65,7 +66,7 @@ class KeeperHandle:
         for pidfd in self._list_pidfds():
             await wait_until_readable(pidfd)
             with contextlib.suppress(ChildProcessError):
-                os.waitid(os.P_PIDFD, pidfd, os.WEXITED)
+                os.waitid(P_PIDFD, pidfd, os.WEXITED)
             os.close(pidfd)
         self._socket.close()
 

@@ -1,4 +1,4 @@
-"""The Linux calls that Python 3.11 does not expose."""
+"""The Linux calls that Python 3.11 does not expose, or that conda's builds of Python omit."""
 
 import ctypes
 import os
@@ -8,11 +8,14 @@ import time
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWPID = 0x20000000
+P_PIDFD = 3
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
 PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
 
+_SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
+_MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV_NOEXEC = 0xE
 _MS_REC_SLAVE = 0x4000 | 0x80000
 _SIGEV_SIGNAL = 0
@@ -32,10 +35,27 @@ class _SignalEvent(ctypes.Structure):
     )
 
 
-def _check_result(call_name: str, result: int) -> None:
-    if result != 0:
+def _check_result(call_name: str, result: int) -> int:
+    if result < 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{call_name}: {os.strerror(error_number)}")
+    return result
+
+
+def _call_kernel(call_name: str, *arguments: int) -> int:
+    return _check_result(call_name, _libc.syscall(*map(ctypes.c_long, arguments)))
+
+
+def open_pidfd(pid: int) -> int:
+    return _call_kernel("pidfd_open", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def signal_pidfd(pidfd: int, signal_number: int) -> None:
+    _call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
+
+
+def create_memory_file(name: str) -> int:
+    return _check_result("memfd_create", _libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
 def unshare_namespaces(flags: int) -> None:

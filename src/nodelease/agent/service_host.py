@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from nodelease.agent.linux import bind_to_parent
+from nodelease.agent.linux import bind_to_parent, open_pidfd
 from nodelease.agent.process_tags import compute_daemon_tag, set_daemon_tag
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
 from nodelease.config import SiteConfig, load_site_config
@@ -126,7 +126,7 @@ class ServiceHost:
             _logger.error("cannot start %s: %s", pilot, error)
             return
         self._children[pilot] = _Child(process)
-        pidfd = os.pidfd_open(process.pid)
+        pidfd = open_pidfd(process.pid)
         asyncio.get_running_loop().add_reader(pidfd, self._reap_pilot, pilot, pidfd)
         _logger.info("started %s", pilot, extra={"pid": process.pid})
         self._write_pilot_list()

@@ -9,6 +9,7 @@ import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from nodelease.agent.linux import open_pidfd, signal_pidfd
 from nodelease.agent.process_tags import has_daemon_tag
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 
@@ -50,11 +51,11 @@ async def kill_predecessor_processes(daemon_tag: int) -> None:
         for pid in pids:
             if has_daemon_tag(pid, daemon_tag):
                 with contextlib.suppress(ProcessLookupError):
-                    pidfd = os.pidfd_open(pid)
+                    pidfd = open_pidfd(pid)
                     stack.callback(os.close, pidfd)
                     if has_daemon_tag(pid, daemon_tag):  # The pid may have been reused before pidfd_open.
                         pidfds.append(pidfd)
-                        signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+                        signal_pidfd(pidfd, signal.SIGKILL)
         if pidfds:
             _logger.info("waiting for %d processes of the predecessor to exit", len(pidfds))
         for pidfd in pidfds:
