@@ -16,6 +16,7 @@ from nodelease.verify.private_slurm import enter_namespaces, run_slurm_command, 
 from nodelease.verify.waiting import wait_until
 
 CASE_TIMEOUT_S = 100.0
+LONG_TIMEOUT = "MessageTimeout=60"
 EAGER = "sched_interval=1,sched_min_interval=0,batch_sched_delay=0,bf_interval=1,default_queue_depth=1000"
 # A holder records its pid, and its end by any signal but SIGKILL.
 HOLDER_SCRIPT = """#!/bin/bash
@@ -42,11 +43,14 @@ CASES = {
     "preempt": Case(),
     "preempt_defer": Case(scheduler_parameters=f"defer,{EAGER}"),
     "preempt_linear": Case(config_lines=("SelectType=select/linear", "SelectTypeParameters=CR_Memory")),
-    "preempt_timeout": Case(config_lines=("MessageTimeout=60",)),
+    "preempt_timeout": Case(config_lines=(LONG_TIMEOUT,)),
     "preempt_10_nodes": Case(holder_node_count=10),
     "preempt_named": Case(is_named=True),
     "grace": GRACE,
     "grace_defer": GRACE._replace(scheduler_parameters=f"defer,{EAGER}"),
+    "grace_defer_timeout": GRACE._replace(
+        scheduler_parameters=f"defer,{EAGER}", config_lines=(LONG_TIMEOUT,)
+    ),
     "grace_named": GRACE._replace(is_named=True),
     "exit": EXIT,
     "exit_paced": EXIT._replace(release_rate=50),

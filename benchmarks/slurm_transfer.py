@@ -50,7 +50,7 @@ def measure_transfers(options: argparse.Namespace) -> bool:
     """Print one line for each request, and return whether the gate passed."""
     config_lines = replace_config_lines(CONFIG_LINES, [*SITE_LINES, *options.set])
     pool = {"partition": options.partition, "poll_interval_s": 2}
-    with start_slurm_site(options.nodes, SLOTS, pool, config_lines, task_duration_s=60) as site:
+    with start_slurm_site(options.nodes, options.slots, pool, config_lines, task_duration_s=60) as site:
         site.start_bridge()
         started_at_s = time.monotonic()
         site.workload.fill_cluster(options.pilots, FILL_TIMEOUT_S)
@@ -75,6 +75,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--nodes", type=int, default=1000, help="slurmd processes")
+    parser.add_argument("--slots", type=int, default=SLOTS, help="tasks on each node")
     parser.add_argument("--request-nodes", type=int, default=300, help="nodes of each request")
     parser.add_argument("--pilots", type=int, default=25, help="pilots, of uneven size")
     parser.add_argument("--count", type=int, default=3, help="requests")

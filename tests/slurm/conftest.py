@@ -4,8 +4,10 @@ import os
 
 import pytest
 
+from nodelease.verify.private_slurm import BASE_PORT
+
 
 @pytest.fixture(scope="session")
 def base_port():
     """The workers of pytest-xdist share one network namespace."""
-    return 21000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return BASE_PORT + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))

@@ -21,6 +21,7 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.waiting import wait_until
 
 MAX_NODE_COUNT = 1200
+BASE_PORT = 7000  # slurmd binds every address, so its ports stay below those of a local cluster.
 START_TIMEOUT_S = 120.0
 HEAD_HOST = "head"
 
@@ -178,7 +179,7 @@ def replace_config_lines(lines: Sequence[str], new_lines: Sequence[str]) -> list
 
 @contextlib.contextmanager
 def start_private_slurm(
-    node_count: int, cpu_count: int = 2, config_lines: Sequence[str] = (), base_port: int = 21000
+    node_count: int, cpu_count: int = 2, config_lines: Sequence[str] = (), base_port: int = BASE_PORT
 ) -> Iterator[PrivateSlurm]:
     """Yield a Slurm whose nodes are all idle, with SLURM_CONF set in this process's environment.
 

@@ -11,6 +11,7 @@ from typing import Any
 from nodelease import Client
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.private_slurm import (
+    BASE_PORT,
     PrivateSlurm,
     replace_config_lines,
     run_slurm_command,
@@ -91,7 +92,7 @@ def start_slurm_site(
     slots: int,
     pool: Mapping[str, object],
     config_lines: Sequence[str] = (),
-    base_port: int = 21000,
+    base_port: int = BASE_PORT,
     cluster_options: Mapping[str, Any] = {},
     **workload_options: Any,
 ) -> Iterator[SlurmSite]:
