@@ -23,7 +23,9 @@ from nodelease.verify.waiting import start_thread, wait_until
 NODE_COUNT = 8
 TIMEOUT_S = 90
 POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
-SCHEDULER_LINE = "SchedulerParameters=sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+SCHEDULER_LINE = (
+    "SchedulerParameters=defer,sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+)
 CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
 
 

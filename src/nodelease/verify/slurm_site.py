@@ -20,7 +20,7 @@ from nodelease.verify.private_slurm import (
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.workload import Workload
 
-# The lines of docs/slurm.md.
+# The lines of docs/slurm.md, except for SchedulerParameters.
 CONFIG_LINES = (
     "PreemptType=preempt/partition_prio",
     "PreemptMode=CANCEL",

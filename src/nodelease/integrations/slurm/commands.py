@@ -31,6 +31,7 @@ FAILED_STATES = (
     *("BOOT_FAIL", "CANCELLED", "DEADLINE", "FAILED", "NODE_FAIL"),
     *("OUT_OF_MEMORY", "PREEMPTED", "REVOKED", "TIMEOUT"),
 )
+MAX_UNDEFERRED_NODE_COUNT = 400  # See journal/slurm-congestion.md.
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +56,11 @@ class SlurmSystem:
             grace_s = get_grace_s(settings, partition)
             if grace_s and "send_user_signal" not in " ".join(settings.values()):
                 _logger.warning("holders get no notice of a preemption; see docs/slurm.md for slurm.conf")
+            is_deferred = "defer" in settings.get("SchedulerParameters", "").lower().split(",")
+            if grace_s is not None and pool.max_nodes > MAX_UNDEFERRED_NODE_COUNT and not is_deferred:
+                _logger.warning(
+                    "a large preemption can congest slurmctld; add `defer` to SchedulerParameters"
+                )
             if pool.urgent_partition is not None:
                 tier = int(_read_partition(pool.urgent_partition)["PriorityTier"])
                 if tier <= int(partition["PriorityTier"]):
