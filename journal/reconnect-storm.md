@@ -72,7 +72,13 @@ run then lost none.
 
 - In the first run, 121 nodes stayed quarantined for 48 s after a plain failover. The likely cause is connections that
   an overflowing accept queue (4,096 here) had dropped, whose retransmissions had backed off. The dialer now sets
-  `TCP_USER_TIMEOUT` before the handshake, and the listener drains its queue. It did not recur, and was not traced.
+  `TCP_USER_TIMEOUT` before the handshake, and the listener drains its queue. It was not traced.
+- At 19,500 nodes, a restart of all replicas still cost 5 of 100 pilots their lease, though no task was killed, and 39
+  agents had not returned after 76 s. Each replica's kernel had counted over 100,000 overflows of its accept queue of
+  4,096, where no order applies. A larger `net.core.somaxconn` should cure it, but was not tried. A port of their own
+  for pilots would need no tuning.
+- When the store and the service hosts restarted with the replicas at 10,000 nodes, the new term began after 15 s, and
+  the last node was back after 25 s. No lease of 30 s expired, but the margin is small.
 - A busy leader completed 250 to 450 handshakes a second, and an idle one 500 to 850; 7 threads could do about 1,400.
   Each step needs two iterations of the event loop. With 6 steps in flight for each thread instead of 2, one run gave
   450 against 330, which is within the machines' variation.

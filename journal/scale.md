@@ -76,6 +76,8 @@ records, and those of different machines arrive in batches. The records' times s
 ## Missed
 
 - **20,000 nodes.** The machines' hard descriptor limit was 20,000 and could not be raised, so the largest run has 19,500.
+- **The tail at 19,500 nodes**: p99 1.05 s against a median of 0.29 s. Full garbage collections are the likely cause, and
+  of the single 1.2 s request at 10,000; neither was traced.
 - **The idle agent's 30 MB.** On a machine of its own it has 34.6 MB when free, and 41.1 MB under a pilot. Python with
   asyncio, ssl, uvloop and msgspec is 23 MB, the agent's modules 5 MB, the command line 1 MB, and each keeper and init
   about 3 MB. `malloc_trim` returns 0.4 MB. Only a keeper and an init that are not Python would close the gap.
