@@ -15,6 +15,17 @@ first guess was that the import is the whole cost, but with the fork alone a job
 That led to the timer. Cancelling it after `main` returns gave 0.15 to 0.3 s. A job whose command does more than start
 Snakemake still runs under `sh`. The cost is an idle Python process in each slot.
 
+`benchmarks/interfaces.py`, with 16 slots on 5 cores of a shared machine:
+
+| Run | Before | After |
+| --- | --- | --- |
+| 32 jobs, alternately | 14.8, 16.1, 15.7 s | 9.1, 8.7, 9.3 s |
+| Jobs finished of 10,000 in 60 s, one run each, on separate cores | 87 | 765 |
+
+A small workflow gains less, because each slot still imports Snakemake once. The next gap is Dask on `Executor`, at 0.4
+of the executor's own rate. The likely cause is its limit of two calls in flight for each slot; a higher one would
+hold more intermediate results in memory, and was not tried.
+
 Reading the interface's source also showed that it empties its list of active jobs during each status check, so Ctrl-C
 at that moment cancelled nothing. The executor now keeps its own set.
 
