@@ -17,7 +17,7 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
-from nodelease.store.binary import find_restore_program
+from nodelease.store.binary import check_etcd_version, find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.process import (
@@ -70,6 +70,7 @@ async def restore_backup(
     Return the new generation. Members that restore the same source as the same generation form a cluster.
     """
     member = find_member(config, name)
+    check_etcd_version(create_etcd_environment())
     snapshot_path = source / "member/snap/db" if source.is_dir() else source
     try:
         with snapshot_path.open("rb") as file:

@@ -13,6 +13,7 @@ from aetcd import rpc
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.store.binary import check_etcd_version
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_start_obstacle
@@ -38,6 +39,7 @@ _logger = logging.getLogger(__name__)
 def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cluster: bool) -> None:
     """Become etcd, with the same pid. Return only if SIGTERM or SIGINT arrives in the gate."""
     member = find_member(config, name)
+    check_etcd_version(create_etcd_environment())
     command: list[str] = []
 
     async def pass_gate() -> None:

@@ -1,5 +1,6 @@
 """Reading the identity and the last log position of a stopped member from etcd's write-ahead log."""
 
+import functools
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,8 @@ from google.protobuf.unknown_fields import UnknownFieldSet  # type: ignore[impor
 from msgspec import Struct
 
 _METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
+_SECTOR_BYTES = 512
+_CRC32C_POLYNOMIAL = 0x82F63B78
 
 
 class DiskState(Struct, frozen=True):
@@ -43,18 +46,46 @@ def read_disk_state(data_directory: Path) -> DiskState:
 def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
     """Yield the type and fields of each record, up to the preallocated zeros or a torn write."""
     file_size = path.stat().st_size
+    previous_crc = 0
     with path.open("rb") as file:
         while header := int.from_bytes(file.read(8), "little"):
             length, padding = header & (1 << 56) - 1, header >> 56 & 7
             if file.tell() + length > file_size:
                 return
+            offset, frame = file.tell(), file.read(length + padding)
             try:
-                record = _decode_fields(file.read(length))
+                record = _decode_fields(frame[:length])
                 fields = _decode_fields(record.get(3, b""))
             except DecodeError:
                 return
+            crc, data = record.get(2, 0), record.get(3, b"")
+            # etcd discards such a record as torn. Any other wrong checksum keeps it from starting.
+            if data and _has_empty_sector(frame, offset) and _update_crc32c(previous_crc, data) != crc:
+                return
+            previous_crc = crc
             yield record.get(1, 0), fields
-            file.seek(padding, 1)
+
+
+def _has_empty_sector(frame: bytes, offset: int) -> bool:
+    starts = range(-(offset % _SECTOR_BYTES), len(frame), _SECTOR_BYTES)
+    return not all(frame[max(start, 0) : start + _SECTOR_BYTES].strip(b"\0") for start in starts)
+
+
+def _update_crc32c(crc: int, data: bytes) -> int:
+    """Return the checksum of all records so far. The standard library has no CRC-32C."""
+    table = _create_crc32c_table()
+    crc ^= 0xFFFFFFFF
+    for byte in data:
+        crc = table[(crc ^ byte) & 0xFF] ^ crc >> 8
+    return crc ^ 0xFFFFFFFF
+
+
+@functools.cache
+def _create_crc32c_table() -> list[int]:
+    table = list(range(256))
+    for _ in range(8):
+        table = [value >> 1 ^ _CRC32C_POLYNOMIAL * (value & 1) for value in table]
+    return table
 
 
 def _decode_fields(message: bytes) -> dict[int, Any]:
