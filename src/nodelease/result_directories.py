@@ -4,16 +4,32 @@ An attempt writes to `DIRECTORY/.attempts-PILOT/ID.ATTEMPT`, and the result is `
 of the task's own account may call these functions.
 """
 
+import contextlib
 import os
 import re
 import shutil
 from pathlib import Path
 
+from nodelease.files import sync_path
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.message import Command
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
+_SYNC_SCRIPT = r'test ! -d "$1" || exec find "$1" \( -type f -o -type d \) -exec sync -- {} +'
+
+
+def create_sync_command(task_command: Command) -> Command | None:
+    """Return the command that makes an attempt's result directory durable, if it has one.
+
+    Only the attempt's node can do that: Lustre keeps written data in that node's cache after a close.
+    """
+    environment = task_command.environment
+    if STAGING_VARIABLE not in environment or "NODELEASE_TASK_ID" not in environment:
+        return None
+    name = f"{environment['NODELEASE_TASK_ID']}.{environment['NODELEASE_ATTEMPT']}"
+    return Command(("/bin/sh", "-c", _SYNC_SCRIPT, "nodelease", f"{environment[STAGING_VARIABLE]}/{name}"))
 
 
 def list_staged_task_ids(staging_directory: str) -> list[int]:
@@ -30,13 +46,34 @@ def publish_attempt(staging_directory: str, task_id: int, attempt: int) -> bool:
     """Publish the recorded `attempt` and delete earlier ones. Return False if it was published before."""
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(task_id)
-    is_new = True
     try:
-        recorded_path.rename(target_path)
-    except FileNotFoundError:
-        is_new = False
+        is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:
         raise NodeleaseError(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)
     return is_new
+
+
+def sync_publications(staging_directory: str) -> None:
+    try:
+        sync_path(Path(staging_directory).parent)
+    except OSError as error:
+        raise NodeleaseError(f"cannot sync the parent of {staging_directory}: {error.strerror}") from None
+
+
+def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        recorded_path.rename(target_path)
+        return True
+    # An NFS client remembers that a name was absent, until it opens the directory of that name again.
+    for directory in reversed(recorded_path.parents):
+        with contextlib.suppress(OSError):
+            os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+    try:
+        recorded_path.rename(target_path)
+    except FileNotFoundError:
+        if target_path.exists():
+            return False
+        raise
+    return True

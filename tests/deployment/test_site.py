@@ -110,6 +110,7 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         "certificate agent/cn01.pem": "error",
         "certificate agent/cn02.pem": "ok",
         "certificate agent/cn03.pem": "error",
+        "output_directory": "error",
         "hook c": "error",
         "scheduler b": "error",
     }

@@ -34,6 +34,8 @@ from nodelease.agent.spool import Spool, write_outcome
 from nodelease.agent.workers import Worker, WorkerPool
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.result_directories import create_sync_command
 
 EXEC_FAILURE_EXIT_CODE = 127
 # The outcomes of a close are sent together, unless a process takes longer than this to die.
@@ -50,6 +52,7 @@ class _Attempt:
     spool_offset: int | None
     pid: int = 0
     worker: Worker | None = None  # Set while its answer is awaited.
+    sync_command: Command | None = None  # Becomes the main process after exit code 0.
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
@@ -178,12 +181,16 @@ class _Init:
             _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
         try:
             if grant.rank_output_path:
-                self._rank_output_descriptor = take_ownership(create_log_file(grant.rank_output_path))
+                self._rank_output_descriptor = create_log_file(grant.rank_output_path)
+                take_ownership(self._rank_output_descriptor)  # The descriptor is usable even if this fails.
             elif grant.queue_id:
                 path = self._output_directory.path
                 os.makedirs(path, mode=0o700, exist_ok=True)
                 descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
-                self._output_directory = OutputDirectory(path, take_ownership(descriptor))
+                try:
+                    self._output_directory = OutputDirectory(path, take_ownership(descriptor))
+                except PermissionError:
+                    os.rmdir(path)  # With NFS's root_squash it is not the owner's, who can create it instead.
         except OSError as error:
             _logger.warning("cannot open the output: %s", error, extra={"epoch": grant.epoch})
 
@@ -229,16 +236,36 @@ class _Init:
             else:
                 set_attempt_tag(attempt.tag)
                 attempt.pid = self._account.spawn_command(start.command, *writers)
+                attempt.sync_command = create_sync_command(start.command) if self._grant.queue_id else None
             self._running[attempt.pid] = attempt
         except (OSError, ValueError) as error:
-            if writers:
-                notice = f"nodelease: cannot start the command: {error}"[:1000] + "\n"
-                with contextlib.suppress(OSError):
-                    os.write(writers[-1], notice.encode(errors="replace"))
-            attempt.exit_code = EXEC_FAILURE_EXIT_CODE
-            self._ending.append(attempt)
+            self._fail_start(attempt, writers, error)
         if start.start_by_s is not None:
             self._channel.enqueue(RankStarted(True))
+
+    def _fail_start(self, attempt: _Attempt, writers: list[int], error: Exception) -> None:
+        if writers:
+            notice = f"nodelease: cannot start the command: {error}"[:1000] + "\n"
+            with contextlib.suppress(OSError):
+                os.write(writers[-1], notice.encode(errors="replace"))
+        attempt.exit_code = EXEC_FAILURE_EXIT_CODE
+        self._ending.append(attempt)
+
+    def _end_main_process(self, attempt: _Attempt) -> None:
+        """End `attempt`, unless it has a result directory to sync before it counts as a success."""
+        command, attempt.sync_command = attempt.sync_command, None
+        if command is not None and attempt.exit_code == 0:
+            attempt.signal_kind = attempt.signal_kind or attempt.kill_kind
+        if command is None or attempt.exit_code != 0 or attempt.signal_kind:
+            self._ending.append(attempt)
+            return
+        writers = [writer for _, writer in attempt.pipes]
+        try:
+            set_attempt_tag(attempt.tag)
+            attempt.pid = self._account.spawn_command(command, *writers)
+            self._running[attempt.pid] = attempt
+        except (OSError, ValueError) as error:
+            self._fail_start(attempt, writers, error)
 
     def _receive_answer(self, attempt: _Attempt) -> None:
         """End `attempt` if its worker has answered. Otherwise it ends with the worker's process."""
@@ -296,8 +323,8 @@ class _Init:
                         worker.socket.close()
                     attempt.exit_code = os.waitstatus_to_exitcode(child[1])
                     attempt.duration_s = read_clock_s() - attempt.started_at_s
-                    self._ending.append(attempt)
                     send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
+                    self._end_main_process(attempt)
 
     def _kill_orphans(self) -> set[int | None]:
         """Kill each adopted process that belongs to no running attempt, and return their attempt tags.

@@ -10,7 +10,7 @@ import msgspec
 from nodelease.agent.account import Account
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
-from nodelease.result_directories import list_staged_task_ids, publish_attempt
+from nodelease.result_directories import list_staged_task_ids, publish_attempt, sync_publications
 
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
@@ -18,6 +18,11 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
     for staging_directory, task_id, attempt in request.attempts:
         try:
             publish_attempt(staging_directory, task_id, attempt)
+        except NodeleaseError as error:
+            reply.errors.append(str(error))
+    for staging_directory in {attempt[0] for attempt in request.attempts}:
+        try:
+            sync_publications(staging_directory)
         except NodeleaseError as error:
             reply.errors.append(str(error))
     for staging_directory in request.listed_directories:

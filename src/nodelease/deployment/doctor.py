@@ -26,13 +26,13 @@ from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE
 from nodelease.config import Hook, SchedulerReplica, SiteConfig
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.store.binary import find_version_problem
 from nodelease.store.credentials import find_certificate_name
 from nodelease.store.status import get_store_status
 from nodelease.transport.tls import Identity
 
 EXPIRY_WARNING_PERIOD = timedelta(days=90)
 MAX_CLOCK_OFFSET_S = 5.0
-MIN_STORE_VERSION = (3, 4)
 REQUEST_TIMEOUT_S = 3.0
 
 
@@ -50,6 +50,7 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings = [_check_certificate(path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
+        findings.append(_check_output_directory(config.output_directory))
         findings += map(_check_hook, config.hook)
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
     if STORE_ROLE in roles:
@@ -78,6 +79,19 @@ def _check_certificate(path: Path) -> Finding:
     if not starts_at <= now <= expires_at:
         return Finding(check, "error", f"{validity}, but this machine's date is {now:%Y-%m-%d}")
     return Finding(check, "warning" if expires_at - now < EXPIRY_WARNING_PERIOD else "ok", validity)
+
+
+def _check_output_directory(path: str) -> Finding:
+    try:
+        with tempfile.TemporaryFile(dir=path) as file:
+            owner_id = os.fstat(file.fileno()).st_uid
+    except OSError as error:
+        return Finding("output_directory", "error", f"cannot create a file in {path}: {error.strerror}")
+    if owner_id != os.geteuid():
+        return Finding(
+            "output_directory", "error", f"a new file has {owner_id=}; export it with no_root_squash"
+        )
+    return Finding("output_directory", "ok", f"{path} is writable")
 
 
 def _check_hook(hook: Hook) -> Finding:
@@ -137,7 +151,7 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
         detail = ", ".join([member.state, f"etcd {member.version or 'version unknown'}", *member.errors])
         if member.version is None or member.errors:
             yield Finding(check, "error", detail)
-        elif tuple(map(int, member.version.split(".")[:2])) < MIN_STORE_VERSION:
-            yield Finding(check, "error", f"{detail}; expected etcd 3.4 or later")
+        elif problem := find_version_problem(member.version):
+            yield Finding(check, "error", f"{detail}; this version {problem}")
         else:
             yield Finding(check, "ok" if member.state in ("leader", "follower") else "warning", detail)

@@ -1,0 +1,97 @@
+"""What NFS and Lustre need, with their behaviour imitated on a local file system."""
+
+import asyncio
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.result_directories import STAGING_VARIABLE, publish_attempt
+from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, open_site, wait_until
+
+# A squashed root creates files, but cannot give them away.
+SQUASHED_ROOT_SCRIPT = """
+import os
+def refuse_chown(*_):
+    raise PermissionError(1, "Operation not permitted")
+os.fchown = refuse_chown
+"""
+SYNC_SCRIPT = """#!/bin/sh
+echo "$@" >> {0}/synced
+case "$*" in *2.1*) echo "Disk quota exceeded" >&2; exit 1;; *3.1*) touch {0}/syncing; exec sleep 600;; esac
+"""
+
+
+def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
+    (tmp_path / "sync").write_text(SYNC_SCRIPT.format(tmp_path))
+    (tmp_path / "sync").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+
+    async def run_tasks():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+
+            def launch_task(task_id, exit_code=0):
+                path = tmp_path / f"{task_id}.1"
+                script = f"mkdir {path} && touch {path}/result && exit {exit_code}"
+                pilot.launch(task_id, script, environment={STAGING_VARIABLE: str(tmp_path)})
+
+            launch_task(4, exit_code=7)
+            assert (await pilot.receive_outcome(4)).exit_code == 7
+            launch_task(1)
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+            assert (tmp_path / "synced").read_text() == f"-- {tmp_path}/1.1 {tmp_path}/1.1/result\n"
+            launch_task(2)
+            outcome = await pilot.receive_outcome(2)
+            assert outcome.exit_code == 1 and b"Disk quota exceeded" in outcome.stderr.inline
+            launch_task(3)
+            await wait_until((tmp_path / "syncing").exists)
+            await site.revoke(2)
+            assert (await pilot.receive_outcome(3)).kind == "reclaimed"
+
+    asyncio.run(run_tasks())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only a root agent changes the owner of output")
+def test_owner_creates_the_output_directory_if_root_is_squashed():
+    async def run_task():
+        async with open_site() as site:
+            (site.directory / "output/tasks").mkdir(parents=True)
+            (site.directory / "output/tasks").chmod(0o1777)
+            await site.start_daemon("-c", SQUASHED_ROOT_SCRIPT + AGENT_SCRIPT, site.directory, CURRENT_USER)
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "seq 10000")
+            output = (await pilot.receive_outcome(1)).stdout
+            assert output.path, output.inline[-200:]
+            assert Path(output.path).read_bytes() == subprocess.check_output(["seq", "10000"])
+
+    asyncio.run(run_task())
+
+
+def test_publication_passes_a_cached_absence_of_the_directory(tmp_path, monkeypatch):
+    (tmp_path / "results/.attempts-p/1.1").mkdir(parents=True)
+    open_file, rename_file, opened_paths = os.open, Path.rename, set()
+
+    def record_open(path, *arguments, **options):
+        opened_paths.add(path)
+        return open_file(path, *arguments, **options)
+
+    def rename_after_revalidation(path, target_path):
+        if tmp_path not in opened_paths:
+            raise FileNotFoundError(2, "No such file or directory")
+        return rename_file(path, target_path)
+
+    monkeypatch.setattr(os, "open", record_open)
+    monkeypatch.setattr(Path, "rename", rename_after_revalidation)
+    assert publish_attempt(str(tmp_path / "results/.attempts-p"), 1, 1)
+    assert (tmp_path / "results/1").is_dir()
+    assert not publish_attempt(str(tmp_path / "results/.attempts-p"), 1, 1)
+
+
+def test_publication_without_any_directory_is_an_error(tmp_path):
+    with pytest.raises(NodeleaseError, match=r"cannot rename .*1\.1"):
+        publish_attempt(str(tmp_path / ".attempts-p"), 1, 1)
