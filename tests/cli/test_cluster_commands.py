@@ -97,6 +97,8 @@ def test_urgent_request_is_granted_or_refused(cluster, run_json, run_text):
     run_json("urgent", "release", "long")
     assert run_json("urgent", "wait", "long", exit_code=1)["state"] == "cancelled"
     assert len(run_text("urgent", "list").splitlines()) == 4
+    assert run_json(*request, "--nodes=1", "--wait", "--", "false", exit_code=1)["state"] == "failed"
+    assert run_json(*request, "--nodes=9", "--wait", "--", "true", exit_code=3)["status"] == "refused"
     assert "urgent:long" in run_text("events")
     assert run_json("events", "--node=unknown", exit_code=2)["error"] == "not_found"
     grant, end = (

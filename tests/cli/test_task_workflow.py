@@ -31,7 +31,8 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     assert run_command("task", "resubmit", "--pilot", "p") == "accepted task 8\n"  # Of task 7 alone.
     tasks = [json.loads(line) for line in run_command("task", "export", "--pilot", "p").splitlines()]
     script = "echo image > $NODELEASE_RESULT_DIRECTORY/out"
-    run_command(*submit, "--result-directory", "results", "--wait", "--", "sh", "-c", script, exit_code=1)
+    output = run_command(*submit, "--result-directory", "results", "--wait", "--", "sh", "-c", script)
+    assert output == "1 succeeded\n"  # The failures of earlier submissions do not count.
     assert (tmp_path / "results/9/out").read_text() == "image\n"
     assert run_command("task", "publish", "results", "--pilot", "p") == "published 0 results in results\n"
     assert [task["id"] for task in tasks] == list(range(1, 9))
@@ -59,4 +60,5 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     run_command("task", "purge", "--pilot", "p", exit_code=2)
     assert json.loads(run_command("task", "purge", "--pilot", "p", "1-8", "--json"))["counts"]["failed"] == 0
     run_command("task", "wait", "--pilot", "p")
+    assert run_command(*submit, "--wait", "--", "false", exit_code=1) == "1 failed\n"
     assert run_command("task", "purge", "--pilot", "p", "--all") == "remaining: no tasks\n"

@@ -43,5 +43,6 @@ def test_lines_stay_text(tmp_path):
     assert {number: task.command[1] for number, task in tasks.items()} == {1: "a b.h5", 3: "$HOME \\1.h5"}
     with pytest.raises(InvalidInputError, match="would run as code"):
         expand_lines(path, TaskSpec(command=("/bin/bash", "-ec", "fit {}")))
+    assert expand_lines(path, TaskSpec(command=("sh", "-c", "{}")))[3].command == ("sh", "-c", "$HOME \\1")
     with pytest.raises(InvalidInputError, match="no placeholder"):
         expand_lines(path, TaskSpec(command=("fit",)))

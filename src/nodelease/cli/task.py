@@ -3,6 +3,7 @@
 import itertools
 import re
 import shlex
+import sys
 from typing import Annotated, Any
 
 import typer
@@ -78,7 +79,7 @@ def submit_tasks(
     result_directory: Annotated[
         str | None, typer.Option(metavar="DIR", help="Publish each task's own directory as DIR/ID.")
     ] = None,
-    wait: Annotated[bool, typer.Option("--wait", help="Then wait like `task wait`.")] = False,
+    wait: Annotated[bool, typer.Option("--wait", help="Then wait for these tasks like `task wait`.")] = False,
     config: ConfigOption = None,
 ) -> None:
     """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
@@ -124,7 +125,8 @@ def submit_tasks(
         except InvalidInputError as error:
             raise type(error)(_locate_entry(str(error), file, list(lines))) from None
         if wait:
-            _wait_and_report(client, pilot, None, result_directory)
+            print(_describe_receipt(receipt), file=sys.stderr)
+            _wait_and_report(client, pilot, None, result_directory, _merge_id_ranges(receipt))
         else:
             print_result(receipt, _describe_receipt(receipt))
 
@@ -289,10 +291,15 @@ def _locate_entry(message: str, file: str | None, line_numbers: list[int]) -> st
     )
 
 
-def _describe_receipt(receipt: Receipt) -> str:
+def _merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
     ranges: list[tuple[int, int]] = []
     for first, last in receipt.id_ranges:
         ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] + 1 == first else first, last))
+    return ranges
+
+
+def _describe_receipt(receipt: Receipt) -> str:
+    ranges = _merge_id_ranges(receipt)
     ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
     verb = "already accepted" if receipt.is_duplicate else "accepted"
     return f"{verb} task {ids}" if receipt.task_count == 1 else f"{verb} {receipt.task_count} tasks: {ids}"

@@ -1,5 +1,6 @@
 """`nodelease urgent`."""
 
+import sys
 from typing import Annotated, Any
 
 import typer
@@ -60,6 +61,7 @@ def request_nodes(
         bool, typer.Option("--batch-script", help="COMMAND is a Slurm script, whose job gets the nodes.")
     ] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what it would get and cost.")] = False,
+    wait: Annotated[bool, typer.Option("--wait", help="If granted, then wait like `urgent wait`.")] = False,
     config: ConfigOption = None,
 ) -> None:
     """Start a command on N nodes by a deadline. Exit codes: 0 granted, 3 refused, 4 unavailable."""
@@ -86,6 +88,10 @@ def request_nodes(
             environment=parse_assignments("--env", environment),
             **demand,
         )
+        if wait and answer.status == "granted":
+            print(_describe_answer(answer), file=sys.stderr)
+            report_ended_run(client.wait_for_urgent(answer.id))
+            return
     print_result(answer, lambda: print(_describe_answer(answer)))
     if answer.status != "granted":
         raise typer.Exit(RefusedError.exit_code if answer.status == "refused" else UnavailableError.exit_code)

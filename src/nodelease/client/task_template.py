@@ -83,7 +83,9 @@ def _list_placeholders(command: Sequence[str], pattern: re.Pattern[str], example
     is_interpreted = False
     for previous, argument in pairwise(command):
         is_interpreted |= _INTERPRETER.fullmatch(os.path.basename(previous)) is not None
-        if is_interpreted and re.fullmatch("-[a-z]*c", previous) and pattern.search(argument):
+        is_script = is_interpreted and re.fullmatch("-[a-z]*c", previous) is not None
+        # A script that is only the placeholder states that the values are scripts.
+        if is_script and pattern.search(argument) and not pattern.fullmatch(argument):
             raise InvalidInputError(
                 f"the script {argument!r} has a placeholder, whose value would run as code; pass it as an "
                 f"argument, as in: sh -c 'echo \"$1\"' sh {example}"
