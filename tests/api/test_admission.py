@@ -3,9 +3,9 @@ import time
 
 import pytest
 
-from nodelease.api import admission
-from nodelease.api.admission import AdmissionQueue
 from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.api import admission
+from nodelease.scheduler.api.admission import AdmissionQueue
 
 COST_S = 0.01
 

@@ -1,1 +1,1 @@
-"""The HTTP API: server, authentication and routes."""
+"""The HTTPS server of schedulers and pilots: authentication, typed endpoints and their OpenAPI document."""

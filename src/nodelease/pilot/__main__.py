@@ -7,10 +7,10 @@ from pathlib import Path
 
 from nodelease.api.authentication import Authenticator
 from nodelease.api.server import start_api
-from nodelease.api.task_routes import TaskRoutes
 from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
 from nodelease.pilot.service import PilotService
+from nodelease.pilot.task_routes import TaskRoutes
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.store.client import StoreClient
 from nodelease.transport.tls import Identity

@@ -8,12 +8,12 @@ from typing import cast
 from aiohttp import web
 
 from nodelease.api.authentication import Authenticator
-from nodelease.api.dashboard_routes import DashboardRoutes
-from nodelease.api.scheduler_routes import SchedulerRoutes
 from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
+from nodelease.scheduler.api.routes import SchedulerRoutes
 from nodelease.scheduler.garbage_collection import run_full_collections
 from nodelease.scheduler.replica import Replica
 from nodelease.store.client import StoreClient

@@ -8,11 +8,11 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from nodelease.api.call import Call
 from nodelease.api.endpoints import Index, Wait
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
 from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.resources import Event
+from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.event_log import EventLog
 from nodelease.scheduler.ledger import EVENTS_TOPIC
 

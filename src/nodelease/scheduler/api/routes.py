@@ -10,10 +10,7 @@ from typing import TypeVar, cast
 from aiohttp import web
 from msgspec.structs import replace
 
-from nodelease.api.admission import AdmissionQueue
-from nodelease.api.call import Call
 from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
-from nodelease.api.history_routes import HistoryRoutes
 from nodelease.protocol import resources
 from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.identifiers import format_owner
@@ -29,6 +26,9 @@ from nodelease.protocol.resources import (
     Role,
     UrgentSpec,
 )
+from nodelease.scheduler.api.admission import AdmissionQueue
+from nodelease.scheduler.api.call import Call
+from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.leader import Leader
 from nodelease.scheduler.ledger import POOL_TOPIC

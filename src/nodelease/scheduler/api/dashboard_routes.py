@@ -12,11 +12,11 @@ import msgspec
 from aiohttp import web
 
 from nodelease.api.endpoints import Endpoint, get_principal
-from nodelease.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from nodelease.api.server import PUBLIC_ROUTE_PREFIX
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ForbiddenError, UnavailableError
 from nodelease.protocol.resources import Overview
+from nodelease.scheduler.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from nodelease.scheduler.leader import Leader
 from nodelease.scheduler.replica import Replica
 from nodelease.scheduler.views import LedgerView
