@@ -63,7 +63,7 @@ def miss_daemons():
 
 def drop_reclaimed_tasks():
     """Bug: the pilot never dispatches a task again after its node was reclaimed."""
-    from nodelease.pilot.queue import TaskQueue
+    from nodelease.pilot.queue.task_queue import TaskQueue
 
     end_attempt = TaskQueue._end_attempt
 

@@ -1,8 +1,9 @@
 """Blocking forms of the queue's coroutines, for queues whose storage never suspends."""
 
-from nodelease.pilot import submissions, views
-from nodelease.pilot.pages import run_synchronously
-from nodelease.pilot.validation import validate_submission
+from nodelease.pilot import views
+from nodelease.pilot.queue import submissions
+from nodelease.pilot.queue.pages import run_synchronously
+from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.tasks import Submission
 
 

@@ -1,8 +1,8 @@
 import pytest
 
 from nodelease.pilot.core import COMMIT_INTERVAL_S
-from nodelease.pilot.submissions import append_tasks
-from nodelease.pilot.window import EXTRA_SLOT_COUNT, MAX_EXTRA_TASK_COUNT
+from nodelease.pilot.dispatch.window import EXTRA_SLOT_COUNT, MAX_EXTRA_TASK_COUNT
+from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.protocol.tasks import Submission
 from tests.pilot.world import World, create_task
 

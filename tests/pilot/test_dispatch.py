@@ -1,6 +1,6 @@
 import pytest
 
-from nodelease.pilot.queue import MAX_LOST_ATTEMPTS
+from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS
 from nodelease.protocol.allocation import Propose, Release, Renew
 from nodelease.protocol.node import Holder
 from tests.pilot.calls import describe_task, explain_task

@@ -1,4 +1,4 @@
-from nodelease.pilot.duration_affinity import LOOKAHEAD_FRACTION
+from nodelease.pilot.dispatch.duration_affinity import LOOKAHEAD_FRACTION
 from tests.pilot.world import World, create_task
 
 NODE_COUNT, SLOTS = 8, 4

@@ -6,11 +6,11 @@ import random
 import pytest
 
 from nodelease.pilot import views
-from nodelease.pilot.log import MAX_PART_BYTES, QueueLog
-from nodelease.pilot.records import Admitted, Ended, Placed
-from nodelease.pilot.selections import purge_tasks
-from nodelease.pilot.storage import SiteStorage
-from nodelease.pilot.submissions import append_tasks
+from nodelease.pilot.log.queue_log import MAX_PART_BYTES, QueueLog
+from nodelease.pilot.log.storage import SiteStorage
+from nodelease.pilot.queue.records import Admitted, Ended, Placed
+from nodelease.pilot.queue.selections import purge_tasks
+from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec

@@ -3,7 +3,7 @@ from functools import reduce
 
 import pytest
 
-from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.node_sizes import add_node_size

@@ -7,25 +7,17 @@ from collections import Counter
 
 import pytest
 
-from nodelease.pilot import (
-    blocks,
-    log,
-    pages,
-    queue,
-    results,
-    segments,
-    selections,
-    snapshots,
-    states,
-    validation,
-    views,
-)
-from nodelease.pilot.entries import TaskStatus
-from nodelease.pilot.log import QueueLog
-from nodelease.pilot.pages import run_synchronously
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Admitted, Ended, Placed, Withdrawn
-from nodelease.pilot.submissions import Conditions, append_tasks, submit_tasks
+from nodelease.pilot import views
+from nodelease.pilot.log import queue_log as log
+from nodelease.pilot.log import segments, snapshots
+from nodelease.pilot.log.queue_log import QueueLog
+from nodelease.pilot.queue import blocks, pages, results, selections, states, validation
+from nodelease.pilot.queue import task_queue as queue
+from nodelease.pilot.queue.entries import TaskStatus
+from nodelease.pilot.queue.pages import run_synchronously
+from nodelease.pilot.queue.records import Admitted, Ended, Placed, Withdrawn
+from nodelease.pilot.queue.submissions import Conditions, append_tasks, submit_tasks
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from nodelease.agent.fence import Fence
 from nodelease.agent.ownership import Ownership
 from nodelease.allocation.negotiator import Negotiator
-from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.node import RenewNode
 from nodelease.scheduler import handoff

@@ -2,11 +2,11 @@
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
-from nodelease.pilot.dispatcher import Connect, Dispatcher, Send
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Record
-from nodelease.pilot.worker_advice import AdvisedWorkload
-from nodelease.pilot.worker_pool import WorkerPool
+from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
+from nodelease.pilot.queue.records import Record
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.workers.advice import AdvisedWorkload
+from nodelease.pilot.workers.pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
 from nodelease.protocol.workers import WorkerPoolSpec
 

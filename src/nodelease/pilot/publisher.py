@@ -12,10 +12,10 @@ import sys
 import msgspec
 
 from nodelease.pilot import views
-from nodelease.pilot.log import QueueLog
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Ended, Record
-from nodelease.pilot.values import ValueStorage, load_value, store_value
+from nodelease.pilot.log.queue_log import QueueLog
+from nodelease.pilot.log.values import ValueStorage, load_value, store_value
+from nodelease.pilot.queue.records import Ended, Record
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest

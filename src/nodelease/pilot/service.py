@@ -8,20 +8,21 @@ from collections.abc import AsyncIterator, Iterator
 from typing import Literal
 
 from nodelease.config import SiteConfig
-from nodelease.pilot import selections, submissions, views
+from nodelease.pilot import views
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
-from nodelease.pilot.dispatcher import Dispatcher, Send
-from nodelease.pilot.entries import Shape
-from nodelease.pilot.log import QueueLog
-from nodelease.pilot.node_sizes import find_oversized_task
+from nodelease.pilot.dispatch.dispatcher import Dispatcher, Send
+from nodelease.pilot.log.queue_log import QueueLog
+from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.storage import SiteStorage, retry_call
-from nodelease.pilot.validation import validate_submission
+from nodelease.pilot.queue import selections, submissions
+from nodelease.pilot.queue.entries import Shape
+from nodelease.pilot.queue.node_sizes import find_oversized_task
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.queue.validation import validate_submission
 from nodelease.pilot.waiters import Waiters
-from nodelease.pilot.worker_service import WorkerService, read_pool_spec
+from nodelease.pilot.workers.service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s

@@ -9,8 +9,8 @@ from msgspec import Meta
 from nodelease.api.authentication import require_user
 from nodelease.api.endpoints import Endpoint, Index, Wait, get_body_bytes, get_principal
 from nodelease.pilot import views
+from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
-from nodelease.pilot.validation import EncodedSubmission
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (

@@ -2,10 +2,10 @@
 
 from msgspec.structs import asdict
 
-from nodelease.pilot import states
-from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.entries import Entry, IdRange, TaskStatus
-from nodelease.pilot.queue import MAX_LOST_ATTEMPTS, TaskQueue
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.queue import states
+from nodelease.pilot.queue.entries import Entry, IdRange, TaskStatus
+from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS, TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import (
     Attempt,

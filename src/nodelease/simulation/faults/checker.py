@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from nodelease.agent.ownership import ORDERLY_END_LEAD_S
 from nodelease.config import Timeouts
-from nodelease.pilot.records import Ended, Record, Withdrawn
+from nodelease.pilot.queue.records import Ended, Record, Withdrawn
 from nodelease.protocol.node import Grant, NodeReport
 from nodelease.protocol.resources import Run
 from nodelease.protocol.tasks import Task

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.scheduler.core import Scheduler
 from nodelease.simulation.faults.cluster import Cluster

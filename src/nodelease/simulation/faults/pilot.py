@@ -6,10 +6,10 @@ from collections.abc import Callable
 from functools import partial
 
 from nodelease.pilot.core import TICK_INTERVAL_S, PilotCore
-from nodelease.pilot.dispatcher import Dispatcher, Send
-from nodelease.pilot.log import QueueLog
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.worker_service import WorkerService, read_pool_spec
+from nodelease.pilot.dispatch.dispatcher import Dispatcher, Send
+from nodelease.pilot.log.queue_log import QueueLog
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.workers.service import WorkerService, read_pool_spec
 from nodelease.protocol.allocation import Accept, Allocation, OfferOutcome, PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot
 from nodelease.protocol.errors import NodeleaseError, UnavailableError

@@ -2,9 +2,10 @@
 
 from functools import partial
 
-from nodelease.pilot import selections, submissions, views
-from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.validation import validate_submission
+from nodelease.pilot import views
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.queue import selections, submissions
+from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.resources import PilotResize, PilotSpec, PilotState
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskSelection, TaskSpec
 from nodelease.scheduler.core import Scheduler

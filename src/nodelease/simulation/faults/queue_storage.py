@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
-from nodelease.pilot.segments import KeyRange
+from nodelease.pilot.log.segments import KeyRange
 from nodelease.simulation.faults.event_loop import Future, Process
 from nodelease.simulation.faults.site import Site
 from nodelease.simulation.faults.store import Writer

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from nodelease.pilot.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.resources import PilotSpec
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec, WorkerPoolStatus

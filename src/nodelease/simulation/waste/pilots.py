@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from functools import partial
 
 from nodelease.pilot.core import PilotCore
-from nodelease.pilot.dispatcher import Dispatcher, Send
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.submissions import append_tasks
+from nodelease.pilot.dispatch.dispatcher import Dispatcher, Send
+from nodelease.pilot.queue.submissions import append_tasks
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.allocation import PilotHello, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot, ReadOutput
 from nodelease.protocol.resources import PilotSpec

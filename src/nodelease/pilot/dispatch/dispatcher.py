@@ -10,13 +10,13 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from nodelease.config import Timeouts
-from nodelease.pilot.entries import TaskStatus
-from nodelease.pilot.free_slots import FreeSlots, create_launch
-from nodelease.pilot.placement import Placement
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
-from nodelease.pilot.session import Capacity, Session
-from nodelease.pilot.window import LaunchWindow
+from nodelease.pilot.dispatch.free_slots import FreeSlots, create_launch
+from nodelease.pilot.dispatch.placement import Placement
+from nodelease.pilot.dispatch.session import Capacity, Session
+from nodelease.pilot.dispatch.window import LaunchWindow
+from nodelease.pilot.queue.entries import TaskStatus
+from nodelease.pilot.queue.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, NodeGrant
 from nodelease.protocol.attempts import (
     AgentToPilot,

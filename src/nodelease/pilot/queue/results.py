@@ -8,8 +8,8 @@ from collections import defaultdict
 import msgspec
 from msgspec import Raw
 
-from nodelease.pilot.entries import AttemptRecord, TaskStatus
-from nodelease.pilot.pages import (
+from nodelease.pilot.queue.entries import AttemptRecord, TaskStatus
+from nodelease.pilot.queue.pages import (
     PageAddress,
     PageCache,
     PageSource,

@@ -4,14 +4,14 @@ from bisect import bisect_right
 from collections import deque
 from typing import Any, assert_never, get_args
 
-from nodelease.pilot import states
-from nodelease.pilot.blocks import Block, BlockTable
-from nodelease.pilot.durations import KILLED_DURATION_FACTOR, DurationModel
-from nodelease.pilot.entries import AttemptRecord, Entry, IdRange, Rank, Shape, TaskStatus
-from nodelease.pilot.keys import KeyBatch, KeyIndex, create_item
-from nodelease.pilot.pages import NoPages, PageCache, PagedList, PageSource
-from nodelease.pilot.ready import Job, ReadyIndex, TaskGroup
-from nodelease.pilot.records import (
+from nodelease.pilot.queue import states
+from nodelease.pilot.queue.blocks import Block, BlockTable
+from nodelease.pilot.queue.durations import KILLED_DURATION_FACTOR, DurationModel
+from nodelease.pilot.queue.entries import AttemptRecord, Entry, IdRange, Rank, Shape, TaskStatus
+from nodelease.pilot.queue.keys import KeyBatch, KeyIndex, create_item
+from nodelease.pilot.queue.pages import NoPages, PageCache, PagedList, PageSource
+from nodelease.pilot.queue.ready import Job, ReadyIndex, TaskGroup
+from nodelease.pilot.queue.records import (
     Abandoned,
     Accepted,
     Admitted,
@@ -26,7 +26,7 @@ from nodelease.pilot.records import (
     Submitted,
     Withdrawn,
 )
-from nodelease.pilot.results import ResultTable
+from nodelease.pilot.queue.results import ResultTable
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.tasks import TaskState

@@ -7,8 +7,8 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from nodelease.pilot.core import PilotCore
-from nodelease.pilot.values import ValueStorage, load_value, store_value
-from nodelease.pilot.worker_advice import AdvisedWorkload
+from nodelease.pilot.log.values import ValueStorage, load_value, store_value
+from nodelease.pilot.workers.advice import AdvisedWorkload
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.workers import (

@@ -9,15 +9,21 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw
 
-from nodelease.pilot.blocks import (
+from nodelease.pilot.queue.blocks import (
     BlockSize,
     NewEntry,
     PackedBlock,
     encode_spec,
     pack_block,
 )
-from nodelease.pilot.entries import Shape, SubmissionContext, compute_shape, count_tasks, list_index_ranges
-from nodelease.pilot.pages import PageSource
+from nodelease.pilot.queue.entries import (
+    Shape,
+    SubmissionContext,
+    compute_shape,
+    count_tasks,
+    list_index_ranges,
+)
+from nodelease.pilot.queue.pages import PageSource
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.tasks import Submission, TaskSpec

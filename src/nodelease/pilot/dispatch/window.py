@@ -3,10 +3,10 @@
 from bisect import insort
 from dataclasses import dataclass, field
 
-from nodelease.pilot.entries import Rank, Shape
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.ready import TaskGroup
-from nodelease.pilot.records import Admitted, Withdrawn
+from nodelease.pilot.queue.entries import Rank, Shape
+from nodelease.pilot.queue.ready import TaskGroup
+from nodelease.pilot.queue.records import Admitted, Withdrawn
+from nodelease.pilot.queue.task_queue import TaskQueue
 
 MIN_WINDOW_SIZE = 4  # For each shape.
 EXTRA_SLOT_COUNT = 64  # Covers the launches during one commit on a pilot with few slots.

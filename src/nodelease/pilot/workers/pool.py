@@ -10,14 +10,14 @@ from dataclasses import dataclass
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Timeouts
-from nodelease.pilot.dispatcher import MAX_TICK_GAP_S, Dispatcher
-from nodelease.pilot.entries import Shape, TaskStatus, compute_shape
-from nodelease.pilot.pages import NoPages, run_synchronously
-from nodelease.pilot.placement import LAUNCH_OVERHEAD_S
-from nodelease.pilot.records import Admitted, Cancelled, Withdrawn
-from nodelease.pilot.session import Capacity, Session
-from nodelease.pilot.submissions import append_tasks
-from nodelease.pilot.validation import validate_submission
+from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
+from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
+from nodelease.pilot.dispatch.session import Capacity, Session
+from nodelease.pilot.queue.entries import Shape, TaskStatus, compute_shape
+from nodelease.pilot.queue.pages import NoPages, run_synchronously
+from nodelease.pilot.queue.records import Admitted, Cancelled, Withdrawn
+from nodelease.pilot.queue.submissions import append_tasks
+from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec

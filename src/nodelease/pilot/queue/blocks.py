@@ -8,8 +8,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw, Struct
 
-from nodelease.pilot.entries import Entry, IdRange, Shape, SubmissionContext, compute_shape, count_tasks
-from nodelease.pilot.pages import PageAddress, PageCache, PageSource, decompress_page, pack_page
+from nodelease.pilot.queue.entries import Entry, IdRange, Shape, SubmissionContext, compute_shape, count_tasks
+from nodelease.pilot.queue.pages import PageAddress, PageCache, PageSource, decompress_page, pack_page
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_BLOCK_ENTRIES = 1024

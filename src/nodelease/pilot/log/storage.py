@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from nodelease.files import replace_synced_file
-from nodelease.pilot.segments import KeyRange
+from nodelease.pilot.log.segments import KeyRange
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
-from nodelease.pilot.entries import Shape
-from nodelease.pilot.session import Capacity
+from nodelease.pilot.dispatch.session import Capacity
+from nodelease.pilot.queue.entries import Shape
 from nodelease.protocol.node import NodeSize
 
 _REMEDY = "request less, or first start the agent of a larger node"

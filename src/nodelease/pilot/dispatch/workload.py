@@ -4,8 +4,8 @@ import math
 from collections.abc import Callable
 
 from nodelease.allocation.workload import Progress
-from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.placement import LAUNCH_OVERHEAD_S
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.protocol.allocation import NodeCost
 
 REFILL_QUANTILE = 0.1

@@ -7,8 +7,8 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from nodelease.pilot.entries import Shape, TaskStatus
-from nodelease.pilot.records import SessionOpened
+from nodelease.pilot.queue.entries import Shape, TaskStatus
+from nodelease.pilot.queue.records import SessionOpened
 from nodelease.protocol.allocation import NodeGrant
 from nodelease.protocol.clock import PeerClock
 

@@ -8,8 +8,8 @@ import zlib
 from bisect import bisect_left
 from itertools import accumulate
 
-from nodelease.pilot.entries import Rank, Shape
-from nodelease.pilot.queue import TaskQueue
+from nodelease.pilot.queue.entries import Rank, Shape
+from nodelease.pilot.queue.task_queue import TaskQueue
 
 # A task can pass earlier ones whose ids are lower by at most this fraction of the running task count.
 LOOKAHEAD_FRACTION = 0.25

@@ -15,12 +15,12 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from nodelease.pilot import log_version1
-from nodelease.pilot.pages import ENCODER, PageAddress, decompress_page
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import LOG_FORMAT_VERSION, Accepted, Record
-from nodelease.pilot.segments import Locations, QueueStorage, SegmentStore
-from nodelease.pilot.snapshots import Snapshot, SnapshotWriter, restore_queue
+from nodelease.pilot.log import version1 as log_version1
+from nodelease.pilot.log.segments import Locations, QueueStorage, SegmentStore
+from nodelease.pilot.log.snapshots import Snapshot, SnapshotWriter, restore_queue
+from nodelease.pilot.queue.pages import ENCODER, PageAddress, decompress_page
+from nodelease.pilot.queue.records import LOG_FORMAT_VERSION, Accepted, Record
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import NodeleaseError
 
 MAX_PART_BYTES = 512 * 2**10  # Well below the store's request limit, and short for the ledger to wait behind.

@@ -7,15 +7,20 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw
 
-from nodelease.pilot import states
-from nodelease.pilot.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
-from nodelease.pilot.entries import Entry, IdRange, create_command
-from nodelease.pilot.keys import KeyIndex, create_item
-from nodelease.pilot.node_sizes import find_oversized_task
-from nodelease.pilot.pages import NoPages, run_synchronously
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Accepted, StoredReceipt
-from nodelease.pilot.validation import Chunk, ValidatedSubmission, require_few_shapes, validate_submission
+from nodelease.pilot.queue import states
+from nodelease.pilot.queue.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
+from nodelease.pilot.queue.entries import Entry, IdRange, create_command
+from nodelease.pilot.queue.keys import KeyIndex, create_item
+from nodelease.pilot.queue.node_sizes import find_oversized_task
+from nodelease.pilot.queue.pages import NoPages, run_synchronously
+from nodelease.pilot.queue.records import Accepted, StoredReceipt
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.queue.validation import (
+    Chunk,
+    ValidatedSubmission,
+    require_few_shapes,
+    validate_submission,
+)
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import NodeSize
 from nodelease.protocol.quota import require_store_space

@@ -4,11 +4,11 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 
-from nodelease.pilot import states
-from nodelease.pilot.entries import IdRange
-from nodelease.pilot.queue import FINISHED_MASKS, TaskQueue
-from nodelease.pilot.records import Cancelled, Purged
-from nodelease.pilot.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
+from nodelease.pilot.queue import states
+from nodelease.pilot.queue.entries import IdRange
+from nodelease.pilot.queue.records import Cancelled, Purged
+from nodelease.pilot.queue.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
+from nodelease.pilot.queue.task_queue import FINISHED_MASKS, TaskQueue
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.protocol.tasks import TaskSelection, TaskState
 

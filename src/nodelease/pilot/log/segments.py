@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
-from nodelease.pilot.pages import PageAddress, SegmentBuilder
+from nodelease.pilot.queue.pages import PageAddress, SegmentBuilder
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 
 PART_BYTES = 128 * 2**10  # Of one key. A read of a page fetches whole parts.

@@ -13,10 +13,10 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from nodelease.pilot.blocks import Block, resolve_dependencies, unpack_lanes
-from nodelease.pilot.entries import IdRange, Rank, Shape, TaskStatus
-from nodelease.pilot.records import Abandoned
-from nodelease.pilot.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
+from nodelease.pilot.queue.blocks import Block, resolve_dependencies, unpack_lanes
+from nodelease.pilot.queue.entries import IdRange, Rank, Shape, TaskStatus
+from nodelease.pilot.queue.records import Abandoned
+from nodelease.pilot.queue.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
 
 Job = Iterator[int]  # Yields the approximate microseconds of each step.
 LANE_COST_US = 4

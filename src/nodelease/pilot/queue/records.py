@@ -5,8 +5,8 @@ A change to a record or to its meaning needs a new `LOG_FORMAT_VERSION`.
 
 from msgspec import Struct
 
-from nodelease.pilot.blocks import PackedBlock
-from nodelease.pilot.entries import IdRange
+from nodelease.pilot.queue.blocks import PackedBlock
+from nodelease.pilot.queue.entries import IdRange
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.tasks import Submission
 

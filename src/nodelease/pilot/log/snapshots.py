@@ -10,21 +10,21 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw, Struct
 
-from nodelease.pilot import states
-from nodelease.pilot.blocks import (
+from nodelease.pilot.queue import states
+from nodelease.pilot.queue.blocks import (
     BLOCK_DECODER,
     Block,
     SavedBlock,
     group_blocks,
     merge_blocks,
 )
-from nodelease.pilot.durations import DurationModel, DurationState
-from nodelease.pilot.entries import AttemptRecord, Phase, TaskStatus
-from nodelease.pilot.keys import KeyIndex
-from nodelease.pilot.pages import ENCODER, ListPage, PageAddress, PageSource, SegmentBuilder
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import SessionOpened
-from nodelease.pilot.results import Buckets, get_bucket_ids
+from nodelease.pilot.queue.durations import DurationModel, DurationState
+from nodelease.pilot.queue.entries import AttemptRecord, Phase, TaskStatus
+from nodelease.pilot.queue.keys import KeyIndex
+from nodelease.pilot.queue.pages import ENCODER, ListPage, PageAddress, PageSource, SegmentBuilder
+from nodelease.pilot.queue.records import SessionOpened
+from nodelease.pilot.queue.results import Buckets, get_bucket_ids
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.tasks import TaskState
 
 ITEMS_PER_STEP = 1_000

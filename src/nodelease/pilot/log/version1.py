@@ -6,11 +6,11 @@ That format logs whole submissions, does not log the cancellation of dependents,
 
 from collections.abc import Iterator
 
-from nodelease.pilot.entries import IdRange
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.records import Cancelled, Record, Submitted
-from nodelease.pilot.submissions import plan_submission
-from nodelease.pilot.validation import validate_submission
+from nodelease.pilot.queue.entries import IdRange
+from nodelease.pilot.queue.records import Cancelled, Record, Submitted
+from nodelease.pilot.queue.submissions import plan_submission
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.queue.validation import validate_submission
 
 
 async def replay_records(queue: TaskQueue, records: list[Record]) -> None:

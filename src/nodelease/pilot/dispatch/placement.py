@@ -3,10 +3,10 @@
 import math
 from collections.abc import Callable
 
-from nodelease.pilot.duration_affinity import DurationAffinity
-from nodelease.pilot.entries import Rank, Shape
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.session import Session
+from nodelease.pilot.dispatch.duration_affinity import DurationAffinity
+from nodelease.pilot.dispatch.session import Session
+from nodelease.pilot.queue.entries import Rank, Shape
+from nodelease.pilot.queue.task_queue import TaskQueue
 
 # Added to a predicted duration. It covers the launch, and the agent's lead over its kernel timer.
 LAUNCH_OVERHEAD_S = 0.15

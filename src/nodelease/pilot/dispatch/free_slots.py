@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 
-from nodelease.pilot.entries import TaskStatus, create_command
-from nodelease.pilot.placement import Placement
-from nodelease.pilot.queue import TaskQueue
-from nodelease.pilot.session import Session
-from nodelease.pilot.window import LaunchWindow
+from nodelease.pilot.dispatch.placement import Placement
+from nodelease.pilot.dispatch.session import Session
+from nodelease.pilot.dispatch.window import LaunchWindow
+from nodelease.pilot.queue.entries import TaskStatus, create_command
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Authority, Launch
 
 

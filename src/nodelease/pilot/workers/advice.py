@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Timeouts
-from nodelease.pilot.dispatcher import Dispatcher
-from nodelease.pilot.worker_pool import WorkerPool, count_workers
-from nodelease.pilot.workload import TaskWorkload
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.workload import TaskWorkload
+from nodelease.pilot.workers.pool import WorkerPool, count_workers
 from nodelease.protocol.allocation import NodeCost, Offer
 from nodelease.protocol.workers import (
     REPORT_TIMEOUT_S,

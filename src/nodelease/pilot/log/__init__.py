@@ -1,0 +1,1 @@
+"""The stored form of a queue: its log, snapshots and segments."""

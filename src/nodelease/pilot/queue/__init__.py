@@ -1,0 +1,1 @@
+"""The task queue's state, and the requests that append to its log."""

@@ -1,0 +1,1 @@
+"""Worker pools: the workers of another pilot system, run as tasks."""
