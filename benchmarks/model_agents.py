@@ -32,7 +32,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import AgentHello, NodeDescription, SchedulerToAgent
-from nodelease.scheduler.garbage_collection import run_full_collections
+from nodelease.scheduler.service.garbage_collection import run_full_collections
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.leader_link import LeaderLink

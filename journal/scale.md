@@ -37,7 +37,7 @@ Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,00
 5. **`count_unreported_nodes` scanned all nodes.** It was the first suspect, but cost only 0.4 ms. Now under 0.01 ms.
 6. **Each `Allocation` hashed every credential again.** Building those of all pilots: 11.2-12.6 ms, now 3.1-6.3 ms.
 7. **Full garbage collections stopped the leader** for 0.29-0.39 s about every 4 s during requests, and freed
-   nothing. They now get 0.5% of the time (`scheduler/garbage_collection.py`). `gc.freeze` was rejected, because
+   nothing. They now get 0.5% of the time (`scheduler/service/garbage_collection.py`). `gc.freeze` was rejected, because
    it would keep the cycles of closed connections and of former terms for ever. Twenty requests with their
    regrowth then cost 11.4 s of CPU instead of 15.5 s, measured together with fixes 5 and 6 and with other
    changes to the scheduler, such as the HTTP admission queue. A rare request still meets a 0.4 s collection.

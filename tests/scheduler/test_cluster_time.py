@@ -1,6 +1,6 @@
 import pytest
 
-from nodelease.scheduler.cluster_time import TRACKING_INTERVAL_S, ClusterClock
+from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.store.election import Leadership
 
 START_UNIX_TIME_S = 10_000.0

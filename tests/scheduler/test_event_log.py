@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NotFoundError
-from nodelease.scheduler import event_log, pacing
-from nodelease.scheduler.event_log import EventLog
+from nodelease.scheduler import pacing
+from nodelease.scheduler.events import log as event_log
+from nodelease.scheduler.events.log import EventLog
 from tests.scheduler.harness import Cluster
 
 KEPT_EVENT_COUNT = 8

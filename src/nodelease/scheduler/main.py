@@ -14,8 +14,8 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.routes import SchedulerRoutes
-from nodelease.scheduler.garbage_collection import run_full_collections
-from nodelease.scheduler.replica import Replica
+from nodelease.scheduler.service.garbage_collection import run_full_collections
+from nodelease.scheduler.service.replica import Replica
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
 from nodelease.transport.paced_listener import (

@@ -11,8 +11,8 @@ from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.resources import Principal
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.entities import Pilot, Run
-from nodelease.scheduler.leader import Leader
-from nodelease.scheduler.replica import Replica
+from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.views import LedgerView
 
 

@@ -17,8 +17,8 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ForbiddenError, UnavailableError
 from nodelease.protocol.resources import Overview
 from nodelease.scheduler.api.metrics import METRICS_CONTENT_TYPE, render_metrics
-from nodelease.scheduler.leader import Leader
-from nodelease.scheduler.replica import Replica
+from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
 

@@ -13,7 +13,7 @@ from nodelease.protocol.errors import InvalidInputError, NotFoundError, Unavaila
 from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.resources import Event
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.event_log import EventLog
+from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.ledger import EVENTS_TOPIC
 
 DEFAULT_EVENT_COUNT = 100

@@ -30,10 +30,10 @@ from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
-from nodelease.scheduler.leader import Leader
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
-from nodelease.scheduler.replica import Replica
+from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.replica import Replica
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0

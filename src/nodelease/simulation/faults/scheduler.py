@@ -6,11 +6,11 @@ from functools import partial
 from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.core import Output, Scheduler
-from nodelease.scheduler.leader import HEARTBEATS_PER_TIMEOUT, Leader
-from nodelease.scheduler.peers import Peers
 from nodelease.scheduler.records import LEDGER_PREFIX, decode_records, encode_record
+from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
+from nodelease.scheduler.service.leader import HEARTBEATS_PER_TIMEOUT, Leader
+from nodelease.scheduler.service.peers import Peers
 from nodelease.simulation.faults.event_loop import Future, Machine, Process
 from nodelease.simulation.faults.site import Site
 from nodelease.simulation.faults.store import Guard, Writer

@@ -7,7 +7,7 @@ from nodelease.protocol.message import Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler.core import Output
-from nodelease.scheduler.leader import Leader
+from nodelease.scheduler.service.leader import Leader
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 

@@ -6,10 +6,10 @@ import logging
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.cluster_time import ClusterClock
-from nodelease.scheduler.event_log import EventLog
-from nodelease.scheduler.leader import CutOffError, Leader
-from nodelease.scheduler.peers import Peers
+from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.service.cluster_time import ClusterClock
+from nodelease.scheduler.service.leader import CutOffError, Leader
+from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership
 from nodelease.store.maintenance import run_maintenance

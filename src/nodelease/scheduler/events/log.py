@@ -14,8 +14,8 @@ from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageReport
 from nodelease.protocol.resources import Event, Work
 from nodelease.scheduler.entities import Pilot
-from nodelease.scheduler.event_archive import EventArchive, Segment, SegmentName
-from nodelease.scheduler.history import History, UsageKey, build_usage_report
+from nodelease.scheduler.events.archive import EventArchive, Segment, SegmentName
+from nodelease.scheduler.events.history import History, UsageKey, build_usage_report
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, decode_records

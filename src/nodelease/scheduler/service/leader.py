@@ -8,9 +8,9 @@ from collections.abc import Callable
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.cluster_time import ClusterClock
 from nodelease.scheduler.core import Output, Scheduler
 from nodelease.scheduler.records import LEDGER_PREFIX, EventRecord, decode_records, encode_record
+from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedWriter
 
