@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from figures import Samples, parse_count, publish_samples
 
-from nodelease.agent import linux
+from nodelease import linux
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence, find_memory_directory
 from nodelease.verify.waiting import wait_until

@@ -15,10 +15,10 @@ from pathlib import Path
 
 import pytest
 
-from nodelease.agent.linux import open_pidfd, signal_pidfd
-from nodelease.agent.output import MAX_INLINE_BYTES
+from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.spool import Spool
+from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.protocol.attempts import (
     AttemptId,
     Cancel,
@@ -202,7 +202,7 @@ async def test_daemon_that_changes_its_tag_still_dies_with_its_attempt(site):
 def test_daemon_dies_with_its_attempt_where_a_private_proc_is_forbidden():
     prologue = """
 from unittest.mock import patch
-patch("nodelease.agent.linux.mount_private_proc", side_effect=PermissionError).start()
+patch("nodelease.linux.mount_private_proc", side_effect=PermissionError).start()
 """
 
     async def run_test():
@@ -220,7 +220,7 @@ patch("nodelease.agent.linux.mount_private_proc", side_effect=PermissionError).s
 def test_agent_refuses_to_start_without_pid_namespaces():
     prologue = """
 from unittest.mock import patch
-patch("nodelease.agent.linux.unshare_namespaces", side_effect=PermissionError("forbidden")).start()
+patch("nodelease.linux.unshare_namespaces", side_effect=PermissionError("forbidden")).start()
 """
 
     async def run_test():

@@ -5,8 +5,9 @@ import subprocess
 
 import pytest
 
-from nodelease.agent import containment, linux
-from nodelease.agent.containment_pool import ContainmentPool
+from nodelease import linux
+from nodelease.agent.containment import init_handle as containment
+from nodelease.agent.containment.pool import ContainmentPool
 
 
 def test_pidfd_signals_and_reaps_its_process_and_then_raises():

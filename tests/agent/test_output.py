@@ -1,7 +1,7 @@
 from pathlib import Path
 
-from nodelease.agent import output
-from nodelease.agent.output import OutputCapture, OutputDirectory
+from nodelease.agent.containment import output
+from nodelease.agent.containment.output import OutputCapture, OutputDirectory
 
 
 def test_stream_is_truncated_at_its_limit_with_a_notice(monkeypatch, tmp_path):

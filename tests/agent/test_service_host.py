@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from nodelease.agent.linux import open_pidfd
+from nodelease.linux import open_pidfd
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
 from tests.agent.harness import open_site, wait_until
 

@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from nodelease.agent.output import MAX_INLINE_BYTES
+from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.spool import CELL_BYTES, Spool
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import InvalidInputError

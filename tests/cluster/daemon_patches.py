@@ -44,9 +44,9 @@ def disable_fence():
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
     from nodelease.agent import ownership
-    from nodelease.agent.containment import Containment
+    from nodelease.agent.containment.init import _Init
+    from nodelease.agent.containment.init_handle import Containment
     from nodelease.agent.effects import CloseContainment
-    from nodelease.agent.init import _Init
 
     send = Containment.send
 

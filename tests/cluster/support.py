@@ -4,7 +4,7 @@ import contextlib
 import os
 import signal
 
-from nodelease.agent.linux import open_pidfd, signal_pidfd
+from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.verify.waiting import wait_until
 
 CORE_COUNT = len(os.sched_getaffinity(0))

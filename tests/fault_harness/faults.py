@@ -7,7 +7,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from nodelease.agent.linux import open_pidfd
+from nodelease.linux import open_pidfd
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 

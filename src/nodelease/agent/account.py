@@ -6,7 +6,7 @@ import pwd
 import shutil
 import signal
 
-from nodelease.agent.linux import PR_SET_DUMPABLE, set_process_option
+from nodelease.linux import PR_SET_DUMPABLE, set_process_option
 from nodelease.protocol.message import Command
 
 _DEFAULT_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}

@@ -6,7 +6,7 @@ import signal
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from nodelease.agent import linux
+from nodelease import linux
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import Holder, Revoke
 

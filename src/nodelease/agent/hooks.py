@@ -9,10 +9,10 @@ import subprocess
 from collections.abc import Callable, Sequence
 
 from nodelease.agent.effects import RunHooks
-from nodelease.agent.linux import bind_to_parent, create_memory_file, open_pidfd
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
 from nodelease.config import Hook
+from nodelease.linux import bind_to_parent, create_memory_file, open_pidfd
 
 OUTPUT_TAIL_BYTES = 2048  # Of a failed hook, for the log.
 MAX_DETAIL_LENGTH = 200  # Of its last line, for the node's report.

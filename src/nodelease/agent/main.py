@@ -11,9 +11,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from nodelease.agent import linux
+from nodelease import linux
+from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.departure import Departure, HolderOptions
-from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
 from nodelease.agent.spool import Spool

@@ -11,9 +11,10 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from nodelease.agent.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
-from nodelease.agent.containment import Containment
-from nodelease.agent.containment_pool import ContainmentPool
+from nodelease.agent.containment.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
+from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
     DeleteOutcome,
@@ -28,7 +29,6 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
-from nodelease.agent.keeper import ContainmentSettings
 from nodelease.agent.witness import Witness
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput

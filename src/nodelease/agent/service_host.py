@@ -12,11 +12,11 @@ from pathlib import Path
 
 import msgspec
 
-from nodelease.agent.linux import bind_to_parent, open_pidfd
 from nodelease.agent.process_tags import compute_daemon_tag, set_daemon_tag
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
 from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
+from nodelease.linux import bind_to_parent, open_pidfd
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.service_host import (

@@ -9,8 +9,8 @@ import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from nodelease.agent.linux import open_pidfd, signal_pidfd
 from nodelease.agent.process_tags import has_daemon_tag
+from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 
 LOCK_TIMEOUT_S = 3.0  # A predecessor that was just killed may still hold the lock.

@@ -21,7 +21,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
-from nodelease.agent import linux
+from nodelease import linux
 from nodelease.protocol.errors import NodeleaseError
 
 FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1}

@@ -18,9 +18,9 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from msgspec import Struct
 
-from nodelease.agent import linux
-from nodelease.agent.containment import Containment
-from nodelease.agent.keeper import ContainmentSettings
+from nodelease import linux
+from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE

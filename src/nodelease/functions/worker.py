@@ -6,8 +6,8 @@ import socket
 import sys
 import threading
 
-from nodelease.agent.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 from nodelease.functions.payloads import run_call
+from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 MAX_MESSAGE_BYTES = 2**17
 

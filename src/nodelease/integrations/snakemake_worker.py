@@ -12,8 +12,8 @@ import socket
 import sys
 import threading
 
-from nodelease.agent.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children
+from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 PRELOADED_MODULES = ("snakemake.scheduling.job_scheduler", "smart_open")  # Snakemake imports them late.
 

@@ -12,10 +12,10 @@ from pathlib import Path
 from typing import Any
 
 from nodelease import Client
-from nodelease.agent.linux import bind_to_parent
 from nodelease.client.config import CONFIG_VARIABLE
 from nodelease.integrations.slurm.allocation import Allocation
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
+from nodelease.linux import bind_to_parent
 from nodelease.local.cluster import STARTUP_TIMEOUT_S
 from nodelease.local.leaders import QUERY_TIMEOUT_S, read_scheduler_status
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Sequence
 from typing import Any
 
-from nodelease.agent.linux import bind_to_parent
+from nodelease.linux import bind_to_parent
 from nodelease.protocol.errors import UnavailableError
 
 COMMAND_TIMEOUT_S = 20.0

@@ -12,8 +12,8 @@ import tempfile
 import threading
 from pathlib import Path
 
-from nodelease.agent.linux import bind_to_parent
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
+from nodelease.linux import bind_to_parent
 
 
 def supervise_agent(state: JobStateDirectory, index: int, host_name: str, slots: int) -> int:

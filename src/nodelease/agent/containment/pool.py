@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Callable
 
-from nodelease.agent.channel import InitToAgent
-from nodelease.agent.containment import Containment
-from nodelease.agent.keeper import ContainmentSettings
+from nodelease.agent.containment.channel import InitToAgent
+from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
 # The next spare is created this long after a Grant: after its command has started, and before the kernel

@@ -4,10 +4,10 @@ import asyncio
 import socket
 from collections.abc import Callable
 
-from nodelease.agent.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
+from nodelease.agent.containment.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
+from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.effects import CloseContainment, StartProcess
-from nodelease.agent.keeper import ContainmentSettings
-from nodelease.agent.keeper_handle import KeeperHandle
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.succession import wait_until_readable
 

@@ -18,8 +18,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-from nodelease.agent import linux
-from nodelease.agent.init import run_init
+from nodelease import linux
+from nodelease.agent.containment.init import run_init
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.spool import Spool
 

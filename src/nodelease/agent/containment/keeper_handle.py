@@ -5,9 +5,14 @@ import os
 import signal
 import socket
 
-from nodelease.agent.keeper import CREATE_INIT_PACKET, DEADLINE_FORMAT, ContainmentSettings, fork_keeper
-from nodelease.agent.linux import P_PIDFD, open_pidfd, signal_pidfd
+from nodelease.agent.containment.keeper import (
+    CREATE_INIT_PACKET,
+    DEADLINE_FORMAT,
+    ContainmentSettings,
+    fork_keeper,
+)
 from nodelease.agent.succession import wait_until_readable
+from nodelease.linux import P_PIDFD, open_pidfd, signal_pidfd
 
 
 class KeeperHandle:

@@ -10,9 +10,9 @@ import socket
 from dataclasses import dataclass, field
 from typing import assert_never
 
-from nodelease.agent import linux
+from nodelease import linux
 from nodelease.agent.account import Account
-from nodelease.agent.channel import (
+from nodelease.agent.containment.channel import (
     INIT_DECODER,
     AgentToInit,
     AttemptEnded,
@@ -20,6 +20,9 @@ from nodelease.agent.channel import (
     RankStarted,
     ReadAttemptOutput,
 )
+from nodelease.agent.containment.output import OutputCapture, OutputDirectory, create_log_file
+from nodelease.agent.containment.process_table import ProcessTable, send_signal
+from nodelease.agent.containment.workers import Worker, WorkerPool
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -27,11 +30,8 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.output import OutputCapture, OutputDirectory, create_log_file
-from nodelease.agent.process_table import ProcessTable, send_signal
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags, set_attempt_tag
 from nodelease.agent.spool import Spool, write_outcome
-from nodelease.agent.workers import Worker, WorkerPool
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
