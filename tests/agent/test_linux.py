@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from nodelease import linux
-from nodelease.agent.containment import init_handle as containment
+from nodelease.agent.containment import init_handle
 from nodelease.agent.containment.pool import ContainmentPool
 
 
@@ -23,7 +23,7 @@ def test_unexpected_error_in_the_first_spare_is_raised(monkeypatch):
     def raise_error(_):
         raise AttributeError("missing function")
 
-    monkeypatch.setattr(containment, "KeeperHandle", raise_error)
+    monkeypatch.setattr(init_handle, "KeeperHandle", raise_error)
     pool = ContainmentPool(None, None, None, lambda _: None)
     with pytest.raises(AttributeError, match="missing function"):
         asyncio.run(pool.create_first_spare())

@@ -8,11 +8,10 @@ from collections import Counter
 import pytest
 
 from nodelease.pilot import views
-from nodelease.pilot.log import queue_log as log
-from nodelease.pilot.log import segments, snapshots
+from nodelease.pilot.log import queue_log, segments, snapshots
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.queue import blocks, pages, results, selections, states, validation
-from nodelease.pilot.queue import task_queue as queue
+from nodelease.pilot.queue import task_queue as queue_module
 from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Admitted, Ended, Placed, Withdrawn
@@ -36,9 +35,9 @@ SMALL_CONSTANTS = [
     (pages, "LIST_PAGE_BYTES", 20),
     (pages, "CACHE_BYTES", 1000),
     (segments, "PART_BYTES", 300),
-    (log, "SNAPSHOT_KEY_COUNT", 10),
-    (log, "MAX_PART_BYTES", 200),
-    (queue, "JOB_SLICE_US", 40),
+    (queue_log, "SNAPSHOT_KEY_COUNT", 10),
+    (queue_log, "MAX_PART_BYTES", 200),
+    (queue_module, "JOB_SLICE_US", 40),
 ]
 
 

@@ -4,7 +4,7 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from nodelease import Client
+from nodelease.client.client import Client
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.resources import Status

@@ -12,9 +12,9 @@ from typing import NamedTuple
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.free_slots import FreeSlots, create_launch
 from nodelease.pilot.dispatch.placement import Placement
-from nodelease.pilot.dispatch.session import Capacity, Session
+from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.window import LaunchWindow
-from nodelease.pilot.queue.entries import TaskStatus
+from nodelease.pilot.queue.entries import Capacity, TaskStatus
 from nodelease.pilot.queue.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, NodeGrant

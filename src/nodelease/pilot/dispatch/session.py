@@ -7,23 +7,10 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from nodelease.pilot.queue.entries import Shape, TaskStatus
+from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus
 from nodelease.pilot.queue.records import SessionOpened
 from nodelease.protocol.allocation import NodeGrant
 from nodelease.protocol.clock import PeerClock
-
-
-class Capacity(NamedTuple):
-    slots: int
-    memory_mb: int  # 0 if the node does not account for memory.
-    gpus: int
-
-    def count_tasks(self, shape: Shape) -> int:
-        """Return how many tasks of `shape` an empty node runs at once."""
-        task_count = self.slots // shape.slots
-        if shape.memory_mb and self.memory_mb:
-            task_count = min(task_count, self.memory_mb // shape.memory_mb)
-        return min(task_count, self.gpus // shape.gpus) if shape.gpus else task_count
 
 
 class RunningAttempt(NamedTuple):

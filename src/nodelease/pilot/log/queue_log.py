@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from nodelease.pilot.log import version1 as log_version1
+from nodelease.pilot.log import version1
 from nodelease.pilot.log.segments import Locations, QueueStorage, SegmentStore
 from nodelease.pilot.log.snapshots import Snapshot, SnapshotWriter, restore_queue
 from nodelease.pilot.queue.pages import ENCODER, PageAddress, decompress_page
@@ -169,7 +169,7 @@ class QueueLog:
         self._byte_count += len(encoded)
         records = _DECODER.decode(encoded)
         if version == 1:
-            await log_version1.replay_records(queue, records)
+            await version1.replay_records(queue, records)
             return
         for start in range(0, len(records), RECORDS_PER_STEP):
             queue.replay(records[start : start + RECORDS_PER_STEP])

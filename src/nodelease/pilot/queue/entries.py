@@ -26,6 +26,19 @@ class Shape(NamedTuple):
     estimate_exponent: int | None
 
 
+class Capacity(NamedTuple):
+    slots: int
+    memory_mb: int  # 0 if the node does not account for memory.
+    gpus: int
+
+    def count_tasks(self, shape: Shape) -> int:
+        """Return how many tasks of `shape` an empty node runs at once."""
+        task_count = self.slots // shape.slots
+        if shape.memory_mb and self.memory_mb:
+            task_count = min(task_count, self.memory_mb // shape.memory_mb)
+        return min(task_count, self.gpus // shape.gpus) if shape.gpus else task_count
+
+
 class SubmissionContext(Struct, array_like=True, frozen=True, gc=False):
     """What a submission provides to each of its tasks."""
 

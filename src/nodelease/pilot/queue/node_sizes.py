@@ -2,8 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from nodelease.pilot.dispatch.session import Capacity
-from nodelease.pilot.queue.entries import Shape
+from nodelease.pilot.queue.entries import Capacity, Shape
 from nodelease.protocol.node import NodeSize
 
 _REMEDY = "request less, or first start the agent of a larger node"

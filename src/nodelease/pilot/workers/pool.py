@@ -12,8 +12,8 @@ from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
-from nodelease.pilot.dispatch.session import Capacity, Session
-from nodelease.pilot.queue.entries import Shape, TaskStatus, compute_shape
+from nodelease.pilot.dispatch.session import Session
+from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus, compute_shape
 from nodelease.pilot.queue.pages import NoPages, run_synchronously
 from nodelease.pilot.queue.records import Admitted, Cancelled, Withdrawn
 from nodelease.pilot.queue.submissions import append_tasks
