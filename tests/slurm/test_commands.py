@@ -4,7 +4,13 @@ import pytest
 
 from nodelease.cli.main import run_command
 from nodelease.integrations.slurm.batch_system import Window
-from nodelease.integrations.slurm.commands import fold_job_ids, get_grace_s, parse_jobs, parse_windows
+from nodelease.integrations.slurm.commands import (
+    check_partition,
+    fold_job_ids,
+    get_grace_s,
+    parse_jobs,
+    parse_windows,
+)
 from nodelease.protocol.errors import InvalidInputError
 
 JOBS = """\
@@ -68,6 +74,22 @@ def test_holder_is_firm_only_if_slurm_cannot_preempt_it(preempt_type, mode, expe
 def test_suspending_partition_is_an_error():
     with pytest.raises(InvalidInputError, match="PreemptMode=GANG,SUSPEND"):
         get_grace_s({}, {"PartitionName": "p", "PreemptMode": "GANG,SUSPEND"})
+
+
+@pytest.mark.parametrize("mode", ["NO", "EXCLUSIVE", "YES:4", "FORCE:1"])
+def test_partition_that_keeps_holders_exclusive_is_accepted(mode, caplog):
+    check_partition({"PartitionName": "p", "OverSubscribe": mode, "MaxTime": "1-00:00:00"}, 86400)
+    assert not caplog.text
+
+
+def test_partition_that_shares_nodes_is_an_error():
+    with pytest.raises(InvalidInputError, match="OverSubscribe=FORCE:4"):
+        check_partition({"PartitionName": "p", "OverSubscribe": "FORCE:4", "MaxTime": "UNLIMITED"}, 60)
+
+
+def test_time_limit_above_that_of_the_partition_is_logged(caplog):
+    check_partition({"PartitionName": "p", "OverSubscribe": "NO", "MaxTime": "00:30:00"}, 3600)
+    assert "holder_time_limit_s=3600 exceeds MaxTime=00:30:00" in caplog.text
 
 
 def test_fold_job_ids():

@@ -86,7 +86,7 @@ class AgentService:
         if error := await self._pool.create_first_spare():
             raise NodeleaseError(
                 f"{error}; run the agent as root, or allow unprivileged user namespaces "
-                "(sysctl user.max_user_namespaces)"
+                "(sysctl user.max_user_namespaces; on Ubuntu, kernel.apparmor_restrict_unprivileged_userns=0)"
             )
         self._handle_timer()
 

@@ -19,6 +19,7 @@ from ClusterShell.RangeSet import RangeSet
 
 from nodelease.agent.account import create_base_environment
 from nodelease.config import Pool
+from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import Job, JobKind, JobState, Window
 from nodelease.integrations.slurm.command_line import get_site_variables, run_command
 from nodelease.protocol.errors import InvalidInputError
@@ -53,6 +54,7 @@ class SlurmSystem:
         pool, settings = self._pool, _read_settings()
         for name in {pool.partition, pool.loan_partition or pool.partition}:
             partition = _read_partition(name)
+            check_partition(partition, pool.holder_time_limit_s if name == pool.partition else 0.0)
             grace_s = get_grace_s(settings, partition)
             if grace_s and "send_user_signal" not in " ".join(settings.values()):
                 _logger.warning("holders get no notice of a preemption; see docs/slurm.md for slurm.conf")
@@ -220,6 +222,21 @@ def parse_windows(
     for node, start_time in start_times.items():
         groups[start_time].add(node)
     return [Window(frozenset(nodes), start_time - now) for start_time, nodes in sorted(groups.items())]
+
+
+def check_partition(partition: dict[str, str], holder_time_limit_s: float) -> None:
+    name, mode, max_time = partition["PartitionName"], partition["OverSubscribe"], partition["MaxTime"]
+    if mode.startswith("FORCE") and mode != "FORCE:1":
+        raise InvalidInputError(
+            f"partition {name!r} has OverSubscribe={mode}, which overrides --exclusive; set it to NO"
+        )
+    if holder_time_limit_s // 60 * 60 > parse_time_left(max_time):  # Not an error, because a QOS can lift it.
+        _logger.warning(
+            "holder_time_limit_s=%g exceeds MaxTime=%s of partition %r, so holders may never start",
+            holder_time_limit_s,
+            max_time,
+            name,
+        )
 
 
 def get_grace_s(settings: dict[str, str], partition: dict[str, str]) -> int | None:
