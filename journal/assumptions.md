@@ -1,0 +1,68 @@
+# What the code assumes about its dependencies
+
+**Problem.** The tests show that nodelease works with one etcd, one Python and one local file system. They do not
+show that it follows the documented behaviour of each. A model that had not written the code read it against the
+source and changelogs of etcd (3.4.16 to 3.7.5), Slurm 26.11, Parsl 2026.12 and Snakemake's executor interface 9.4,
+and ran it on other builds. Statements about Linux, NFS, Lustre and Dask come from their known behaviour; no NFS or
+Lustre mount was available.
+
+## Faults
+
+| Assumption | Fact | Evidence | Change |
+| --- | --- | --- | --- |
+| etcd can store what `--max-request-bytes` (32 MiB) admits | Before 3.5.5 it commits an entry of 10 MiB, and then no member starts from that log (`wal/decoder.go`) | One commit of 11 MiB, then a restart: `max entry size limit exceeded`. 14 jobs with 0.9 MB of environment that start together wrote an entry of 12.6 MB | A redo log, below. The same jobs now write at most 8.1 MB |
+| A response means that the log is synced | Before 3.4.21 and 3.5.5, not with a single member | With `fdatasync` delayed by 150 ms through strace, five commits took 5-21 ms | A linearizable read follows each call of a single member. The commits then took 160-170 ms |
+| `os.pidfd_open` exists on Linux | conda's Python is built for an old kernel, and also lacks `pidfd_send_signal`, `P_PIDFD` and `memfd_create` | On conda-forge's 3.14 every agent hung at its start, with an empty log | The calls go through libc, a lint rule bans the names, and the start raises an unexpected error |
+| A closed file survives its node | On Lustre and local disks it is in the writer's cache. A result directory could be published truncated | None; the test observes the order of the sync and the outcome | The init runs `sync` on the directory after exit code 0 |
+| `ENOENT` from the rename means "already published" | NFS caches absent names, and the client's `realpath` may have looked the directory up | An imitation in the test | The publisher opens each parent and retries. Without the target it is an error |
+| Where root has no access, the owner creates the output | With `root_squash` and mode 1777, root creates a directory that it cannot give away | An imitation in the test | The init removes that directory. `doctor` reports a squashed root |
+| A linearizable read is current | Before 3.4.42 and 3.5.28 it can be stale after a pause. The revision check kept the answer right, but by halting the daemon | The changelog | The read is repeated through the log first |
+| A log record that decodes counts | etcd drops one with a zero sector and a wrong CRC, so the gate could rank a log too high | A test zeroes one sector | The same rule |
+| Any etcd from 3.4 on is safe | 3.5.0 to 3.5.5 can diverge after a crash; 3.3 has no learners | The changelog | `store run` and `store restore` refuse them |
+| Defragmentation is safe on any member | Before 3.4.38 and 3.5.23 a concurrent snapshot corrupts it | The changelog | It waits until no member lags by 1,000 entries |
+| The default quota is within etcd's limits | It gave 10,304 MiB, above the recommended 8 GiB | etcd's warning | `store_quota_mb = 6400` gives 8,064 MiB |
+| `sbatch --exclusive` gives a whole node | `OverSubscribe=FORCE:N` with N above 1 overrides it (`_resolve_shared_status`) | The source | The bridge refuses such a partition, and warns of a low `MaxTime` |
+| Commands inherit suitable limits | systemd's `RLIMIT_MEMLOCK` is too low for RDMA | None | `LimitMEMLOCK=infinity` |
+
+## Options
+
+For a commit above 10 MiB, only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Require etcd 3.5.5 | conda-forge has only 3.4.16, and the crash at 32 MiB or 65,536 operations would stay |
+| Only lower `--max-request-bytes` | The leader would fail on that step, and so would each successor |
+| Split the commit | A crash between two parts leaves a grant without its run |
+| Bound each step of the scheduler | Every present and future source of records would need the bound |
+| **A redo log in the writer** | It writes a large commit twice. An ordinary commit is one transaction as before, and a claim reads one more key in its transaction |
+
+For the sync of a result directory, an `fsync` in the init would delay a reclaim by the flush of every file, and
+one in the task's wrapper script would hide the signal that ended the command. So the sync is a second main process
+of the attempt, which a reclaim can kill. Its cost was not measured.
+
+The first guess about the hang on Python 3.14 was the TLS layer. `python -m asyncio pstree` showed the agent
+waiting for a containment whose task had died.
+
+## Checked without a finding
+
+- **etcd.** Each flag and the log's record format exist in 3.6.18 and 3.7.5, neither of which was run. Every revision
+  has a put of a guard, so the bug that lowers the revision after a crash in a compaction cannot occur. No
+  transaction combines a write with a read at an old revision. The store's tests pass on 3.5.30.
+- **Python.** 409 tests of the transport, agent, API, SDK, functions, command line and backup pass on 3.14.8, and the
+  demo does. On 3.12 and 3.13 the transport's tests pass, and the demo does as an unprivileged user.
+- **Namespaces.** A reused keeper disarms its timer before the next init exists, and reaps the previous init only
+  after the agent has seen its exit. Commands have no terminal, and signals cannot leave the PID namespace.
+- **Files.** Segments of queues and events have the writer's term in their names, and are synced with their directory
+  before the store refers to them. The state directory of a Slurm job does not rely on `flock` between nodes.
+- **Slurm.** The options, job states and `squeue` formats exist in 26.11. Its new state `EXPEDITING` needs a requeue,
+  which the bridge's jobs forbid.
+- **Parsl and Snakemake.** The private `_hold_manager` takes the command client's lock, and the retry handler is read
+  from the configuration at each failure. Snakemake's status thread starts before `__post_init__`, but has no job then.
+
+## Left as it is
+
+- Tasks of one pilot on a node share a session, so `pkill -s 0` in one reaches the others.
+- On NFS, a dependent task can miss `DIR/ID` on a node that has cached its absence, unless the mount has
+  `lookupcache=positive`.
+- A backup needs the archive files of its time, which a later purge deletes.
+- Clearing a space alarm defragments every member, also one that lags.
