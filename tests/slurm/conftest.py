@@ -1,13 +1,53 @@
 """Fixtures of `make test-slurm`."""
 
+import contextlib
 import os
 
 import pytest
 
 from nodelease.verify.private_slurm import BASE_PORT
+from nodelease.verify.slurm_site import start_slurm_site
+from tests.slurm.support import (
+    NODE_COUNT,
+)
+
+POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
+SCHEDULER_LINE = (
+    "SchedulerParameters=defer,sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+)
+CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
 
 
 @pytest.fixture(scope="session")
 def base_port():
     """The workers of pytest-xdist share one network namespace."""
     return BASE_PORT + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+
+
+@pytest.fixture
+def start_site(base_port):
+    with contextlib.ExitStack() as stack:
+
+        def start(*config_lines, task_duration_s=600, **pool):
+            site = stack.enter_context(
+                start_slurm_site(
+                    NODE_COUNT,
+                    2,
+                    POOL | pool,
+                    [SCHEDULER_LINE, *config_lines],
+                    base_port,
+                    CLUSTER_OPTIONS,
+                    task_duration_s=task_duration_s,
+                )
+            )
+            stack.callback(print_logs, site)
+            site.start_bridge()
+            return site
+
+        yield start
+
+
+def print_logs(site):
+    holder_paths = sorted((site.cluster.state_directory / "output" / "holders").glob("*"))
+    for path in (site.bridge_log_path, *holder_paths, site.slurm.controller_log_path):
+        print(f"--- {path.name}", *path.read_text().splitlines()[-20:], sep="\n")

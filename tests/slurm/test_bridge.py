@@ -1,4 +1,4 @@
-"""The bridge's decisions on virtual time. check_bridge.py runs them against a real Slurm."""
+"""The bridge's decisions on virtual time. `make test-slurm` runs them against a real Slurm."""
 
 import itertools
 from dataclasses import replace
@@ -181,6 +181,15 @@ def test_transfer_releases_its_job_before_its_holders():
     driver.jobs[0] = replace(driver.jobs[0], state="ending")
     assert driver.run_until_change(9) is None and driver.report.released_holder_ids == ["1_1", "1_2"]
     assert driver.run_until_change(2) == CancelJobs(["1_2"], False)
+
+
+def test_failing_transfer_does_not_block_another():
+    driver = Driver()
+    driver.jobs = [HELD_JOB, replace(HELD_JOB, id="10", key="other.6")]
+    driver.set_transfer(job_id="9", nodes=["n1"])
+    driver.transfers.append(msgspec.structs.replace(TRANSFER, key="other.6", job_id="10", nodes=["n2"]))
+    driver.error = "invalid node count"
+    assert [driver.run_until_change().job_id for _ in range(2)] == ["9", "10"]
 
 
 def test_script_is_refused_after_two_failed_submissions():

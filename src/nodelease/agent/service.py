@@ -156,8 +156,10 @@ class AgentService:
         if outcomes and self._witness is not None:
             reclaimed_kinds = ["lost"] if self._is_stopping else []  # The end of the job is no task's fault.
             if self._witness.is_signalled():
-                reclaimed_kinds.append("exited")
-                signal.raise_signal(signal.SIGTERM)  # No later exit could be trusted either.
+                # No later exit could be trusted either, so the pilot must not refill the free slots.
+                reclaimed_kinds = ["exited", "lost"]
+                self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
+                signal.raise_signal(signal.SIGTERM)
             outcomes = [replace(o, kind="reclaimed") if o.kind in reclaimed_kinds else o for o in outcomes]
         self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
 

@@ -48,6 +48,9 @@ class SlurmWorkload(Workload):
     _uses_batch_scripts = True
 
     def _create_urgent_command(self, owner: str, duration_s: float) -> list[str]:
+        return self.create_script_command(owner, duration_s)
+
+    def create_script_command(self, owner: str, duration_s: float) -> list[str]:
         script_path = self.evidence.directory / "probe.sbatch"
         script_path.write_text(PROBE_SCRIPT)
         probe = self.evidence.create_command(owner, duration_s)
@@ -55,7 +58,7 @@ class SlurmWorkload(Workload):
 
     def submit_slurm_job(self, owner: str, duration_s: float, *options: str) -> str:
         """Submit probes directly to Slurm, as a user who does not know nodelease. Return the job's id."""
-        command = self._create_urgent_command(owner, duration_s)
+        command = self.create_script_command(owner, duration_s)
         return run_slurm_command(
             "sbatch", "--parsable", "--exclusive", "--output=/dev/null", *options, *command
         )

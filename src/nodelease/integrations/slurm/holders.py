@@ -21,9 +21,8 @@ class HolderPlanner:
         self._absence_timeout_s = absence_timeout_s
         self._missing_count: int | None = None
         self._jobs: dict[str, Job] = {}
-        self._states: dict[
-            str, tuple[str, float]
-        ] = {}  # By holder: a `PoolNode.state` or "absent", and since.
+        # By holder: a `PoolNode.state` or "absent", and the time at which it began.
+        self._states: dict[str, tuple[str, float]] = {}
         self._joined_ids: set[str] = set()
         self._crashes: dict[str, tuple[str, float]] = {}  # By node: the holder, and when it was noticed.
         self._windows: list[tuple[frozenset[str], float]] = []  # With the planned start.

@@ -90,7 +90,8 @@ class TransferPlanner:
                 return TransferReport(key=key, state="refused", job_id=job.id, reason=reason)
 
     def plan_call(self, jobs: Mapping[str, Job], now_s: float) -> Call | None:
-        for transfer in self._transfers:
+        # A request whose calls fail must not keep the others waiting.
+        for transfer in sorted(self._transfers, key=lambda t: bool(self._progress[t.key].error)):
             if call := self._plan_transfer(transfer, jobs, now_s):
                 self._called = self._progress[transfer.key]
                 return call

@@ -1,130 +1,31 @@
-"""`nodelease slurm run` on the real Slurm of `make test-slurm`. `make test` does not collect this file."""
+"""The bridge's pool and loans on a real Slurm. Only `make test-slurm` collects this file."""
 
-import contextlib
-import json
 import os
 import re
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
 import pytest
 
-from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.commands import SlurmSystem
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.private_slurm import run_slurm_command
-from nodelease.verify.slurm_site import start_slurm_site
-from nodelease.verify.waiting import start_thread, wait_until
-
-NODE_COUNT = 8
-TIMEOUT_S = 90
-POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
-SCHEDULER_LINE = (
-    "SchedulerParameters=defer,sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+from nodelease.verify.waiting import start_thread
+from tests.slurm.support import (
+    NODE_COUNT,
+    TIMEOUT_S,
+    check_gate,
+    fill_pool,
+    freeze_holder,
+    list_holders,
+    list_pool_nodes,
+    read_job,
+    wait_for,
+    wait_for_probes,
 )
-CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
-
-
-@pytest.fixture
-def start_site(base_port):
-    with contextlib.ExitStack() as stack:
-
-        def start(*config_lines, task_duration_s=600, **pool):
-            site = stack.enter_context(
-                start_slurm_site(
-                    NODE_COUNT,
-                    2,
-                    POOL | pool,
-                    [SCHEDULER_LINE, *config_lines],
-                    base_port,
-                    CLUSTER_OPTIONS,
-                    task_duration_s=task_duration_s,
-                )
-            )
-            stack.callback(print_logs, site)
-            site.start_bridge()
-            return site
-
-        yield start
-
-
-def print_logs(site):
-    holder_paths = sorted((site.cluster.state_directory / "output" / "holders").glob("*"))
-    for path in (site.bridge_log_path, *holder_paths, site.slurm.controller_log_path):
-        print(f"--- {path.name}", *path.read_text().splitlines()[-20:], sep="\n")
-
-
-def list_holders(states="PENDING,RUNNING,COMPLETING"):
-    """Return the node of each holder by job id, according to Slurm."""
-    options = ["--array", f"--states={states}", "--name=nodelease-holder,nodelease-loan", "--format=%i|%N"]
-    return dict(line.split("|") for line in run_slurm_command("squeue", "--noheader", *options).splitlines())
-
-
-def read_job(job_id):
-    output = subprocess.check_output(
-        ["scontrol", "show", "job", job_id], env=os.environ | {"SLURM_TIME_FORMAT": "%s"}, text=True
-    )
-    return dict(re.findall(r"(\w+)=(\S*)", output))
-
-
-def list_pool_nodes(site):
-    return sorted(node.name for node in site.client.list_nodes() if node.name != "node0001")
-
-
-def wait_for(condition):
-    return wait_until(condition, TIMEOUT_S, "the condition")
-
-
-def fill_pool(site, node_count=NODE_COUNT):
-    site.workload.start_pilot("work", 1, max_nodes=node_count)
-    site.workload.wait_until_busy(TIMEOUT_S, node_count)
-
-
-def wait_for_probes(site, owner, node_count):
-    def get_probes():
-        site.workload.evidence.read_new_records()
-        probes = site.workload.evidence.executions_by_owner.get(owner, [])
-        return len(probes) == node_count and probes
-
-    return wait_for(get_probes)
-
-
-def check_gate(site):
-    verdict = site.workload.finish()
-    assert verdict.is_passed, verdict.format_summary()
-    assert site.client.get_pilot("work").incarnation == 1
-    return verdict
-
-
-def find_agent_pids(node):
-    """Return the holder's supervisor, the witness and its parent, and the agent, without its containments."""
-    pids = []
-    for path in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            variables = set((path / "environ").read_text().split("\0"))
-            is_holder = "slurm.holder" in (path / "cmdline").read_text()
-            if (
-                is_holder
-                and {f"SLURMD_NODENAME={node}", f"SLURM_CONF={os.environ['SLURM_CONF']}"} <= variables
-            ):
-                pids.append(int(path.name))
-    return pids
-
-
-def freeze_holder(node):
-    pids = find_agent_pids(node)
-    assert pids
-    for pid in pids:
-        if Path(f"/proc/{pid}/comm").read_text().startswith("python") and read_parent_pid(pid) in pids:
-            os.kill(pid, signal.SIGSTOP)
-
-
-def read_parent_pid(pid):
-    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
 def test_pool_grows_with_the_backlog_and_shrinks_when_idle(start_site):
@@ -234,100 +135,6 @@ def test_loan_ends_early_only_on_a_preemptible_holder(start_site):
     check_gate(site)
 
 
-@pytest.mark.parametrize("partition", ["pool", "loan"], ids=["preemptible", "firm"])
-def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
-    site = start_site(partition=partition)
-    site.workload.start_pilot("protected", 5, min_nodes=5)
-    site.workload.wait_until_busy(TIMEOUT_S, 5)
-    site.workload.start_pilot("work", 3)
-    site.workload.wait_until_busy(TIMEOUT_S)
-    holders, expected_nodes = list_holders(), site.client.get_pilot("work").nodes
-    refused = site.workload.request_urgent(4, deadline_s=60)
-    assert (refused.status, refused.secured_node_count) == ("refused", 3)
-    assert list_holders() == holders
-
-    call = site.workload.request_urgent(3, deadline_s=60)
-    assert (call.status, call.nodes) == ("granted", expected_nodes)
-    request = site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S)
-    assert (request.state, read_job(request.batch_job_id)["JobState"]) == ("succeeded", "COMPLETED")
-    remaining_holders = list_holders("RUNNING")
-    assert sorted(node for id, node in holders.items() if id not in remaining_holders) == expected_nodes
-    wait_for(lambda: site.client.get_pilot("work").node_count == 3)
-    assert not run_slurm_command("squeue", "--noheader", "--name=nodelease-transfer")
-    assert check_gate(site).requeued_task_count == 3 * 2
-
-
-def request_script(site, directory, *arguments, options=("--nodes=2",)):
-    command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
-    command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]
-    process = subprocess.run([*command, "--", *arguments], cwd=directory, capture_output=True, text=True)
-    return process.returncode, json.loads(process.stdout)
-
-
-def test_urgent_script_from_the_command_line(start_site, tmp_path):
-    site = start_site()
-    fill_pool(site)
-    (tmp_path / "bad.sh").write_text("#!/bin/sh\n#SBATCH --constraint=missing\n")
-    for script, cause in (("bad.sh", "Invalid feature"), ("absent.sh", "Unable to open")):
-        exit_code, answer = request_script(site, tmp_path, script)
-        assert (exit_code, answer["reclaimed_node_counts"]) == (3, {})
-        assert cause in answer["reason"]
-
-    (tmp_path / "scan.sh").write_text(
-        "#!/bin/sh\n#SBATCH --output=scan.out --nodes=1\n"
-        'echo "$1" "$SAMPLE" $SLURM_JOB_NUM_NODES\nexec sleep $2'
-    )
-    options = ("--nodes=9", "--min-nodes=2", "--env=SAMPLE=a,b c")
-    with site.workload.record_interruption(site.slurm.node_names):
-        exit_code, answer = request_script(site, tmp_path, "scan.sh", "--first word", "600", options=options)
-    assert (exit_code, len(answer["nodes"])) == (0, NODE_COUNT), answer["reason"]
-    output_path = tmp_path / "scan.out"
-    assert wait_for(lambda: output_path.exists() and output_path.read_text()) == "--first word a,b c 8\n"
-    site.client.release_urgent(answer["id"])
-    assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "cancelled"
-    assert read_job(answer["batch_job_id"])["JobState"] == "CANCELLED"
-
-    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
-    with site.workload.record_interruption(site.slurm.node_names):
-        _, answer = request_script(site, tmp_path, "scan.sh", "x", "invalid")
-    request = site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S)
-    assert (request.status, request.state) == ("granted", "failed")
-    check_gate(site)
-
-
-def test_urgent_script_runs_as_the_requesting_user(start_site):
-    site = start_site(min_nodes=1)
-    wait_for(lambda: list_pool_nodes(site))
-    directory = site.slurm.directory / "user"
-    directory.mkdir()
-    directory.chmod(0o777)
-    for name, mode in (("public.sh", 0o644), ("private.sh", 0o600)):
-        (directory / name).write_text("#!/bin/sh\nid -un > user\n")
-        (directory / name).chmod(mode)
-    secret, _ = site.client.create_token("nobody", "urgent")
-    config_text = re.sub(r"token = .*", f'token = "{secret}"', site.cluster.client_config_path.read_text())
-    (directory / "client.toml").write_text(config_text)
-    options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "working_directory": directory}
-    with Client(directory / "client.toml") as client:
-        assert (
-            "Unable to open" in client.request_urgent(["private.sh"], is_batch_script=True, **options).reason
-        )
-        request = client.request_urgent(["public.sh"], is_batch_script=True, **options)
-        assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
-    assert (directory / "user").read_text() == "nobody\n"
-
-
-def test_holder_that_stops_after_the_commit_is_cancelled(start_site):
-    site = start_site("KillWait=1", partition="loan", max_nodes=2)
-    fill_pool(site, 2)
-    for node in list_pool_nodes(site):  # The supervisor, whose exit would end the job.
-        pids = find_agent_pids(node)
-        os.kill(next(pid for pid in pids if read_parent_pid(pid) not in pids), signal.SIGSTOP)
-    assert site.workload.request_urgent(2, deadline_s=60).status == "granted"
-    assert len(list_holders("CANCELLED")) == 2
-    check_gate(site)
-
-
 def test_waiting_holders_are_cancelled_when_the_demand_goes(start_site):
     site = start_site()
     site.workload.submit_slurm_job("slurm:blocker", 600, f"--nodes={NODE_COUNT}")
@@ -339,33 +146,6 @@ def test_waiting_holders_are_cancelled_when_the_demand_goes(start_site):
     wait_for(lambda: len(list_holders("PENDING")) == 2)
     site.client.stop_pilot("small")
     wait_for(lambda: not list_holders())
-
-
-def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site):
-    site = start_site()
-    fill_pool(site)
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
-    call = site.workload.request_urgent(3, deadline_s=20)
-    assert call.status == "refused" and "PartitionDown" in call.reason
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
-    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
-    check_gate(site)
-
-
-def test_script_never_starts_late_while_the_bridge_is_down(start_site):
-    site = start_site()
-    fill_pool(site)
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
-    future = start_thread(lambda: site.workload.request_urgent(3, deadline_s=20))
-    wait_for(lambda: len(list_holders("RUNNING")) == NODE_COUNT - 3)
-    site.kill_bridge()
-    assert future.result().status == "unavailable"
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
-    job_id = site.client.get_urgent(future.result().id).batch_job_id
-    wait_for(lambda: read_job(job_id)["JobState"] == "DEADLINE")
-    site.start_bridge()
-    assert site.client.wait_for_urgent(future.result().id, timeout_s=TIMEOUT_S).status == "refused"
-    check_gate(site)
 
 
 def test_restarts_of_the_bridge_duplicate_nothing(start_site):
@@ -439,6 +219,16 @@ def test_comment_of_another_job_stays_text(start_site):
     site.kill_bridge()
     system = SlurmSystem(load_site_config(site.cluster.site_config_path).pool, Path(), Path())
     assert [job.id for job in system.list_jobs()] == [job_id]
+
+
+def test_probe_in_a_slurm_job_detects_an_overlap(start_site):
+    """The script runs as a step of a holder, so it shares the node with a pilot's tasks."""
+    site = start_site(max_nodes=1)
+    fill_pool(site, 1)
+    job_id = run_slurm_command("squeue", "--noheader", "--states=RUNNING", "--format=%A")
+    command = site.workload.create_script_command("slurm:planted", 0.1)
+    subprocess.run(["sh", *command], env=os.environ | {"SLURM_JOB_ID": job_id}, check=True)
+    assert "overlap" in {violation.kind for violation in site.workload.finish().violations}
 
 
 def test_calls_are_rate_limited(start_site):

@@ -1,0 +1,147 @@
+"""Urgent batch scripts on a real Slurm. Only `make test-slurm` collects this file."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from nodelease import Client
+from nodelease.verify.private_slurm import run_slurm_command
+from nodelease.verify.waiting import start_thread
+from tests.slurm.support import (
+    NODE_COUNT,
+    TIMEOUT_S,
+    check_gate,
+    fill_pool,
+    find_agent_pids,
+    list_holders,
+    list_pool_nodes,
+    read_job,
+    read_parent_pid,
+    wait_for,
+)
+
+
+@pytest.mark.parametrize("partition", ["pool", "loan"], ids=["preemptible", "firm"])
+def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
+    site = start_site(partition=partition)
+    site.workload.start_pilot("protected", 5, min_nodes=5)
+    site.workload.wait_until_busy(TIMEOUT_S, 5)
+    site.workload.start_pilot("work", 3)
+    site.workload.wait_until_busy(TIMEOUT_S)
+    holders, expected_nodes = list_holders(), site.client.get_pilot("work").nodes
+    refused = site.workload.request_urgent(4, deadline_s=60)
+    assert (refused.status, refused.secured_node_count) == ("refused", 3)
+    assert list_holders() == holders
+
+    call = site.workload.request_urgent(3, deadline_s=60)
+    assert (call.status, call.nodes) == ("granted", expected_nodes)
+    request = site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S)
+    assert (request.state, read_job(request.batch_job_id)["JobState"]) == ("succeeded", "COMPLETED")
+    remaining_holders = list_holders("RUNNING")
+    assert sorted(node for id, node in holders.items() if id not in remaining_holders) == expected_nodes
+    wait_for(lambda: site.client.get_pilot("work").node_count == 3)
+    assert not run_slurm_command("squeue", "--noheader", "--name=nodelease-transfer")
+    assert check_gate(site).requeued_task_count == 3 * 2
+
+
+def request_script(site, directory, *arguments, options=("--nodes=2",)):
+    command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
+    command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]
+    process = subprocess.run([*command, "--", *arguments], cwd=directory, capture_output=True, text=True)
+    return process.returncode, json.loads(process.stdout)
+
+
+def test_urgent_script_from_the_command_line(start_site, tmp_path):
+    site = start_site()
+    fill_pool(site)
+    (tmp_path / "bad.sh").write_text("#!/bin/sh\n#SBATCH --constraint=missing\n")
+    for script, cause in (("bad.sh", "Invalid feature"), ("absent.sh", "Unable to open")):
+        exit_code, answer = request_script(site, tmp_path, script)
+        assert (exit_code, answer["reclaimed_node_counts"]) == (3, {})
+        assert cause in answer["reason"]
+
+    (tmp_path / "scan.sh").write_text(
+        "#!/bin/sh\n#SBATCH --output=scan.out --nodes=1\n"
+        'echo "$1" "$SAMPLE" $SLURM_JOB_NUM_NODES\nexec sleep $2'
+    )
+    options = ("--nodes=9", "--min-nodes=2", "--env=SAMPLE=a,b c")
+    with site.workload.record_interruption(site.slurm.node_names):
+        exit_code, answer = request_script(site, tmp_path, "scan.sh", "--first word", "600", options=options)
+    assert (exit_code, len(answer["nodes"])) == (0, NODE_COUNT), answer["reason"]
+    output_path = tmp_path / "scan.out"
+    assert wait_for(lambda: output_path.exists() and output_path.read_text()) == "--first word a,b c 8\n"
+    site.client.release_urgent(answer["id"])
+    assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "cancelled"
+    assert read_job(answer["batch_job_id"])["JobState"] == "CANCELLED"
+
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    with site.workload.record_interruption(site.slurm.node_names):
+        _, answer = request_script(site, tmp_path, "scan.sh", "x", "invalid")
+    request = site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S)
+    assert (request.status, request.state) == ("granted", "failed")
+    check_gate(site)
+
+
+def test_urgent_script_runs_as_the_requesting_user(start_site):
+    site = start_site(min_nodes=1)
+    wait_for(lambda: list_pool_nodes(site))
+    directory = site.slurm.directory / "user"
+    directory.mkdir()
+    directory.chmod(0o777)
+    for name, mode in (("public.sh", 0o644), ("private.sh", 0o600)):
+        (directory / name).write_text("#!/bin/sh\nid -un > user\n")
+        (directory / name).chmod(mode)
+    secret, _ = site.client.create_token("nobody", "urgent")
+    config_text = re.sub(r"token = .*", f'token = "{secret}"', site.cluster.client_config_path.read_text())
+    (directory / "client.toml").write_text(config_text)
+    options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "working_directory": directory}
+    with Client(directory / "client.toml") as client:
+        assert (
+            "Unable to open" in client.request_urgent(["private.sh"], is_batch_script=True, **options).reason
+        )
+        request = client.request_urgent(["public.sh"], is_batch_script=True, **options)
+        assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    assert (directory / "user").read_text() == "nobody\n"
+
+
+def test_holder_that_stops_after_the_commit_is_cancelled(start_site):
+    site = start_site("KillWait=1", partition="loan", max_nodes=2)
+    fill_pool(site, 2)
+    for node in list_pool_nodes(site):  # The supervisor, whose exit would end the job.
+        pids = find_agent_pids(node)
+        os.kill(next(pid for pid in pids if read_parent_pid(pid) not in pids), signal.SIGSTOP)
+    assert site.workload.request_urgent(2, deadline_s=60).status == "granted"
+    assert len(list_holders("CANCELLED")) == 2
+    check_gate(site)
+
+
+def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site):
+    site = start_site()
+    fill_pool(site)
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+    call = site.workload.request_urgent(3, deadline_s=20)
+    assert call.status == "refused" and "PartitionDown" in call.reason
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    check_gate(site)
+
+
+def test_script_never_starts_late_while_the_bridge_is_down(start_site):
+    site = start_site()
+    fill_pool(site)
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+    future = start_thread(lambda: site.workload.request_urgent(3, deadline_s=20))
+    wait_for(lambda: len(list_holders("RUNNING")) == NODE_COUNT - 3)
+    site.kill_bridge()
+    assert future.result().status == "unavailable"
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
+    job_id = site.client.get_urgent(future.result().id).batch_job_id
+    wait_for(lambda: read_job(job_id)["JobState"] == "DEADLINE")
+    site.start_bridge()
+    assert site.client.wait_for_urgent(future.result().id, timeout_s=TIMEOUT_S).status == "refused"
+    check_gate(site)
