@@ -28,11 +28,119 @@ measured only together. Start latency, p50 of 8 requests: 0.62 and 0.67 s withou
 maxima were 0.68 to 0.73 s on both sides. The first pair of runs exceeded its 60 s limit while the host was
 overloaded. The gain is no larger than the spread between runs, so the commit was reverted.
 
-## Not tried
+## The second profile
 
-- Samples after the first change: probes (`bash`, `flock`) 1,988, inits 754, agents 642, keepers 460, etcd 213,
-  scheduler 54. Process creation and exit dominate, not the scheduler.
-- `__ext4_new_inode` in inits and keepers takes 4% of all samples, probably for the spool's one file per outcome.
-- A spare is created 0.5 to 2 s after a grant, so back-to-back requests may find none. First requests took
-  0.52 to 0.55 s, and requests 3 s apart with frozen pilots 0.33 to 0.36 s.
-- The termination signal of a grace period still uses `kill(-1)`.
+At `f3a2072` the storm took 0.58 s. `perf record -k boottime` was cut into each request's own steps, on a
+proportional storm (96 of 320 nodes on 10 cores), which had the same latency. CPU milliseconds of one request:
+
+| Process | Kill and proof | Start | Cause |
+| --- | --- | --- | --- |
+| Probes (`bash`, `flock`) | 741 | 1,147 | Two to four `flock` processes a start |
+| Agents | 710 | 273 | Forks for spares, and then a copy-on-write fault on each page that they touch |
+| Inits | 744 | 341 | 2.9 ms for each exit of a 16 MB address space; 0.8 ms a node for spool files |
+| Keepers | 402 | 137 | The same exit, and forks |
+| Pilots, the client, gRPC and etcd | 961 | 203 | A commit for nearly every outcome |
+| Idle | 463 | 218 | |
+
+The scheduler had under 4%. So the storm is bound by CPU, 60 ms a node, and no single cause had a third of it.
+
+## What each change gained alone
+
+Median start latency of each alternating run, on the baseline's machine. "Without" reverts only that change.
+
+| Change | Without | With | Cost |
+| --- | --- | --- | --- |
+| Keeper reuse and the earlier spare (`14907ff`) | 0.545, 0.473, 0.486 s | 0.278, 0.276, 0.298 s | A keeper outlives its grant by up to 2 s |
+| The probe in Perl (`e38b9a0`) | 0.451, 0.338, 0.302 s | 0.278, 0.276, 0.298 s | The demo needs `perl` |
+| One session for the local cluster's nodes (`d925177`) | 0.381, 0.335, 0.321 s | 0.324, 0.319, 0.295 s | None on real nodes, where it is off |
+| No report before the proof or the start (`2a47d27`) | 0.381, 0.335, 0.321 s | 0.350, 0.313, 0.304 s | A slow node's first answer is 0.25 s later |
+
+The first two rows compare 5 requests with 100, and their first "without" run had an overloaded host. The other
+two have 12 requests a run, before either change.
+
+- **The probe is part of the measurement, not of the product.** Its gain must not be credited to nodelease. The
+  floor runs the same probe. Perl has `flock` and a system call for the clock built in, so the locks are the same,
+  a start costs 5.3 ms instead of 10.2 ms, and the resolution is 1 µs. FIFOs instead of locks would have kept bash,
+  but each needs a `mkfifo` process.
+- **Keeper reuse.** A grant cost two forks and two exits. The former keeper now forks the next spare, so the agent
+  does not fork, and the keeper's exit is gone. The spare follows a grant after 0.25 s instead of 0.5 to 2 s, before
+  the former timer fires. One keeper for both inits was rejected on paper: a timer that fires late would kill the
+  next owner. An unprivileged keeper cannot leave its PID namespace's setting, so it is replaced as before.
+  The first version failed at every start: after each fork libuv closes two descriptors by number, which the keeper
+  had closed and reused. The old code had survived by the order of its numbers.
+- **One session.** Autogroup scheduling gave each keeper's session the CPU share of an etcd member. Commits above
+  40 ms: at least 13 in three runs without the change, and 1 with it. On a busy machine it was slower (0.42 s
+  against 0.36 s), probably because other work then outweighs all nodes together.
+- **The delayed report** was timed as a prototype in the service, and then moved into the fence. Its gain and that
+  of the session are no larger than the spread between runs, but each was faster in all three rounds.
+- The spool's cells (`fcec619`), one write for a close's outcomes (`2a028db`), paced commits (`cc5552a`) and process
+  groups for commands (`51ba6d6`) were made for task throughput, and were not timed alone in the storm.
+
+All together, alternating with the baseline, which has the bash probe:
+
+| | `bf90cf1`, 3 requests a run | `02b4926`, 100 requests a run |
+| --- | --- | --- |
+| Start latency, p50 | 1.38, 0.90, 1.01 s | 0.278, 0.276, 0.298 s |
+| Start latency, max | 2.18, 1.04, 1.02 s | 0.327, 0.335, 0.367 s |
+| Regrowth, p50 | 3.49, 1.03, 1.16 s | 0.450, 0.434, 0.439 s |
+
+## Removed: a proof before the init's exit (`7fd7463`)
+
+The init reported that `wait` had no child left, and its keeper killed it after the handoff. That took the largest
+remaining cost off the path: 0.311, 0.312 and 0.292 s against 0.381, 0.335 and 0.321 s. But one node would gain
+3 ms, and the proof would be the word of a process that runs under the owner's account, not the kernel's.
+
+## Spare nodes
+
+With 5% of the agents stopped, 15 of 300 victims are silent, and more than half of the time one of their 15
+substitutes is too. Each round costs 0.75 s, which probably explains the earlier 2.11 s.
+
+| Option | With silent nodes | Cost without a fault |
+| --- | --- | --- |
+| Kept: one spare substitute for three failed nodes (`826d8d1`) | p50 1.06 s, max 1.11 s of 20 | None |
+| Removed: 8% more nodes in every request (`fa0d2ff`) | p50 0.29 s, max 0.31 s of 4 | 2,268 killed tasks instead of 2,100, and p50 0.32 s of 6 requests instead of 0.28 s |
+
+Spare nodes remove the timeout, but every request pays at least 8% more waste for a fault that is rare, and whose
+target is met without them.
+
+## The floor
+
+`floor.py` with `sleep` gave 0.07 s, and the prototype that set the target gave 0.23 s. The prototype ran on a
+shared machine at a load of 258, with 1,000 agents, heartbeats and an fsync in each step. Its revocation took
+174 ms even without a namespace, so the difference is probably the load and the set-up, not the containment. The floor
+itself moves with the host: the same `sleep` floor took 0.057 and 0.081 s on the same 10 cores within an hour, and
+0.151 s once on the 32 cores. It therefore runs just before each storm, and with the storm's probes, because
+`sleep` is not what the storm kills.
+
+## What remains
+
+The p99 is 2.9 times the floor, not 2, and the median is 9 times faster than Slurm's, not 10. The later exit,
+the delayed report and the shared session each gained too little to close these gaps.
+
+Shares of the busy samples of a request at 1,000 nodes, at `3979852`:
+
+| Part | Share |
+| --- | --- |
+| Exit and start of the probes, which the floor has too | 32% |
+| Exit of the inits | 14% |
+| Other work of the inits, a third of it page faults after the fork | 18% |
+| Agents and keepers | 15% |
+| Pilots, the client, gRPC and etcd | 15% |
+| Scheduler | 2% |
+
+The cores are idle for 20% of the kill step and 43% of the start. Two commits are serial, and processes that stay
+in state D wait in `unlink_file_vma_batch_process`, `mmap_region` and `dup_mmap`: every exit, exec and fork on the
+machine takes the locks of the mappings of shared files such as libc. Such a queue is the likely cause of the
+outliers on an overloaded host (0.5 to 0.9 s in 3 of 144 requests, and 3.9 and 6.0 s for 900 nodes), and separate
+machines do not have it. One node alone is handed over in 0.03 to 0.04 s.
+
+Considered and not built:
+
+- The store round trip before the intent keeps an intent out of an outage ([probe-and-gate.md](probe-and-gate.md)).
+  The whole step, with the client's two requests and the plan, takes 6 to 10 ms.
+- The notice signal keeps `kill(-1)`, which alone reaches a process that is being forked, and exactly once. A storm
+  with grace 0 does not send it.
+- A keeper that is executed instead of forked would have less memory to unmap, but would share none of it:
+  about 6 MB more for each of 2,000 keepers in a local cluster.
+- The CLI's 0.17 s of imports are spread out: Typer 35 ms, `http.client` 28 ms, the SDK 33 ms, the rest the
+  standard library. Disabling garbage collection during the imports gained nothing.
