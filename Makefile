@@ -5,7 +5,9 @@ TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 22 ? n / 2 + 5 : 16)))
 
 .PHONY: install demo test test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
 
+# An editable install has no bytecode, and with PYTHONDONTWRITEBYTECODE every process would compile it again.
 install: .venv/installed
+	@$(BIN)/python -m compileall -q src
 	@$(BIN)/python -c 'from nodelease.store.binary import find_etcd; find_etcd()'
 
 .venv/installed: pyproject.toml
