@@ -3,12 +3,11 @@
 import argparse
 import contextlib
 import os
-import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
-from figures import parse_count
+from command_line import create_parser, parse_count, run_main
 
 from nodelease.local.cluster import LocalCluster
 from nodelease.protocol.errors import NodeleaseError
@@ -21,10 +20,8 @@ COMMAND_DURATION_S = 0.2
 DEADLINE_S = 120.0
 
 
-def create_parser(description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+def create_cluster_parser(description: str) -> argparse.ArgumentParser:
+    parser = create_parser(description)
     parser.add_argument("--nodes", type=parse_count, default=1000, help="agent processes")
     parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
     parser.add_argument("--pilots", type=parse_count, default=25, help="pilots, of uneven size")
@@ -80,9 +77,4 @@ def run_benchmark(measure: Callable[[argparse.Namespace], bool], parser: argpars
     for option, count in (("--request-nodes", options.request_nodes), ("--pilots", options.pilots)):
         if count > options.nodes:
             parser.error(f"{option}={count} exceeds --nodes={options.nodes}")
-    try:
-        sys.exit(0 if measure(options) else 1)
-    except NodeleaseError as error:
-        sys.exit(f"{parser.prog}: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_main(lambda: measure(options))

@@ -3,7 +3,6 @@
 The nodes are model agents. Requests with and without viewers alternate in blocks. It needs chromium on PATH.
 """
 
-import argparse
 import contextlib
 import gc
 import multiprocessing
@@ -15,6 +14,7 @@ from collections.abc import Iterator
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
+from command_line import create_parser, parse_count, run_main
 from playwright.sync_api import Page, sync_playwright
 from scale import THREAD_SWITCH_INTERVAL_S, start_local_site, summarize_times
 from scale_run import PHASE_TIMEOUT_S, ScaleRun, wait_for_nodes
@@ -87,14 +87,14 @@ def measure_answers(workload: Workload, node_count: int) -> list[float]:
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--nodes", type=int, default=10_000, help="of the whole cluster")
-    parser.add_argument("--pilots", type=int, default=100, help="pilots, of uneven size")
-    parser.add_argument("--request-nodes", type=int, default=10, help="few, so that a delay stands out")
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=10_000, help="of the whole cluster")
+    parser.add_argument("--pilots", type=parse_count, default=100, help="pilots, of uneven size")
     parser.add_argument(
-        "--blocks", type=int, default=12, help=f"of {BLOCK_REQUEST_COUNT} requests, of each kind"
+        "--request-nodes", type=parse_count, default=10, help="few, so that a delay stands out"
+    )
+    parser.add_argument(
+        "--blocks", type=parse_count, default=12, help=f"of {BLOCK_REQUEST_COUNT} requests, of each kind"
     )
     parser.add_argument("--screenshot", type=Path, help="a PNG file to write")
     parser.set_defaults(slots=1, agents_per_process=500, fault_duration=0.0)
@@ -125,4 +125,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    run_main(main)

@@ -8,7 +8,6 @@ import argparse
 import contextlib
 import multiprocessing
 import random
-import sys
 import threading
 import time
 from collections import defaultdict
@@ -18,6 +17,7 @@ from itertools import islice
 from pathlib import Path
 from typing import TypeVar
 
+from command_line import create_parser, parse_count, run_main
 from deep_queues import (
     HOLD_S,
     KINDS,
@@ -28,7 +28,6 @@ from deep_queues import (
     read_usage,
     submit_range,
 )
-from figures import parse_count
 
 from nodelease import Client
 from nodelease.local.cluster import LocalCluster
@@ -51,9 +50,7 @@ ValueT = TypeVar("ValueT")
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument("--tasks", type=parse_count, default=10_000_000, help="shared unevenly by the pilots")
     parser.add_argument("--pilots", type=parse_count, default=1, help="each has two nodes")
     parser.add_argument(
@@ -216,9 +213,4 @@ def run_benchmark(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if run_benchmark(parse_options()) else 1)
-    except NodeleaseError as error:
-        sys.exit(f"depth: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_main(lambda: run_benchmark(parse_options()))

@@ -9,14 +9,13 @@ import contextlib
 import gc
 import itertools
 import multiprocessing
-import sys
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from command_line import create_parser, parse_count, run_main
 from deep_queues import HOLD_S, TIMEOUT_S, find_pilot_pids, measure_failover, read_usage, submit_range
-from figures import parse_count
 from node_host import ProcessGroup, create_model_targets
 from scale import assign_addresses
 from scale_run import wait_for_nodes
@@ -41,9 +40,7 @@ SAMPLE_COUNT = 10
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument(
         "--tasks", type=parse_count, default=3_000_000, help="shared by the pilots by their size"
     )
@@ -208,9 +205,4 @@ def run_benchmark(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if run_benchmark(parse_options()) else 1)
-    except NodeleaseError as error:
-        sys.exit(f"endurance: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_main(lambda: run_benchmark(parse_options()))

@@ -3,7 +3,6 @@
 Each line of that file is a JSON object that maps the names of figures to lists of seconds.
 """
 
-import argparse
 import json
 from pathlib import Path
 
@@ -12,12 +11,6 @@ from nodelease.verify.metrics import compute_percentile
 MIN_P99_SAMPLE_COUNT = 300
 
 Samples = dict[str, list[float]]
-
-
-def parse_count(text: str) -> int:
-    if not text.isdecimal() or int(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
-    return int(text)
 
 
 def format_distribution(values_s: list[float]) -> str:

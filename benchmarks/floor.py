@@ -5,7 +5,6 @@ every proof, and starts one command in each spare. There is no TLS, commit, clie
 The floor runs the storm's probes, until the last start record. The sleep floor runs `sleep`, until its exec.
 """
 
-import argparse
 import itertools
 import json
 import os
@@ -19,7 +18,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from figures import Samples, parse_count, publish_samples
+from command_line import create_parser, parse_count
+from figures import Samples, publish_samples
 
 from nodelease import linux
 from nodelease.protocol.clock import read_clock_s
@@ -188,9 +188,7 @@ def measure_probe_floor(nodes: list[str], slots: int, round_count: int) -> Sampl
 
 
 def print_floors() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument("--request-nodes", type=parse_count, default=300, help="agent processes")
     parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
     parser.add_argument("--count", type=parse_count, default=10, help="rounds")

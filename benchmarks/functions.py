@@ -7,6 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from command_line import parse_count
 from peers import SUBMISSION_SIZE, start_dask_client
 
 from nodelease import Client, Executor
@@ -19,11 +20,11 @@ def echo_value(value):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=2)
-    parser.add_argument("--slots", type=int, default=4)
-    parser.add_argument("--dask-workers", type=int, help="single-threaded; default: nodes * slots")
-    parser.add_argument("--calls", type=int, nargs="+", default=[10, 10_000])
-    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--nodes", type=parse_count, default=2)
+    parser.add_argument("--slots", type=parse_count, default=4)
+    parser.add_argument("--dask-workers", type=parse_count, help="single-threaded; default: nodes * slots")
+    parser.add_argument("--calls", type=parse_count, nargs="+", default=[10, 10_000])
+    parser.add_argument("--repeats", type=parse_count, default=3)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()), "cluster")

@@ -4,12 +4,13 @@ The agent is started by `nodelease agent run`, as on a site. Its proportional se
 machine of its own, because the local cluster maps the same libraries. With --pid it measures a running agent.
 """
 
-import argparse
 import re
 import subprocess
 import sys
 import time
 from pathlib import Path
+
+from command_line import create_parser
 
 from nodelease import Client
 from nodelease.verify.temporary_cluster import start_temporary_cluster
@@ -68,9 +69,7 @@ def measure_local_agent(duration_s: float) -> None:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument("--duration", type=float, default=60.0, help="seconds of each measurement")
     parser.add_argument("--pid", type=int, help="of an agent that is already running")
     options = parser.parse_args()

@@ -15,6 +15,7 @@ import sys
 import time
 from pathlib import Path
 
+from command_line import create_parser, parse_count
 from interface_clients import INTERFACES, PEER_QUEUES, Run
 
 from nodelease import Client
@@ -26,15 +27,13 @@ CONTEXT = multiprocessing.get_context("spawn")
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument(
         "--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES), help="to time"
     )
-    parser.add_argument("--tasks", type=int, nargs="+", default=[10, 10_000, 1_000_000], help="sizes")
-    parser.add_argument("--nodes", type=int, default=4, help="agent processes")
-    parser.add_argument("--slots", type=int, default=4, help="on each node")
+    parser.add_argument("--tasks", type=parse_count, nargs="+", default=[10, 10_000, 1_000_000], help="sizes")
+    parser.add_argument("--nodes", type=parse_count, default=4, help="agent processes")
+    parser.add_argument("--slots", type=parse_count, default=4, help="on each node")
     parser.add_argument("--time-limit", type=float, default=300.0, help="seconds for each run")
     return parser.parse_args()
 

@@ -5,15 +5,15 @@ import asyncio
 import contextlib
 import io
 import multiprocessing
-import re
 import ssl
-import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import aiohttp
 import msgspec
+from command_line import run_main
+from deep_queues import read_usage
 
 from nodelease import Client
 from nodelease.client.config import load_client_config
@@ -49,9 +49,9 @@ def create_session(config_path: Path, token: str | None = None) -> aiohttp.Clien
 
 def read_peak_mib(pid: int) -> float:
     """Return the peak resident size since the previous call."""
-    peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]
+    peak_mib = read_usage(pid).peak_mib
     Path(f"/proc/{pid}/clear_refs").write_text("5")
-    return int(peak_kib) / 1024
+    return peak_mib
 
 
 async def measure_refusals(config_path: Path, servers: dict[bool, tuple[str, int]]) -> bool:
@@ -123,4 +123,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    run_main(main)

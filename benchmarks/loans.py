@@ -5,8 +5,9 @@ runs from the big job's submission to its start. All times come from the probes'
 """
 
 import argparse
-import sys
 import time
+
+from command_line import create_parser, parse_count, run_main
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.temporary_cluster import start_temporary_cluster
@@ -14,12 +15,12 @@ from nodelease.verify.workload import Workload
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    parser = create_parser(__doc__)
+    parser.add_argument("--idle-nodes", type=parse_count, default=200, help="nodes that wait for the big job")
+    parser.add_argument(
+        "--pilots", type=parse_count, default=5, help="borrowers, with 10 nodes of their own each"
     )
-    parser.add_argument("--idle-nodes", type=int, default=200, help="nodes that wait for the big job")
-    parser.add_argument("--pilots", type=int, default=5, help="borrowers, with 10 nodes of their own each")
-    parser.add_argument("--slots", type=int, default=4)
+    parser.add_argument("--slots", type=parse_count, default=4)
     parser.add_argument("--task-duration", type=float, default=6.0, help="mean seconds")
     parser.add_argument("--sigma", type=float, default=0.0, help="of log-normal task durations")
     parser.add_argument("--window", type=float, default=20.0, help="in task durations")
@@ -75,4 +76,4 @@ def run_benchmark(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if run_benchmark(parse_options()) else 1)
+    run_main(lambda: run_benchmark(parse_options()))

@@ -10,11 +10,12 @@ import gc
 import math
 import multiprocessing
 import signal
-import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import NoReturn
 
+from command_line import create_parser, parse_count, run_main
 from evidence_stream import Forwarder
 from model_agents import run_model_agents
 
@@ -76,16 +77,14 @@ def create_model_targets(
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument("--site-config", type=Path, required=True, help="site.toml")
     parser.add_argument("--host", required=True, help="the address at which pilots reach this machine")
     parser.add_argument("--first-port", type=int, default=10000, help="each agent takes the next one")
     parser.add_argument("--real-nodes", help="a host list of enrolled names, each run as an agent process")
     parser.add_argument("--model-nodes", help="a host list of enrolled names, run as model agents")
-    parser.add_argument("--agents-per-process", type=int, default=250, help="model agents")
-    parser.add_argument("--slots", type=int, default=7, help="tasks on each node")
+    parser.add_argument("--agents-per-process", type=parse_count, default=250, help="model agents")
+    parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
     parser.add_argument("--run-directory", type=Path, required=True, help="gets one for each real agent")
     parser.add_argument("--evidence-directory", type=Path, required=True, help="the same as for scale.py")
     parser.add_argument("--collector", required=True, metavar="HOST:PORT", help="the same as for scale.py")
@@ -125,14 +124,13 @@ def start_node_processes(options: argparse.Namespace) -> Iterator[ProcessGroup]:
         yield processes
 
 
-if __name__ == "__main__":
+def main() -> NoReturn:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        with start_node_processes(parse_options()) as node_processes:
-            while True:
-                time.sleep(RESTART_INTERVAL_S)
-                node_processes.restart_killed_processes()
-    except NodeleaseError as error:
-        sys.exit(f"node_host: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    with start_node_processes(parse_options()) as node_processes:
+        while True:
+            time.sleep(RESTART_INTERVAL_S)
+            node_processes.restart_killed_processes()
+
+
+if __name__ == "__main__":
+    run_main(main)

@@ -6,6 +6,8 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+from command_line import parse_count
+
 from nodelease.verify.offer_race import NODE_COUNT, POLICY, run_races
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 
@@ -17,8 +19,8 @@ def run_cluster(race_count: int) -> Counter:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--count", type=int, default=10_000, help="races")
-    parser.add_argument("--clusters", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--count", type=parse_count, default=10_000, help="races")
+    parser.add_argument("--clusters", type=parse_count, default=max(1, len(os.sched_getaffinity(0)) // 4))
     options = parser.parse_args()
     started_at_s = time.monotonic()
     race_counts = [len(range(index, options.count, options.clusters)) for index in range(options.clusters)]

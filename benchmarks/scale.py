@@ -20,6 +20,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup, create_model_targets
 from scale_run import PHASE_TIMEOUT_S, ScaleRun, wait_for_nodes
@@ -27,7 +28,6 @@ from scale_run import PHASE_TIMEOUT_S, ScaleRun, wait_for_nodes
 from nodelease import Client
 from nodelease.client.host_lists import expand_host_list
 from nodelease.local.cluster import LocalCluster
-from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence
 from nodelease.verify.history import UrgentCall
@@ -47,22 +47,20 @@ class Site(NamedTuple):
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--nodes", type=int, default=4000, help="of the whole cluster")
-    parser.add_argument("--pilots", type=int, default=100, help="pilots, of uneven size")
-    parser.add_argument("--request-nodes", type=int, default=300, help="nodes of each request")
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=4000, help="of the whole cluster")
+    parser.add_argument("--pilots", type=parse_count, default=100, help="pilots, of uneven size")
+    parser.add_argument("--request-nodes", type=parse_count, default=300, help="nodes of each request")
     parser.add_argument("--request-agents", choices=("model", "real"), default="model", help="their kind")
-    parser.add_argument("--count", type=int, default=300, help="requests before the faults")
+    parser.add_argument("--count", type=parse_count, default=300, help="requests before the faults")
     parser.add_argument("--deadline", type=float, default=60.0, help="seconds until an answer is due")
     parser.add_argument("--task-duration", type=float, default=120.0, help="seconds")
     parser.add_argument("--steady-duration", type=float, default=20.0, help="seconds without requests")
     parser.add_argument("--fault-duration", type=float, default=60.0, help="seconds of requests under faults")
     parser.add_argument("--output", type=Path, help="a file to which the figures are appended as a JSON line")
     local = parser.add_argument_group("on this machine")
-    local.add_argument("--slots", type=int, default=7, help="tasks on each node")
-    local.add_argument("--agents-per-process", type=int, default=250, help="each has 5 descriptors")
+    local.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
+    local.add_argument("--agents-per-process", type=parse_count, default=250, help="each has 5 descriptors")
     remote = parser.add_argument_group("on separate machines, where you inject the faults")
     remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
     remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
@@ -232,9 +230,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else 1)
-    except NodeleaseError as error:
-        sys.exit(f"scale: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_main(main)

@@ -12,12 +12,13 @@ import time
 from busy_cluster import (
     COMMAND_DURATION_S,
     DEADLINE_S,
-    create_parser,
+    create_cluster_parser,
     run_benchmark,
     start_busy_cluster,
     wait_for_regrowth,
 )
-from figures import MIN_P99_SAMPLE_COUNT, Samples, parse_count, publish_samples
+from command_line import parse_count
+from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples
 
 from nodelease.protocol.durations import parse_duration
 from nodelease.verify.evidence import Evidence
@@ -76,7 +77,7 @@ def measure_storm(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    parser = create_parser(__doc__)
+    parser = create_cluster_parser(__doc__)
     parser.add_argument("--count", type=parse_count, default=MIN_P99_SAMPLE_COUNT, help="requests")
     parser.add_argument("--grace", default="0", help="the time before victims get SIGKILL")
     parser.add_argument("--task-duration", default="30", help="the mean")

@@ -16,12 +16,13 @@ from pathlib import Path
 from busy_cluster import (
     COMMAND_DURATION_S,
     DEADLINE_S,
-    create_parser,
+    create_cluster_parser,
     run_benchmark,
     start_busy_cluster,
     wait_for_regrowth,
 )
-from figures import MIN_P99_SAMPLE_COUNT, parse_count, publish_samples
+from command_line import parse_count
+from figures import MIN_P99_SAMPLE_COUNT, publish_samples
 
 from nodelease.local.cluster import LocalCluster, LocalProcess
 from nodelease.protocol.errors import NodeleaseError
@@ -118,7 +119,7 @@ def measure_tail(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    parser = create_parser(__doc__)
+    parser = create_cluster_parser(__doc__)
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="repeatable; by default all")
     parser.add_argument("--count", type=parse_count, default=10, help="rounds of each scenario")
     parser.add_argument(

@@ -7,12 +7,13 @@ start and end times, which give the time that a slot waits between two tasks.
 
 import argparse
 import os
-import sys
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
+
+from command_line import create_parser, parse_count, run_main
 
 from nodelease import Client
 from nodelease.protocol.errors import NodeleaseError
@@ -39,20 +40,16 @@ class Execution(NamedTuple):
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=32, help="agent processes")
+    parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
+    parser.add_argument("--pilots", type=parse_count, default=1, help="pilots, of uneven size")
+    parser.add_argument(
+        "--tasks", type=parse_count, default=100_000, help="shared by the pilots by their size"
     )
-    parser.add_argument("--nodes", type=int, default=32, help="agent processes")
-    parser.add_argument("--slots", type=int, default=7, help="tasks on each node")
-    parser.add_argument("--pilots", type=int, default=1, help="pilots, of uneven size")
-    parser.add_argument("--tasks", type=int, default=100_000, help="shared by the pilots by their size")
     parser.add_argument("--task-duration", type=float, default=0.0, help="mean seconds")
     parser.add_argument("--distinct", action="store_true", help="one entry for each task, not one array")
-    options = parser.parse_args()
-    for name in ("nodes", "slots", "pilots", "tasks"):
-        if getattr(options, name) < 1:
-            parser.error(f"--{name}={getattr(options, name)} is less than 1")
-    return options
+    return parser.parse_args()
 
 
 def create_command(directory: Path, duration_s: float) -> tuple[str, ...]:
@@ -142,7 +139,7 @@ def read_cpu_times(pids_by_role: dict[str, list[int]]) -> Counter[str]:
     return Counter({role: count / os.sysconf("SC_CLK_TCK") for role, count in ticks.items()})
 
 
-def run_benchmark(options: argparse.Namespace) -> None:
+def run_benchmark(options: argparse.Namespace) -> bool:
     sizes = compute_pilot_sizes(options.nodes, options.pilots)
     node_counts = {f"pilot{index + 1:02d}": size for index, size in enumerate(sizes)}
     with (
@@ -186,12 +183,8 @@ def run_benchmark(options: argparse.Namespace) -> None:
         p50_ms, p99_ms, max_ms = (1e3 * compute_percentile(idle_times_s, q) for q in (0.5, 0.99, 1.0))
         print(f"slot idle time: p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms, max {max_ms:.1f} ms")
     print(f"throughput: {len(executions) / elapsed_s:.0f} tasks/s")
+    return True
 
 
 if __name__ == "__main__":
-    try:
-        run_benchmark(parse_options())
-    except NodeleaseError as error:
-        sys.exit(f"throughput: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_main(lambda: run_benchmark(parse_options()))

@@ -13,12 +13,13 @@ from pathlib import Path
 from busy_cluster import (
     COMMAND_DURATION_S,
     DEADLINE_S,
-    create_parser,
+    create_cluster_parser,
     run_benchmark,
     start_busy_cluster,
     wait_for_regrowth,
 )
-from figures import parse_count, publish_samples
+from command_line import parse_count
+from figures import publish_samples
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.history import UrgentCall
@@ -83,6 +84,6 @@ def measure_interfaces(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    parser = create_parser(f"{__doc__} The sizes are 1 node, and 0.1, 1 and 3 times --request-nodes.")
+    parser = create_cluster_parser(f"{__doc__} The sizes are 1 node, and 0.1, 1 and 3 times --request-nodes.")
     parser.add_argument("--count", type=parse_count, default=5, help="requests of each size and interface")
     run_benchmark(measure_interfaces, parser)

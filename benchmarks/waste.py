@@ -11,7 +11,7 @@ from statistics import fmean
 from busy_cluster import (
     COMMAND_DURATION_S,
     DEADLINE_S,
-    create_parser,
+    create_cluster_parser,
     run_benchmark,
     start_busy_cluster,
     wait_for_regrowth,
@@ -82,7 +82,7 @@ def measure_scenario(options: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    parser = create_parser(__doc__)
+    parser = create_cluster_parser(__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--task-duration", default="30", help="the mean")
     run_benchmark(measure_scenario, parser)

@@ -13,6 +13,8 @@ from pathlib import Path
 from statistics import fmean
 from typing import TypeVar
 
+from command_line import parse_count
+
 from nodelease.simulation.waste.runner import Result, simulate_scenario
 from nodelease.simulation.waste.scenario import Scenario
 from nodelease.verify.waste import compute_mean_waste, format_waste
@@ -115,10 +117,10 @@ def plot_curves(options: argparse.Namespace) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, default=3, help="runs of each scenario (default: 3)")
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
+    parser.add_argument("--seeds", type=parse_count, default=3, help="runs of each scenario (default: 3)")
+    parser.add_argument(
+        "--jobs", type=parse_count, default=len(os.sched_getaffinity(0)), help="worker processes"
+    )
     parser.add_argument("--plot", type=Path, metavar="FILE", help="where the plot is written")
     arguments = parser.parse_args()
-    if min(arguments.seeds, arguments.jobs) < 1:
-        parser.error(f"--seeds={arguments.seeds} and --jobs={arguments.jobs} must be at least 1")
     (plot_curves if arguments.plot else print_scenarios)(arguments)
