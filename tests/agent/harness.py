@@ -8,6 +8,7 @@ import pwd
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from nodelease.certificates import create_certificates
@@ -27,6 +28,7 @@ from nodelease.protocol.service_host import ServiceHello, ServiceToScheduler
 from nodelease.transport.connection import Handler
 from nodelease.transport.endpoints import maintain_connection, start_listener
 from nodelease.transport.tls import Identity, create_context
+from tests.waiting import poll_until
 
 TIMEOUT_S = 60
 QUEUE_ID = "queue1"
@@ -54,11 +56,7 @@ run_agent(config, AgentOptions("node1", "127.0.0.1:0", directory / "run", slots=
 """
 
 
-async def wait_until(condition):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not (result := condition()):
-            await asyncio.sleep(0.005)
-    return result
+wait_until = partial(poll_until, timeout_s=TIMEOUT_S, interval_s=0.005)
 
 
 def list_children(pid):

@@ -1,11 +1,11 @@
 """Every client command against a real cluster."""
 
 import json
-import time
 
 import pytest
 
 from nodelease import Client
+from nodelease.verify.waiting import wait_until
 
 
 @pytest.fixture
@@ -14,13 +14,6 @@ def cluster(start_cluster, monkeypatch, tmp_path):
     monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
     monkeypatch.chdir(tmp_path)
     return cluster
-
-
-def wait_until(condition, timeout_s=60):
-    deadline_s = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline_s, f"the condition is false after {timeout_s=}"
-        time.sleep(0.1)
 
 
 def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_path):
@@ -119,13 +112,13 @@ def test_jobs_and_node_administration(cluster, run_json, run_text):
     assert "exit code 1 on node" in run_text("job", "wait", failing_id, exit_code=1)
 
     run_json("node", "drain", "node[0001-0002]", "--reason=fan")
-    wait_until(lambda: len(run_json("node", "list", "--state=drained")) == 2)
+    wait_until(lambda: len(run_json("node", "list", "--state=drained")) == 2, 60, "two drained nodes")
     assert "fan" in run_text("node", "list", "node0001")
     assert "node0009" in run_json("node", "drain", "node0009", exit_code=2)["message"]
     run_json(*submit, "--nodes=4", "--id=wide", "--", "sleep", 600)
     assert "queued" in run_text("job", "show", "wide")
     run_json("node", "resume", "node0001", "node0002")
-    wait_until(lambda: run_json("job", "show", "wide")["state"] == "running")
+    wait_until(lambda: run_json("job", "show", "wide")["state"] == "running", 60, "the start of the job")
     run_json("job", "cancel", "wide")
     assert run_json("job", "wait", "wide", exit_code=1)["state"] == "cancelled"
     assert len(run_text("job", "list").splitlines()) == 4

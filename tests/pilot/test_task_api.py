@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from pathlib import Path
 
 import pytest
@@ -11,16 +10,9 @@ from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.protocol.tasks import TaskSpec
+from nodelease.verify.waiting import wait_until
 
 TIMEOUT_S = 120
-
-
-def wait_until(get_value):
-    deadline_s = time.monotonic() + TIMEOUT_S
-    while not (value := get_value()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.05)
-    return value
 
 
 def create_shell_task(script, **fields):
@@ -48,7 +40,7 @@ def test_results_and_output_survive_the_pilot_process(cluster, client):
         create_shell_task("echo started; sleep 600"),
     ]
     client.submit_tasks("p", tasks, key="first")
-    assert wait_until(lambda: client.read_task_logs("p", 7)) == b"started\n"
+    assert wait_until(lambda: client.read_task_logs("p", 7), TIMEOUT_S, "the task's output") == b"started\n"
     (process,) = [process for process in cluster.list_processes() if process.role == "pilot"]
     os.kill(process.pid, signal.SIGKILL)
     assert client.submit_tasks("p", tasks, key="first").is_duplicate
@@ -95,7 +87,7 @@ def test_restarted_pilot_resumes_its_unfinished_tasks(client, tmp_path):
         client.submit_tasks("p", [create_shell_task("true", slots=3)])
     gate_path = tmp_path / "gate"
     client.submit_tasks("p", [create_shell_task(f"test -e {gate_path} || sleep 600", array=((1, 6, 1),))])
-    wait_until(lambda: client.get_task_summary("p").counts["running"] == 4)
+    wait_until(lambda: client.get_task_summary("p").counts["running"] == 4, TIMEOUT_S, "four running tasks")
     client.stop_pilot("p")
     client.wait_for_pilot_end("p", timeout_s=TIMEOUT_S)
     assert client.get_task_summary("p").counts["queued"] == 6

@@ -6,12 +6,12 @@ import re
 import shlex
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
 from nodelease.verify.private_slurm import start_private_slurm
+from nodelease.verify.waiting import wait_until
 
 TASK_COUNT = 8
 START_PILOT = 'nodelease pilot start work --nodes "$SLURM_JOB_NUM_NODES" --wait\n'
@@ -23,16 +23,11 @@ SUBMIT_TASKS = f"""nodelease task submit --pilot work --key tasks --array 1-{TAS
 """
 WAIT_FOR_TASKS = "nodelease task wait --pilot work\n"
 
+WAIT_TIMEOUT_S = 120
+
 
 def run_command(*argv, **options):
     return subprocess.run(argv, check=True, capture_output=True, text=True, **options).stdout.strip()
-
-
-def wait_until(condition):
-    deadline_s = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.2)
 
 
 def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
@@ -61,7 +56,11 @@ def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
 
 def wait_for_job(directory, job_id):
     """Return the job's state, its exit code and its output."""
-    wait_until(lambda: job_id not in run_command("squeue", "--noheader", "--format=%A").split())
+    wait_until(
+        lambda: job_id not in run_command("squeue", "--noheader", "--format=%A").split(),
+        WAIT_TIMEOUT_S,
+        "the end of the job",
+    )
     words = run_command("scontrol", "show", "job", job_id).split()
     fields = dict(word.split("=", 1) for word in words if "=" in word)
     output = (directory / f"slurm-{job_id}.out").read_text()
@@ -105,7 +104,9 @@ def test_later_job_resumes_queue_on_other_nodes(tmp_path, ending, first_nodes, s
     limits = {"time_limit": "1", "margin": "25s"} if ending == "time_limit" else {}
     job_id = submit_job(tmp_path, first_nodes, START_PILOT + SUBMIT_TASKS + WAIT_FOR_TASKS, **limits)
     started_count = 2 + 2 * len(first_nodes.split(","))
-    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == started_count)
+    wait_until(
+        lambda: len(list(tmp_path.glob("started-*"))) == started_count, WAIT_TIMEOUT_S, "the tasks' starts"
+    )
     client_config = f"--config={tmp_path}/state/client.toml"
     list_command = (
         sys.executable,
@@ -117,7 +118,7 @@ def test_later_job_resumes_queue_on_other_nodes(tmp_path, ending, first_nodes, s
         "--json",
         client_config,
     )
-    wait_until(lambda: run_command(*list_command).count('"succeeded"') == 2)
+    wait_until(lambda: run_command(*list_command).count('"succeeded"') == 2, WAIT_TIMEOUT_S, "two successes")
     if ending != "time_limit":
         options = {"sigterm": ["--batch", "--signal=TERM"], "sigkill": ["--batch", "--signal=KILL"]}
         run_command("scancel", *options.get(ending, []), job_id)
@@ -126,7 +127,7 @@ def test_later_job_resumes_queue_on_other_nodes(tmp_path, ending, first_nodes, s
         assert (state, exit_code) == ("FAILED", 124 if ending == "time_limit" else 143)
         assert "have not ended" not in output
         assert list_processes(tmp_path) == []
-    wait_until(lambda: not list_processes(tmp_path))
+    wait_until(lambda: not list_processes(tmp_path), WAIT_TIMEOUT_S, "the exit of all processes")
 
     (tmp_path / "proceed").touch()
     job_id = submit_job(tmp_path, second_nodes, START_PILOT + WAIT_FOR_TASKS)
@@ -143,7 +144,7 @@ def test_concurrent_job_is_refused_and_exit_code_is_returned(tmp_path):
         "nodelease node list --json > nodes; touch ready; until [ -e proceed ]; do sleep 0.2; done; exit 7"
     )
     job_id = submit_job(tmp_path, "n1,n2", script)
-    wait_until((tmp_path / "ready").exists)
+    wait_until((tmp_path / "ready").exists, WAIT_TIMEOUT_S, "the ready file")
     nodes = json.loads((tmp_path / "nodes").read_text())
     assert [(node["labels"]["host"], node["slots"]) for node in nodes] == [("n1", 2), ("n2", 2)]
 
@@ -160,7 +161,7 @@ def test_scancel_gives_running_tasks_no_result(slurm, tmp_path, trap):
     task += "touch started-$NODELEASE_ARRAY_INDEX; sleep 600 & wait"
     submit_tasks = f"nodelease task submit --pilot work --array 1-16 -- sh -c {shlex.quote(task)}\n"
     job_id = submit_job(tmp_path, "n[1-8]", START_PILOT + submit_tasks + WAIT_FOR_TASKS)
-    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 16)
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 16, WAIT_TIMEOUT_S, "the tasks' starts")
     run_command("scancel", job_id)
     wait_for_job(tmp_path, job_id)
     for name in slurm.node_names:  # The proof rests on this order, which Slurm does not document.

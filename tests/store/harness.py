@@ -1,11 +1,11 @@
 """A real etcd cluster on loopback, started through the `nodelease store` commands."""
 
-import asyncio
 import shutil
 import signal
 import socket
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 from nodelease.certificates import create_certificates
@@ -13,15 +13,12 @@ from nodelease.config import load_site_config
 from nodelease.store.client import StoreClient
 from nodelease.store.process import create_etcd_command, find_member
 from nodelease.transport.tls import Identity
+from tests.waiting import poll_until
 
 WAIT_TIMEOUT_S = 90
 
 
-async def wait_until(get_result):
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while not (result := await get_result()):
-            await asyncio.sleep(0.05)
-    return result
+wait_until = partial(poll_until, timeout_s=WAIT_TIMEOUT_S, interval_s=0.05)
 
 
 class StoreCluster:

@@ -4,6 +4,7 @@ import socket
 import ssl
 import threading
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connecti
 from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
 from nodelease.transport.tls_layer import MAX_HANDSHAKE_THREADS, STEPS_PER_THREAD, HandshakePool
+from tests.waiting import poll_until
 
 SCHEDULER, AGENT = Identity("scheduler", "scheduler1"), Identity("agent", "node1")
 SERVICE = Identity("service", "service1")
@@ -87,10 +89,7 @@ async def start_listener(directory: Path) -> AsyncIterator[Listener]:
                 connection.close()
 
 
-async def wait_until(condition: Callable[[], bool]) -> None:
-    async with asyncio.timeout(60):
-        while not condition():
-            await asyncio.sleep(0.01)
+wait_until = partial(poll_until, timeout_s=60, interval_s=0.01)
 
 
 def test_silent_peers_do_not_block_agents(tmp_path: Path) -> None:
