@@ -1,7 +1,6 @@
 """Creation of the certificate authorities and the daemons' certificates, in the layout of `transport.tls`."""
 
 import ipaddress
-import os
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -12,6 +11,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from nodelease.files import write_private_file
 from nodelease.protocol.identifiers import validate_name
 from nodelease.transport.tls import Identity
 
@@ -38,15 +38,6 @@ def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity
         issuer = store_authority if identity.role == STORE_ROLE else authority
         path = role_directory / f"{validate_name('name', identity.name)}.pem"
         write_private_file(path, issuer.issue_certificate(identity, hosts))
-
-
-def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        os.fchmod(file.fileno(), 0o600)
-        file.write(content)
-    temporary_path.replace(path)
 
 
 def get_hosts(certificate: x509.Certificate) -> list[str]:

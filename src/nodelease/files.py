@@ -1,17 +1,24 @@
-"""Files that survive a power loss."""
+"""Atomic replacement of files that only this account can read."""
 
 import os
 from pathlib import Path
 
 
-def replace_synced_file(path: Path, data: bytes) -> None:
-    """Replace `path` atomically and durably with a file that only this account can read."""
+def write_private_file(path: Path, data: bytes, *, syncs_data: bool = False) -> None:
+    """Replace `path` atomically. A power loss may undo it."""
     temporary_path = path.with_name(f".{path.name}.tmp")
     with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        os.fchmod(file.fileno(), 0o600)
         file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+        if syncs_data:
+            file.flush()
+            os.fsync(file.fileno())
     temporary_path.replace(path)
+
+
+def replace_synced_file(path: Path, data: bytes) -> None:
+    """Replace `path` atomically and durably."""
+    write_private_file(path, data, syncs_data=True)
     sync_path(path.parent)
 
 

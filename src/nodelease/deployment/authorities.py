@@ -15,9 +15,9 @@ from typing import Literal, Self
 import msgspec
 from cryptography import x509
 
-from nodelease.certificates import STORE_ROLE, Authority, get_hosts, write_private_file
+from nodelease.certificates import STORE_ROLE, Authority, get_hosts
 from nodelease.config import SiteConfig, load_site_config
-from nodelease.files import replace_synced_file
+from nodelease.files import replace_synced_file, write_private_file
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.tokens import hash_token

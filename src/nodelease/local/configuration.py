@@ -8,8 +8,9 @@ import tomllib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from nodelease.certificates import STORE_ROLE, create_certificates, write_private_file
+from nodelease.certificates import STORE_ROLE, create_certificates
 from nodelease.config import load_site_config
+from nodelease.files import write_private_file
 from nodelease.local.state_directory import StateDirectory
 from nodelease.local.topology import Daemon
 from nodelease.protocol.errors import InvalidInputError
