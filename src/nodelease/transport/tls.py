@@ -6,11 +6,9 @@ and key. The subject is `OU=ROLE, CN=NAME`. The store has its own authority, so 
 
 import ssl
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 from nodelease.protocol.errors import InvalidInputError
-
-DaemonRole = Literal["scheduler", "agent", "service"]
 
 
 class Identity(NamedTuple):

@@ -38,7 +38,6 @@ class RequestResult:
     waste: Waste
     start_delay_s: float
     estimate: UrgentEstimate  # Of a dry run just before the request.
-    lost_fractions: list[float]  # Of each pilot's nodes, the largest pilot first.
 
 
 @dataclass
@@ -66,8 +65,8 @@ class _Simulation:
         }
         self._scheduler.handle_service_message("service1", ServiceHello(BOOT_ID), 0.0)
         self._scheduler.handle_service_message("service1", ServiceReport([], []), 0.0)
-        self._sizes = compute_pilot_sizes(scenario.node_count, scenario.pilot_count)
-        pilots = (SimulatedPilot(i, size, scenario, loop, self._nodes) for i, size in enumerate(self._sizes))
+        sizes = compute_pilot_sizes(scenario.node_count, scenario.pilot_count)
+        pilots = (SimulatedPilot(i, size, scenario, loop, self._nodes) for i, size in enumerate(sizes))
         self._pilots = {pilot.name: pilot for pilot in pilots}
 
     def run_to_end(self) -> Result:
@@ -80,7 +79,7 @@ class _Simulation:
             requests.append(self._request_nodes(str(index)))
         periods = observations.periods
         running_periods = [period for node in self._nodes.values() for period in node.list_running_periods()]
-        handoffs = [handoff for handoff, _, _ in requests]
+        handoffs = [handoff for handoff, _ in requests]
         wastes = compute_wastes([*periods, *running_periods], handoffs, self._nodes, scenario.slots)
         completed = [period for period in periods if period.is_completed]
         kill_counts = Counter(
@@ -90,17 +89,15 @@ class _Simulation:
         )
         return Result(
             [
-                RequestResult(
-                    waste, max(handoff.start_times_s.values()) - handoff.sent_at_s, estimate, fractions
-                )
-                for waste, (handoff, estimate, fractions) in zip(wastes, requests, strict=True)
+                RequestResult(waste, max(handoff.start_times_s.values()) - handoff.sent_at_s, estimate)
+                for waste, (handoff, estimate) in zip(wastes, requests, strict=True)
             ],
             sum(period.stopped_at_s - period.started_at_s for period in completed),
             max((period.stopped_at_s for period in completed), default=0.0),
             max(kill_counts.values(), default=0),
         )
 
-    def _request_nodes(self, request_id: str) -> tuple[Handoff, UrgentEstimate, list[float]]:
+    def _request_nodes(self, request_id: str) -> tuple[Handoff, UrgentEstimate]:
         """Send one request, and run until its command has ended."""
         scenario, sent_at_s = self._scenario, self._loop.now_s
         spec = UrgentSpec(
@@ -117,11 +114,9 @@ class _Simulation:
         while run.record.state in ("starting", "running"):
             self._run_for(min(scenario.walltime_s, 1.0))
         start_times_s = self._observations.start_times_s.get(run.owner, {})
-        if len(start_times_s) != spec.nodes or run.record.urgent is None:
+        if len(start_times_s) != spec.nodes:
             raise NodeleaseError(f"{run.owner} started on {len(start_times_s)} nodes: {run.record.reason}")
-        counts = run.record.urgent.reclaimed_node_counts
-        fractions = [counts.get(name, 0) / size for name, size in zip(self._pilots, self._sizes, strict=True)]
-        return Handoff(sent_at_s, spec.nodes, start_times_s), estimate, fractions
+        return Handoff(sent_at_s, spec.nodes, start_times_s), estimate
 
     def _run_for(self, duration_s: float) -> None:
         self._loop.run_events(self._deliver_message, self._loop.now_s + duration_s)
