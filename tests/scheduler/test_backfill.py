@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler import backfill
+from nodelease.config import Timeouts
 from tests.scheduler.harness import Cluster
 
 NODE_COUNT = 10
@@ -54,6 +55,37 @@ def test_shrunk_pilot_regrows_before_a_waiting_job():
 def test_headroom_can_limit_jobs(limits_jobs, state):
     cluster = Cluster(4, urgent_headroom_nodes=2, headroom_limits_jobs=limits_jobs)
     assert cluster.get_run(cluster.submit_job(3, 100)).state == state
+
+
+def test_entry_that_never_fits_beside_the_headroom_is_told_why_and_blocks_no_other():
+    cluster = Cluster(4, urgent_headroom_nodes=2, headroom_limits_jobs=True)
+    large_id = cluster.submit_job(3, 100)
+    cluster.start_pilot("large", 3, min_nodes=3)
+    assert cluster.get_run(cluster.submit_job(2, 100)).state == "running"
+    assert cluster.get_run(large_id).planned_start_time is None
+    assert cluster.get_run(large_id).reason.startswith("nodes=3 exceeds the cluster's 4 nodes minus")
+    assert cluster.view.build_pilot(cluster.scheduler.get_pilot("large")).reason.startswith("min_nodes=3")
+
+
+def test_forward_step_of_cluster_time_at_a_failover_kills_no_command():
+    cluster = Cluster(2)
+    job_id = cluster.submit_job(2, 100)
+    cluster.now_s += 3600
+    cluster.elect_leader()
+    cluster.advance_time(5)
+    assert cluster.list_nodes_of(f"job:{job_id}") == ["n00", "n01"]
+    cluster.finish_run(job_id)
+    assert cluster.get_run(job_id).state == "succeeded"
+
+
+def test_command_of_an_earlier_term_ends_at_its_walltime_on_a_silent_node(monkeypatch):
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts())
+    cluster = Cluster(1)
+    job_id = cluster.submit_job(1, 100)
+    cluster.elect_leader()
+    cluster.agents["n00"].is_muted = True
+    cluster.advance_time(100)
+    assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["timed_out"]
 
 
 def test_backfill_leaves_the_headroom_that_the_first_job_needs():

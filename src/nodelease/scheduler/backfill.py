@@ -27,6 +27,10 @@ def plan_queue(ledger: Ledger) -> None:
     supply = _count_supply(ledger)
     # By labels: the smallest size for which too few nodes are usable. A search reads every node.
     unplannable_sizes: dict[frozenset[tuple[str, str]], int] = {}
+    if ledger.policy.headroom_limits_jobs:
+        # Such an entry cannot start, so its reservation would keep every node from the later ones.
+        usable_count = sum(node.record.drain_reason is None for node in ledger.nodes.values())
+        entries = [entry for entry in entries if not explain_headroom_excess(ledger, entry, usable_count)]
     for entry in entries[:MAX_BACKFILL_DEPTH]:
         if _start_entry(ledger, entry, previous, supply):
             supply = _count_supply(ledger)
@@ -46,6 +50,18 @@ def plan_queue(ledger: Ledger) -> None:
             reclaim_nodes(ledger, nodes, due_time_s, due_time_s, f"for {reservation.owner}")
         else:
             ledger.set_timer("reclaim_surplus", reclaim_time_s, ledger.request_plan)
+
+
+def explain_headroom_excess(ledger: Ledger, entry: Pilot | Run, node_count: int) -> str | None:
+    """Return why the queued `entry` cannot start even on `node_count` idle nodes, if the headroom is why."""
+    headroom, firm_count = ledger.policy.get_headroom(len(ledger.nodes)), _count_firm_nodes(entry)
+    if not ledger.policy.headroom_limits_jobs or firm_count <= max(0, node_count - headroom):
+        return None
+    return (
+        f"{'min_nodes' if isinstance(entry, Pilot) else 'nodes'}={firm_count} exceeds the cluster's "
+        f"{node_count} nodes minus urgent_headroom_nodes={headroom}, and headroom_limits_jobs is set; "
+        "request fewer nodes"
+    )
 
 
 def _count_supply(ledger: Ledger) -> tuple[int, int]:

@@ -172,11 +172,26 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
 
 
 def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
-    def end_at_walltime() -> None:
-        for name in list(run.ranks):
-            end_rank(ledger, run, ledger.nodes[name], "timed_out")
+    """Agents enforce the walltime and report it. This timer ends the ranks of those that do not.
 
-    ledger.set_timer(f"walltime/{run.owner}", run.record.end_time_s or 0.0, end_at_walltime)
+    A wall-clock step can move cluster time forward at a failover, so a command of an earlier term ends here
+    only on nodes that are silent.
+    """
+    key, timeout_s = f"walltime/{run.owner}", ledger.timeouts.node_timeout_s
+    is_inherited = (run.record.start_time_s or 0.0) < ledger.elected_time_s
+
+    def end_at_walltime() -> None:
+        silent_times_s = []
+        for node in [ledger.nodes[name] for name in run.ranks]:
+            silent_time_s = max(node.heard_time_s, ledger.elected_time_s) + timeout_s
+            if is_inherited and silent_time_s > ledger.now_s:
+                silent_times_s.append(silent_time_s)
+            else:
+                end_rank(ledger, run, node, "timed_out")
+        if silent_times_s:
+            ledger.set_timer(key, min(silent_times_s), end_at_walltime)
+
+    ledger.set_timer(key, run.record.end_time_s or 0.0, end_at_walltime)
 
 
 def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:

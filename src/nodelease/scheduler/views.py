@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
+from nodelease.scheduler.backfill import explain_headroom_excess
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pacing import iterate_paced
@@ -40,6 +41,11 @@ class LedgerView:
             return None
         margin_s = self._ledger.timeouts.start_margin_s + self._ledger.config.hook_timeout_s
         return self._convert_time(reservation.due_time_s + margin_s)
+
+    def _get_reason(self, entry: Pilot | Run) -> str | None:
+        if entry.owner in self._ledger.waiting:
+            return explain_headroom_excess(self._ledger, entry, len(self._ledger.nodes))
+        return entry.record.reason
 
     def _get_node_state(self, node: Node) -> NodeState:
         record, reservation = node.record, self._ledger.reservation
@@ -84,7 +90,7 @@ class LedgerView:
 
     def build_pilot(self, pilot: Pilot) -> resources.Pilot:
         record = pilot.record
-        reason = record.reason
+        reason = self._get_reason(pilot)
         if record.needs_process and not self._ledger.service_hosts:
             reason = "no service host is connected; start one with `nodelease agent run --service`"
         return resources.Pilot(
@@ -118,7 +124,7 @@ class LedgerView:
             nodes=record.nodes,
             argv=spec.command.argv,
             walltime_s=spec.walltime_s,
-            reason=record.reason,
+            reason=self._get_reason(run),
             submit_time=self._convert_time(record.submit_time_s),
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
