@@ -1,10 +1,12 @@
 import asyncio
+import contextlib
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.api import admission
+from nodelease.scheduler.api import admission, routes
 from nodelease.scheduler.api.admission import AdmissionQueue
 
 COST_S = 0.01
@@ -55,3 +57,16 @@ def test_flood_of_one_user_neither_rejects_nor_queues_the_call_of_another():
 def test_waiting_bodies_of_one_user_are_bounded():
     _, errors = run_calls(["alice"] * 3 + ["bob"], body_bytes=admission.MAX_WAITING_BODY_BYTES // 2)
     assert list(errors) == [2]
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_call_is_skipped_if_its_client_disconnected_while_it_waited(is_connected, monkeypatch):
+    monkeypatch.setattr(routes, "Call", lambda *_: AsyncMock())
+    monkeypatch.setattr(routes, "get_principal", lambda _: Mock(user="alice"))
+    monkeypatch.setattr(routes, "get_body_bytes", lambda *_: 0)
+    request, endpoint = AsyncMock(), AsyncMock()
+    if not is_connected:
+        request.read.side_effect = lambda: setattr(request, "transport", None)
+    with contextlib.nullcontext() if is_connected else pytest.raises(UnavailableError, match="disconnected"):
+        asyncio.run(routes.SchedulerRoutes(Mock())._serve_request(endpoint, request))
+    assert endpoint.call_function.called == is_connected

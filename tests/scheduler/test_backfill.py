@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from nodelease.config import Timeouts
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler import backfill
-from nodelease.config import Timeouts
 from tests.scheduler.harness import Cluster
 
 NODE_COUNT = 10

@@ -3,6 +3,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
+from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
 from tests.scheduler.harness import Cluster
 
@@ -115,10 +116,13 @@ class OfferMachine(RuleBasedStateMachine):
     """Answers, repeats and delays offers among urgent requests and failovers."""
 
     HEADROOM = 2
+    URGENT_ESTIMATE_S = 10_000
 
     def __init__(self):
         super().__init__()
-        self.cluster = create_waiting_cluster(7, 7, headroom=self.HEADROOM, accepts_offers=False)
+        self.cluster = create_waiting_cluster(
+            7, 7, headroom=self.HEADROOM, accepts_offers=False, urgent_estimate_s=self.URGENT_ESTIMATE_S
+        )
         self.offers = {}
         self.confirmed_nodes = {}
         self.loans = {}
@@ -178,5 +182,13 @@ class OfferMachine(RuleBasedStateMachine):
         assert pilots_loans == expected.keys()
 
 
-TestOfferMachine = OfferMachine.TestCase
-TestOfferMachine.settings = settings(max_examples=100, stateful_step_count=30, deadline=None)
+class ShortLoanMachine(OfferMachine):
+    """With the default estimate, loans are short and extensions are frequent."""
+
+    URGENT_ESTIMATE_S = Policy().urgent_estimate_s
+
+
+TestOfferMachine, TestShortLoanMachine = OfferMachine.TestCase, ShortLoanMachine.TestCase
+TestOfferMachine.settings = TestShortLoanMachine.settings = settings(
+    max_examples=100, stateful_step_count=30, deadline=None
+)
