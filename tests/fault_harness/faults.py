@@ -37,12 +37,13 @@ def select_processes(cluster, target, generator):
         def select(prefix, is_leader=False):
             return [p for p in processes if p.name.startswith(prefix) and p.is_leader == is_leader]
 
-        pilot_directories = [pilot.data_directory for pilot in select("pilot")]
+        pilots = [process for process in processes if process.role == "pilot"]
+        pilot_directories = [pilot.data_directory for pilot in pilots]
         return {
             "scheduler_leader": select("scheduler", is_leader=True),
             "store_leader": select("store", is_leader=True),
             "store_follower": generator.sample(select("store"), 1),
-            "pilots": select("pilot"),
+            "pilots": pilots,
             "service_host": [p for p in select("service") if p.data_directory in pilot_directories][:1],
             "nodes": generator.sample(select("node"), FAULTY_NODE_COUNT),
         }[target]

@@ -66,9 +66,10 @@ def submit_jobs(workload, is_finished):
             command = list(workload.evidence.create_command(f"job:{job_id}", duration_s))
             workload.client.submit_job(command, id=job_id, nodes=node_count, walltime_s=12)
         for job_id, _, _ in jobs:
-            # Urgent requests go first, so their stream can delay a job without limit.
+            # Urgent requests go first, so their stream can delay a job until it ends.
             while workload.client.get_job(job_id).state not in ENDED_STATES and not is_finished.wait(0.5):
                 pass
+            workload.client.wait_for_job(job_id, timeout_s=2 * RECOVERY_TIMEOUT_S)
 
 
 @pytest.mark.timeout(3600)

@@ -76,23 +76,22 @@ class Scenario:
         assert_granted(call)
         return call
 
-    def race_with_offer(self, node_count, resume_delay_s, flood_kinds=()):
+    def race_with_offer(self, node_count, resume_delay_s, start_floods=lambda: None):
         """Request nodes while the borrower has not read its offer, and resume it after `resume_delay_s`."""
         nodes = {self._drained_nodes.pop() for _ in range(OFFER_NODE_COUNT)}
 
         def get_nodes():
             return [node for node in self.client.list_nodes() if node.name in nodes]
 
-        with contextlib.ExitStack() as floods:
-            with self.pause_pilot("borrower"):
-                self.client.resume_nodes(sorted(nodes))
-                wait_until(lambda: all(node.state == "offered" for node in get_nodes()), 60, "the offer")
-                # The floods start now, because they would delay the queries above past the offer's expiry.
-                floods.enter_context(run_floods(self.cluster, flood_kinds, self.flooding_nodes))
-                request = start_thread(lambda: self.request_nodes(node_count))
-                with contextlib.suppress(TimeoutError):
-                    request.result(resume_delay_s)
-            call = request.result()
+        with self.pause_pilot("borrower"):
+            self.client.resume_nodes(sorted(nodes))
+            wait_until(lambda: all(node.state == "offered" for node in get_nodes()), 60, "the offer")
+            # Floods start only now, because they would delay the queries above past the offer's expiry.
+            start_floods()
+            request = start_thread(lambda: self.request_nodes(node_count))
+            with contextlib.suppress(TimeoutError):
+                request.result(resume_delay_s)
+        call = request.result()
         loaned_nodes = nodes - set(call.nodes)
 
         def is_agreed():
@@ -153,12 +152,16 @@ def test_three_failures_alone_and_together(start_cluster, start_workload):
     scenario.assert_storm(call)
     scenario.release_nodes(call, "storm with floods")
 
-    with scenario.pause_pilot("pilot0"):
-        resume_at_s = read_clock_s() + PAUSE_S
-        call = scenario.race_with_offer(STORM_NODE_COUNT, random.uniform(0, 0.05), FLOOD_KINDS)
-        scenario.assert_storm(call)
-        time.sleep(max(resume_at_s - read_clock_s(), 0))
-    time.sleep(5)
+    with contextlib.ExitStack() as stack:  # The floods last until the paused pilot has been awake for 5 s.
+        floods = run_floods(cluster, FLOOD_KINDS, scenario.flooding_nodes)
+        with scenario.pause_pilot("pilot0"):
+            resume_at_s = read_clock_s() + PAUSE_S
+            call = scenario.race_with_offer(
+                STORM_NODE_COUNT, random.uniform(0, 0.05), partial(stack.enter_context, floods)
+            )
+            scenario.assert_storm(call)
+            time.sleep(max(resume_at_s - read_clock_s(), 0))
+        time.sleep(5)
     scenario.release_nodes(call, "all together")
 
     print(assert_gate_passes(workload).format_summary())

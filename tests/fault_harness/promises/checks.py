@@ -1,0 +1,293 @@
+"""One function for each promise. It yields the violations in a `Record`."""
+
+import math
+from collections import Counter, defaultdict
+from itertools import pairwise, zip_longest
+
+from tests.fault_harness.promises.record import HOOK_OWNER
+
+START_LATENCY_S = 0.25  # From the start of a process until Perl reads the clock.
+CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler states.
+SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its delay in transit.
+FAULT_DETECTION_S = 45.0  # A node's lease and its margin, with slack.
+
+
+def _group_by(items, get_key):
+    groups = defaultdict(list)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return groups
+
+
+def _group_attempts(record):
+    tasks = [execution for execution in record.executions if execution.task_id]
+    return _group_by(tasks, lambda e: (e.owner.removeprefix("pilot:"), e.task_id))
+
+
+def _iterate_results(record):
+    """Yield (name, accepted task, first sighting of its result, executions, its queue's record)."""
+    attempts = _group_attempts(record)
+    for pilot, queue in record.queues.items():
+        for task_id in sorted(queue.accepted.keys() & queue.results.keys()):
+            task, seen = queue.accepted[task_id], queue.results[task_id][0]
+            yield f"{pilot}/{task_id}", task, seen, attempts[pilot, task_id], queue
+
+
+def _get_state(seen):
+    return "cancelled" if seen.result is None else seen.result.task.state
+
+
+def _has_node_fault(record, node, start_time, end_time):
+    return any(
+        node in fault.names and fault.start_time <= end_time and start_time <= fault.end_time
+        for fault in record.faults
+        if fault.kind != "drain"
+    )
+
+
+def _iterate_overlaps(executions, get_identity):
+    latest = None
+    for execution in executions:
+        is_other = latest and get_identity(latest) != get_identity(execution)
+        if is_other and latest.last_time > execution.start_time:
+            yield f"{latest} overlaps {execution}"
+        latest = max(latest or execution, execution, key=lambda e: e.last_time)
+
+
+def check_one_owner(record):
+    for executions in _group_by(record.executions, lambda e: e.node).values():
+        yield from _iterate_overlaps(executions, lambda e: (e.owner, e.epoch))
+        owners, newest_epoch = {}, 0
+        for execution in executions:
+            owner = owners.setdefault(execution.epoch, execution.owner)
+            if execution.epoch < newest_epoch or owner != execution.owner or "wrong_owner" in execution.times:
+                yield f"{execution} follows {newest_epoch=}, and its epoch belongs to {owner}"
+            newest_epoch = max(newest_epoch, execution.epoch)
+
+
+def check_hooks(record):
+    hook_runs = _group_by(record.hook_runs, lambda e: e.node)
+    for node, executions in _group_by(record.executions if record.has_hook else [], lambda e: e.node).items():
+        both = sorted(executions + hook_runs[node], key=lambda e: e.start_time)
+        yield from _iterate_overlaps(both, lambda e: e.epoch)
+        for previous, execution in pairwise(both):
+            is_prepared = previous.owner == HOOK_OWNER and "success" in previous.times
+            if execution.owner != HOOK_OWNER and previous.epoch != execution.epoch and not is_prepared:
+                yield f"{execution} follows {previous} instead of a successful hook"
+
+
+def check_one_attempt(record):
+    for executions in _group_attempts(record).values():
+        yield from _iterate_overlaps(executions, id)
+        if (numbers := [e.attempt for e in executions]) != sorted(set(numbers)):
+            yield f"the attempt numbers do not rise: {executions}"
+
+
+def check_task_accounting(record):
+    for pilot, queue in record.queues.items():
+        if task_ids := queue.accepted.keys() ^ queue.results.keys():
+            yield f"{pilot}: {sorted(task_ids)[:20]} are either accepted or finished, but not both"
+        if task_ids := [task_id for task_id, results in queue.results.items() if len(results) > 1]:
+            yield f"{pilot}: {task_ids[:20]} are in the result pages twice"
+        listed_ids = Counter(task.id for task in queue.final_tasks)
+        expected_ids = Counter(queue.accepted.keys() - queue.purged_ids)
+        if listed_ids != expected_ids:
+            yield f"{pilot}: extra {list(listed_ids - expected_ids)}, lost {list(expected_ids - listed_ids)}"
+
+
+def check_one_result(record):
+    def get_fields(task):
+        return task.state, task.exit_code, task.attempt_count, task.node, task.array_index
+
+    for pilot, queue in record.queues.items():
+        for task in queue.final_tasks + queue.details:
+            for seen in queue.results.get(task.id, []):
+                if task.state != _get_state(seen) or (
+                    seen.result and get_fields(task) != get_fields(seen.result.task)
+                ):
+                    yield f"{pilot}: {seen.result and seen.result.task} has become {task}"
+    for name, _, seen, executions, _ in _iterate_results(record):
+        yield from (f"{name} runs after its result: {e}" for e in executions if e.last_time > seen.seen_time)
+
+
+def check_true_result(record):
+    for name, task, seen, executions, _ in _iterate_results(record):
+        if (result := seen.result) is None:
+            continue
+        if not executions:
+            yield f"{name} has {result.task} without a process"
+            continue
+        last = executions[-1]
+        kind, exit_code = ("success", 0) if result.task.state == "succeeded" else ("failure", 3)
+        identity = f"{task.label} {last.task_id} {last.attempt}\n".encode()
+        if kind not in last.times or (result.task.exit_code, result.task.node) != (exit_code, last.node):
+            yield f"{name} has {result.task}, but its last process is {last}"
+        elif "signal" in last.times:
+            yield f"{name} has the result of the signalled {last}"
+        elif (
+            not result.stdout.startswith(identity) or len(result.stdout) != len(identity) + task.output_bytes
+        ):
+            yield f"{name} has {len(result.stdout)} bytes, {result.stdout[:40]}, instead of those of {last}"
+        elif kind == "failure" and sum("failure" in e.times for e in executions) <= task.retries:
+            yield f"{name} has failed with retries={task.retries} left: {executions}"
+
+
+def check_no_needless_attempt(record):
+    """Without a fault of its node, no attempt is lost, and none is repeated that ended by itself."""
+    attempts = _group_attempts(record)
+    ownerships = _group_by(record.executions, lambda e: (e.node, e.epoch))
+    for pilot, queue in record.queues.items():
+        for task in {detail.id: detail for detail in queue.details}.values():
+            executions = {e.attempt: e for e in attempts[pilot, task.id]}
+            if sum(a.outcome == "exited" for a in task.attempts) > task.spec.retries + 1:
+                yield f"{pilot}/{task.id} exceeds retries={task.spec.retries}: {task.attempts}"
+            outcomes = {attempt.attempt: attempt.outcome for attempt in task.attempts}
+            for number, execution in executions.items():
+                outcome, last_time = outcomes.get(number, "unrecorded"), execution.last_time
+                if _has_node_fault(record, execution.node, last_time - 1, last_time + FAULT_DETECTION_S):
+                    continue
+                neighbors = ownerships[execution.node, execution.epoch]
+                intact_time = max(0 if "signal" in e.times else e.times.get("success", 0) for e in neighbors)
+                end_time = execution.times.get("success", math.inf)
+                if outcome in ("lost", "unrecorded"):
+                    yield f"{execution} is {outcome} without a fault of its node"
+                elif (
+                    outcome == "reclaimed" and "signal" not in execution.times and intact_time > end_time + 2
+                ):
+                    yield f"{execution} is reclaimed, but had ended by itself"
+
+
+def check_dependencies(record):
+    for name, task, seen, executions, queue in _iterate_results(record):
+        parents = queue.results.get(task.parent_id)
+        is_blocked = bool(parents) and _get_state(parents[0]) != "succeeded"
+        if is_blocked and executions:
+            yield f"{name} has run although its parent {task.parent_id} has not succeeded"
+        if seen.result is None and not (is_blocked or task.is_cancel_sent):
+            yield f"{name} is cancelled without a cause"
+    attempts = _group_attempts(record)
+    for (pilot, task_id), executions in list(attempts.items()):
+        task = record.queues[pilot].accepted.get(task_id) if pilot in record.queues else None
+        parents = attempts.get((pilot, task and task.parent_id))
+        if parents and parents[-1].last_time > executions[0].start_time:
+            yield f"{executions[0]} has started before the end of {parents[-1]}"
+
+
+def check_result_directories(record):
+    yield from (f"{e} lacks its parent's result" for e in record.executions if "missing_input" in e.times)
+    for name, task, seen, _, _ in _iterate_results(record):
+        expected = None
+        if task.has_result_directory and _get_state(seen) == "succeeded":
+            expected = seen.result.stdout.decode().partition("\n")[0] + "\n"
+        if seen.published_identity != expected:
+            yield f"{name} is {_get_state(seen)} with {seen.published_identity=}; {expected=}"
+
+
+def check_urgent_answers(record):
+    for call in record.urgent_calls:
+        answer, final = call.answer, call.final_answer
+        if call.answered_time > call.sent_time + call.deadline_s:
+            yield f"late answer: {call}"
+        elif call.is_feasible and answer.status != "granted":
+            yield f"feasible, but not granted: {call}"
+        elif answer.status != "unavailable" and (
+            final is None or (final.status, final.nodes) != (answer.status, answer.nodes)
+        ):
+            yield f"the answer has changed: {call}"
+        elif answer.status == "granted" and len(set(answer.nodes)) != call.node_count:
+            yield f"wrong node count: {call}"
+        elif answer.status == "refused" and (
+            answer.secured_node_count >= call.node_count or not answer.reason
+        ):
+            yield f"the refusal states no shortage: {call}"
+
+
+def check_commands(record):
+    commands = _group_by(record.executions, lambda e: e.owner)
+    for owner, executions in commands.items():
+        if not owner.startswith("pilot:") and len({e.node for e in executions}) != len(executions):
+            yield f"a command has started twice on a node: {executions}"
+    for call in record.urgent_calls:
+        executions = {e.node: e for e in commands.get(f"urgent:{call.id}", [])}
+        is_granted = call.final_answer is not None and call.final_answer.status == "granted"
+        ranks = {rank.node: rank for rank in call.final_answer.ranks} if is_granted else {}
+        deadline_time = call.sent_time + call.deadline_s
+        for node, execution in executions.items():
+            earliest_time = call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
+            if (
+                node not in ranks
+                or not earliest_time <= execution.start_time <= deadline_time + START_LATENCY_S
+            ):
+                yield f"{execution} is outside its grant: {call}"
+        for node, rank in ranks.items():
+            has_succeeded = node in executions and "success" in executions[node].times
+            if rank.exit_code == 0 and not has_succeeded:
+                yield f"{rank} of {call.id} is reported as a success"
+            elif (
+                not has_succeeded
+                and call.is_feasible
+                and not _has_node_fault(record, node, call.sent_time - 1, call.final_answer.end_time)
+            ):
+                yield f"{rank} of {call.id} has not completed, without a fault of its node"
+
+
+def list_judged_loans(record):
+    """Return (execution, return_time) where a listing was too late for any further extension."""
+    return_times, ownerships = {}, _group_by(record.executions, lambda e: (e.node, e.epoch))
+    for _, _, nodes in record.node_listings:
+        return_times.update({(n.name, n.epoch): n.return_time for n in nodes if n.owner})
+    return [
+        (execution, return_time)
+        for key, return_time in return_times.items()
+        if return_time
+        if any(
+            return_time - 1.5 < sent and answered < return_time for sent, answered, _ in record.node_listings
+        )
+        for execution in ownerships.get(key, [])
+    ]
+
+
+def check_loans(record):
+    for execution, return_time in list_judged_loans(record):
+        if execution.last_time > return_time:
+            yield f"{execution} outlives {return_time=}"
+
+
+def check_workers(record):
+    workers = [execution for execution in record.executions if execution.label == "worker"]
+    for executions in _group_by(workers, lambda e: e.node).values():
+        yield from _iterate_overlaps(executions, id)
+    yield from (
+        f"worker {i} has started twice" for i, n in Counter(e.task_id for e in workers).items() if n > 1
+    )
+    for worker in workers:
+        if worker.last_time > (exit_time := record.worker_exit_times.get(worker.task_id, math.inf)):
+            yield f"{worker} outlives on_exit at {exit_time}"
+
+
+def check_history(record):
+    for execution, history in record.node_histories:
+        if not any(
+            (ownership.owner, ownership.epoch) == (execution.owner, execution.epoch)
+            and ownership.start_time <= execution.start_time + CLOCK_TOLERANCE_S
+            for ownership in history.ownerships
+        ):
+            yield f"{history} lacks {execution}"
+    followed, archived = (
+        [(event.sequence, event.kind, event.owner, event.nodes, event.epoch) for event in events]
+        for events in (record.followed_events, record.archived_events)
+    )
+    if followed != archived[: len(followed)]:
+        yield f"the event log has changed: {next(p for p in zip_longest(followed, archived) if p[0] != p[1])}"
+
+
+def check_client_answers(record):
+    yield from record.wrong_answers
+
+
+CHECKS = {name: function for name, function in globals().items() if name.startswith("check_")}
+
+
+def find_violations(record):
+    """Return the violations by the name of their check."""
+    return {name: violations for name, check in CHECKS.items() if (violations := list(check(record)))}

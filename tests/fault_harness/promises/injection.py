@@ -1,0 +1,134 @@
+"""Three concurrent sequences of faults: of the control machines, of nodes, and of single pilots."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from nodelease import Client
+from nodelease.protocol.errors import ConflictError
+from tests.cluster.support import inject_fault
+from tests.cluster.test_faults import wait_for_store_members
+from tests.fault_harness.faults import FAULTS, RECOVERY_TIMEOUT_S, create_fault, select_processes
+from tests.fault_harness.promises.record import Fault, retry_call
+
+CONTROL_FAULTS = [fault for fault in FAULTS if fault[0] != "nodes"] + [
+    (target, kind) for target in ("all_scheduler", "all_store") for kind in ("kill", "stop")
+]
+NODE_FAULTS = [fault for fault in FAULTS if fault[0] == "nodes"] + [
+    *((target, kind) for target in ("keepers", "inits") for kind in ("kill", "stop")),
+    ("nodes", "drain"),
+    ("nodes", "remove"),
+]
+LONG_FAULT_S = 13.0  # Longer than the pilot lease and the node timeout.
+
+
+def inject_control_faults(cluster, record, generator):
+    """Inject each of `CONTROL_FAULTS` once."""
+    for target, kind in generator.sample(CONTROL_FAULTS, len(CONTROL_FAULTS)):
+        duration_s, pause_s = _draw_duration(generator), generator.uniform(0.5, 2.5)
+        wait_for_store_members(cluster)
+        if target.startswith("all_"):
+            processes = [p for p in cluster.list_processes() if p.role == target.removeprefix("all_")]
+        else:
+            processes = select_processes(cluster, target, generator)
+        with (
+            contextlib.suppress(ProcessLookupError),
+            _record_fault(record, target, kind, processes),
+            create_fault(cluster, processes, kind),
+        ):
+            time.sleep(duration_s)
+        time.sleep(pause_s)
+
+
+def inject_node_faults(cluster, record, generator, is_finished):
+    client = Client(cluster.client_config_path)
+    while True:
+        for target, kind in generator.sample(NODE_FAULTS, len(NODE_FAULTS)):
+            if is_finished.wait(generator.uniform(0.5, 3.0)):
+                return
+            agents, duration_s = select_processes(cluster, "nodes", generator), _draw_duration(generator)
+            with (
+                contextlib.suppress(ProcessLookupError),
+                _record_fault(record, target, kind, agents),
+                _create_node_fault(cluster, client, agents, target, kind),
+            ):
+                time.sleep(duration_s)
+
+
+def interrupt_pilots(cluster, record, task_users, generator, is_finished):
+    """Kill or pause one pilot as soon as it writes a segment, or stop it and start it again."""
+    client, archive_directory = Client(cluster.client_config_path), cluster.state_directory / "archive"
+    while not is_finished.wait(generator.uniform(3, 9)):
+        user, kind = generator.choice(task_users), generator.choice(("kill", "kill", "stop", "restart"))
+        pilot = user.profile.name
+        processes = [p for p in cluster.list_processes() if p.role == "pilot" and p.name == pilot]
+        if kind == "restart":
+            with _record_fault(record, "pilot", kind, processes):
+                retry_call(client.stop_pilot, pilot)
+                retry_call(client.wait_for_pilot_end, pilot, timeout_s=RECOVERY_TIMEOUT_S)
+                user.start_pilot(client)
+        elif processes:
+            names, deadline_s = set(os.listdir(archive_directory)), time.monotonic() + 5
+            while time.monotonic() < deadline_s and not any(
+                name.startswith(pilot) for name in set(os.listdir(archive_directory)) - names
+            ):
+                time.sleep(0.002)
+            with contextlib.suppress(ProcessLookupError), _record_fault(record, "pilot", kind, processes):
+                # The pid may have been reused during the wait.
+                processes = [p for p in processes if b"nodelease.pilot" in _read_process_file(p, "cmdline")]
+                with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
+                    time.sleep(_draw_duration(generator) if kind == "stop" else 0)
+
+
+def _draw_duration(generator):
+    return LONG_FAULT_S if generator.random() < 0.1 else generator.uniform(0.2, 4.0)
+
+
+@contextlib.contextmanager
+def _record_fault(record, target, kind, processes):
+    record.faults.append(fault := Fault(target, kind, [p.name for p in processes], time.time()))
+    print(f"{fault.start_time:.2f} {target} {kind} {fault.names}")
+    try:
+        yield
+    finally:
+        fault.end_time = time.time()
+
+
+def _read_process_file(process, name):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{process.pid}/{name}").read_bytes()
+    return b""
+
+
+def _list_children(processes):
+    return [
+        replace(process, pid=int(pid))
+        for process in processes
+        for pid in _read_process_file(process, f"task/{process.pid}/children").split()
+    ]
+
+
+@contextlib.contextmanager
+def _create_node_fault(cluster, client, agents, target, kind):
+    names = [agent.name for agent in agents]
+    if kind == "drain":
+        retry_call(client.drain_nodes, names, grace_s=1)
+        yield
+        retry_call(client.resume_nodes, names)
+    elif kind == "remove":
+        retry_call(client.drain_nodes, names, grace_s=0)
+        with inject_fault(cluster, agents, signal.SIGKILL):
+            yield
+            with contextlib.suppress(ConflictError):  # A command or a loan still owns one of them.
+                retry_call(client.remove_nodes, names)
+        if remaining := [node.name for node in retry_call(client.list_nodes) if node.name in names]:
+            retry_call(client.resume_nodes, remaining)
+    else:
+        keepers = _list_children(agents)
+        processes = {"nodes": agents, "keepers": keepers, "inits": _list_children(keepers)}[target]
+        with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
+            yield

@@ -1,0 +1,105 @@
+"""The same two calls through the SDK, the async SDK, the command line and plain HTTP."""
+
+import asyncio
+import contextlib
+import http.client
+import itertools
+import ssl
+import subprocess
+import sys
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+
+from nodelease import AsyncClient, Client
+from nodelease.client.config import load_client_config
+from nodelease.protocol.errors import ERROR_TYPES
+from nodelease.protocol.resources import UrgentRequest
+from nodelease.protocol.tasks import Receipt
+
+HTTP_TIMEOUT_S = 2.0
+
+
+class AsyncInterface:
+    def __init__(self, config_path):
+        self._config_path = config_path
+
+    def submit_tasks(self, *arguments, **options):
+        return asyncio.run(self._call_method(AsyncClient.submit_tasks, *arguments, **options))
+
+    def request_urgent(self, *arguments, **options):
+        return asyncio.run(self._call_method(AsyncClient.request_urgent, *arguments, **options))
+
+    async def _call_method(self, method, *arguments, **options):
+        async with AsyncClient(self._config_path) as client:
+            return await method(client, *arguments, **options)
+
+
+class CommandLineInterface:
+    def __init__(self, config_path):
+        self._config_path = config_path
+
+    def submit_tasks(self, pilot, tasks, *, key, result_directory):
+        options = ["--pilot", pilot, "--key", key, "--file", "-"]
+        options += ["--result-directory", result_directory] if result_directory else []
+        lines = msgspec.json.Encoder().encode_lines(tasks)
+        return self._run_command(["task", "submit"], options, Receipt, lines)
+
+    def request_urgent(self, command, **options):
+        pairs = [
+            (f"--{name.removesuffix('_s').replace('_', '-')}", str(value)) for name, value in options.items()
+        ]
+        arguments = [*itertools.chain(*pairs), "--", *command]
+        return self._run_command(["urgent", "request"], arguments, UrgentRequest)
+
+    def _run_command(self, words, arguments, result_type, standard_input=b""):
+        program = Path(sys.executable).with_name("nodelease")
+        command = [program, *words, "--json", "--config", self._config_path, *arguments]
+        return _decode_body(
+            subprocess.run(command, input=standard_input, stdout=subprocess.PIPE).stdout, result_type
+        )
+
+
+class HttpInterface:
+    """It follows docs/api.md, and shares no transport or retry code with the SDK."""
+
+    def __init__(self, config_path):
+        self._config = load_client_config(config_path)
+        self._context = ssl.create_default_context(cafile=self._config.ca_file)
+
+    def request_urgent(self, command, **options):
+        sent_at_s = time.monotonic()
+        cluster_time_s = self._send_request("GET", "/v1/clock", None, dict)["cluster_time_s"]
+        body = {
+            **options,
+            "command": {"argv": command, "environment": {"PATH": "/usr/bin:/bin"}},
+            "sent_cluster_time_s": cluster_time_s - (time.monotonic() - sent_at_s),
+        }
+        while True:
+            answer = self._send_request("POST", "/v1/urgent?wait=1", msgspec.json.encode(body), UrgentRequest)
+            if answer.status != "pending":
+                return answer
+
+    def _send_request(self, method, path, body, result_type):
+        headers = {"Authorization": f"Bearer {self._config.token}"}
+        for endpoint in itertools.islice(itertools.cycle(self._config.endpoints), 1000):
+            connection = http.client.HTTPSConnection(
+                urlsplit(endpoint).netloc, timeout=HTTP_TIMEOUT_S, context=self._context
+            )
+            with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+                connection.request(method, path, body, headers)
+                if (response := connection.getresponse()).status not in (307, 503):
+                    return _decode_body(response.read(), result_type)
+            time.sleep(0.05)
+        raise TimeoutError(f"no replica has answered {method} {path}")
+
+
+def _decode_body(body, result_type):
+    if "error" in (document := msgspec.json.decode(body)):
+        raise ERROR_TYPES[document["error"]](document["message"])
+    return msgspec.convert(document, result_type)
+
+
+INTERFACES = {"sdk": Client, "async": AsyncInterface, "cli": CommandLineInterface, "http": HttpInterface}

@@ -1,0 +1,130 @@
+"""What the clients sent and got back, and what the commands saw. Every `*_time` is Unix time."""
+
+import math
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.resources import UrgentRequest
+from nodelease.protocol.tasks import TaskResult
+
+OUTAGE_TIMEOUT_S = 120.0
+HOOK_OWNER = "hook"
+
+
+@dataclass
+class Execution:
+    """One start of recorder.pl, with its descendants."""
+
+    node: str
+    owner: str
+    label: str
+    epoch: int
+    task_id: int
+    attempt: int
+    start_time: float
+    last_time: float = 0.0  # Of the last line of any of its processes.
+    times: dict[str, float] = field(default_factory=dict)  # Of the first line of each kind.
+
+
+@dataclass
+class AcceptedTask:
+    label: str
+    retries: int = 0
+    output_bytes: int = 0
+    parent_id: int | None = None
+    has_result_directory: bool = False
+    is_cancel_sent: bool = False
+
+
+@dataclass
+class SeenResult:
+    seen_time: float
+    result: TaskResult | None  # None if the task is cancelled.
+    published_identity: str | None  # In the result directory, at `seen_time`.
+
+
+@dataclass
+class QueueRecord:
+    accepted: dict[int, AcceptedTask] = field(default_factory=dict)
+    results: dict[int, list[SeenResult]] = field(default_factory=partial(defaultdict, list))
+    details: list = field(default_factory=list)  # `TaskDetail`s that were read after the result.
+    purged_ids: set[int] = field(default_factory=set)
+    final_tasks: list = field(default_factory=list)
+
+
+@dataclass
+class UrgentCall:
+    id: str
+    node_count: int
+    deadline_s: float
+    is_feasible: bool
+    sent_time: float
+    start_after_s: float = 0.0
+    answered_time: float = math.inf
+    answer: UrgentRequest | None = None
+    final_answer: UrgentRequest | None = None  # None if the scheduler has no such request.
+
+
+@dataclass
+class Fault:
+    target: str
+    kind: str
+    names: list[str]
+    start_time: float
+    end_time: float = math.inf
+
+
+@dataclass
+class Record:
+    directory: Path
+    has_hook: bool
+    queues: dict[str, QueueRecord] = field(default_factory=partial(defaultdict, QueueRecord))
+    urgent_calls: list[UrgentCall] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
+    worker_exit_times: dict[int, float] = field(default_factory=dict)
+    node_histories: list = field(default_factory=list)  # (Execution, NodeHistory at its start)
+    followed_events: list = field(default_factory=list)  # Read as they happened.
+    archived_events: list = field(default_factory=list)  # Read again at the end.
+    executions: list[Execution] = field(default_factory=list)
+    hook_runs: list[Execution] = field(default_factory=list)
+    wrong_answers: list[str] = field(default_factory=list)  # Those that a client can judge alone.
+
+    def create_command(self, owner, label, duration_s, behavior="plain", output_bytes=0, required_path=""):
+        arguments = (self.directory / "nodes", owner, label, f"{duration_s:.3f}", behavior, output_bytes)
+        return ("perl", str(Path(__file__).with_name("recorder.pl")), *map(str, (*arguments, required_path)))
+
+    def get_result_directory(self, pilot):
+        return self.directory / "results" / pilot
+
+    def load_executions(self):
+        executions = {}
+        for path in (self.directory / "nodes").iterdir():
+            for line in path.read_text().splitlines():
+                kind, line_time, *identity = line.split()
+                if (key := (path.name, *identity)) not in executions:
+                    start_time, owner, label, *numbers = identity
+                    executions[key] = Execution(
+                        path.name, owner, label, *map(int, numbers), float(start_time)
+                    )
+                execution = executions[key]
+                execution.last_time = max(execution.last_time, float(line_time))
+                execution.times.setdefault(kind, float(line_time))
+        for execution in sorted(executions.values(), key=lambda execution: execution.start_time):
+            (self.hook_runs if execution.owner == HOOK_OWNER else self.executions).append(execution)
+
+
+def retry_call(function, *arguments, **options):
+    """Repeat an idempotent call while its outcome is unknown."""
+    deadline_s = time.monotonic() + OUTAGE_TIMEOUT_S
+    while True:
+        try:
+            return function(*arguments, **options)
+        except UnavailableError:
+            if time.monotonic() > deadline_s:
+                raise
+            time.sleep(0.1)

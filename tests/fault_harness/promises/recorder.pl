@@ -1,0 +1,36 @@
+# A command that appends what it sees to DIRECTORY/NODE: its start, heartbeats, SIGTERM and its end.
+# Usage: perl recorder.pl DIRECTORY OWNER LABEL DURATION_S BEHAVIOR OUTPUT_BYTES [REQUIRED_PATH]
+#
+# It shares no code and no method with the gate's probe, which uses file locks.
+use Time::HiRes qw(time sleep);
+my ($directory, $owner, $label, $duration_s, $behavior, $output_bytes, $required_path) = @ARGV;
+my ($node, $epoch) = @ENV{"NODELEASE_NODE", "NODELEASE_EPOCH"};
+my ($task_id, $attempt) = ($ENV{NODELEASE_TASK_ID} // 0, $ENV{NODELEASE_ATTEMPT} // 0);
+my ($HEARTBEAT_INTERVAL_S, $start_time) = (0.03, time);
+open my $file, ">>", "$directory/$node" or die "cannot open $directory/$node: $!";
+
+sub write_line {
+    syswrite $file, sprintf "%s %.6f %.6f %s %s %d %d %d\n",
+        $_[0], time, $start_time, $owner, $label, $epoch, $task_id, $attempt;
+}
+
+$SIG{TERM} = sub { write_line("signal"); exit 0 unless $behavior eq "ignores_sigterm" };
+write_line("start");
+write_line("wrong_owner") if $ENV{NODELEASE_OWNER} ne $owner;
+write_line("missing_input") if $required_path && !-e $required_path;
+if ($behavior eq "leaves_daemon" && !(fork // die "fork: $!")) {
+    setpgrp;
+    $SIG{TERM} = "IGNORE";
+    exit 0 if fork // die "fork: $!";
+    while (1) { write_line("alive"); sleep $HEARTBEAT_INTERVAL_S }
+}
+while (time < $start_time + $duration_s) { sleep $HEARTBEAT_INTERVAL_S; write_line("alive") }
+my $identity = "$label $task_id $attempt\n";
+if (my $result_directory = $ENV{NODELEASE_RESULT_DIRECTORY}) {
+    open my $result, ">", "$result_directory/identity" or die "cannot write to $result_directory: $!";
+    syswrite $result, $identity;
+}
+syswrite STDOUT, $identity . join "", map { chr 33 + rand 90 } 1 .. $output_bytes;
+my $is_failure = $behavior eq "fails" || $behavior eq "flaky" && rand() < 0.5;
+write_line($is_failure ? "failure" : "success");
+exit($is_failure ? 3 : 0);
