@@ -55,9 +55,9 @@ def submit_range(client: Client, pilot: str, kind: str, command: tuple[str, ...]
         started_at_s = read_clock_s()
         receipt = client.submit_tasks(pilot, specs)
         elapsed_s += read_clock_s() - started_at_s
-        given = (receipt.task_count, receipt.id_ranges[0][0], receipt.id_ranges[-1][1])
-        if given != (len(part), part[0], part[-1]):
-            raise NodeleaseError(f"gate FAILED: {pilot} gave (count, first, last)={given} for ids={part}")
+        actual = (receipt.task_count, receipt.id_ranges[0][0], receipt.id_ranges[-1][1])
+        if actual != (len(part), part[0], part[-1]):
+            raise NodeleaseError(f"gate FAILED: {pilot} gave (count, first, last)={actual} for ids={part}")
     return elapsed_s
 
 

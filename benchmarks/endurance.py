@@ -51,7 +51,7 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def feed_pilot(config_path: Path, pilot: str, command: tuple[str, ...], task_count: int) -> None:
+def submit_continuously(config_path: Path, pilot: str, command: tuple[str, ...], task_count: int) -> None:
     """Submit arrays, distinct commands and commands with keys in turn, and wait until all have finished."""
     ids, kinds = range(1, task_count + 1), itertools.cycle(("array", "distinct", "keyed"))
     with Client(config_path, timeout_s=TIMEOUT_S) as client:
@@ -111,7 +111,9 @@ def run_shift(cluster: LocalCluster, workload: Workload, task_counts: dict[str, 
         stack.callback(is_ended.set)
         for pilot, task_count in task_counts.items():
             command = workload.evidence.create_command(f"pilot:{pilot}", TASK_DURATION_S)
-            futures.append(pool.submit(feed_pilot, cluster.client_config_path, pilot, command, task_count))
+            futures.append(
+                pool.submit(submit_continuously, cluster.client_config_path, pilot, command, task_count)
+            )
         for index in range(1, SAMPLE_COUNT + 1):
             while (
                 finished_count := sum(client.get_task_summary(p).counts["succeeded"] for p in task_counts)

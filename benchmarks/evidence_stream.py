@@ -27,12 +27,12 @@ BATCH_INTERVAL_S = 0.25
 CLOCK_SAMPLE_COUNT = 40  # The offset comes from the shortest of this many latest round trips.
 MAX_BATCH_BYTES = 2**30
 OVERLAP_TOLERANCE_S = 0.1  # For the clock offsets, and from an attempt's death until that of its ownership.
-SIGHTINGS_FILE_NAME = "sightings.jsonl"
+OBSERVATIONS_FILE_NAME = "grant-observations.jsonl"
 
 _logger = logging.getLogger(__name__)
 
 
-class Sighting(Struct, array_like=True):
+class GrantObservation(Struct, array_like=True):
     """The last time at which the lock of an ownership was seen held."""
 
     node: str
@@ -44,7 +44,7 @@ class Batch(Struct):
     sender: str
     sequence: int  # A repeated batch is ignored.
     records: list[Record]
-    sightings: list[Sighting]
+    observations: list[GrantObservation]
 
 
 class Reply(Struct):
@@ -60,7 +60,7 @@ class Forwarder:
         self._collector_address = split_address(collector_address)
         self._clock_samples: deque[tuple[float, float]] = deque(maxlen=CLOCK_SAMPLE_COUNT)
         self._live_ownerships: dict[tuple[str, str, int], float] = {}  # When each was last seen alive.
-        self._sightings: list[Sighting] = []
+        self._observations: list[GrantObservation] = []
         self._sent_count = 0
         self._batch = Batch(min(evidence.executions_by_node), 0, [], [])
 
@@ -94,13 +94,16 @@ class Forwarder:
     def _create_batch(self) -> Batch:
         self._evidence.read_new_records()
         records, self._sent_count = self._evidence.records[self._sent_count :], len(self._evidence.records)
-        sightings, self._sightings = self._sightings, []
+        observations, self._observations = self._observations, []
         _, offset_s = min(self._clock_samples)
         return Batch(
             self._batch.sender,
             self._batch.sequence + 1,
             [msgspec.structs.replace(record, time_s=record.time_s + offset_s) for record in records],
-            [Sighting(sighting.node, sighting.epoch, sighting.time_s + offset_s) for sighting in sightings],
+            [
+                GrantObservation(observation.node, observation.epoch, observation.time_s + offset_s)
+                for observation in observations
+            ],
         )
 
     async def _observe_ownerships(self) -> None:
@@ -114,8 +117,8 @@ class Forwarder:
                     key, now_s = (node, execution.owner, execution.epoch), read_clock_s()
                     if execution.is_task and self._evidence.is_ownership_alive(*key):
                         self._live_ownerships[key] = now_s
-            self._sightings += [
-                Sighting(node, epoch, time_s)
+            self._observations += [
+                GrantObservation(node, epoch, time_s)
                 for (node, owner, epoch), time_s in previous.items()
                 if (node, owner, epoch) not in self._live_ownerships
             ]
@@ -136,14 +139,14 @@ def run_collector(address: str, directory: Path) -> None:
                     sequences[batch.sender] = batch.sequence
                     for name, lines in (
                         ("records.jsonl", batch.records),
-                        (SIGHTINGS_FILE_NAME, batch.sightings),
+                        (OBSERVATIONS_FILE_NAME, batch.observations),
                     ):
                         if lines:
                             with open(directory / name, "ab") as file:
                                 file.write(encoder.encode_lines(lines))
 
     async def serve_forwarders() -> None:
-        (directory / SIGHTINGS_FILE_NAME).touch()
+        (directory / OBSERVATIONS_FILE_NAME).touch()
         host, port = split_address(address)
         server = await asyncio.start_server(receive_batches, host, port, limit=MAX_BATCH_BYTES, backlog=4096)
         with contextlib.closing(server):
@@ -161,8 +164,10 @@ def wait_for_last_records(directory: Path) -> None:
 
 def check_remote_attempts(evidence: Evidence) -> Iterator[Violation]:
     """Find attempts of one task that overlapped on different machines, where the probes share no lock."""
-    lines = (evidence.directory / SIGHTINGS_FILE_NAME).read_bytes()
-    seen_times_s = {(s.node, s.epoch): s.time_s for s in msgspec.json.Decoder(Sighting).decode_lines(lines)}
+    lines = (evidence.directory / OBSERVATIONS_FILE_NAME).read_bytes()
+    seen_times_s = {
+        (s.node, s.epoch): s.time_s for s in msgspec.json.Decoder(GrantObservation).decode_lines(lines)
+    }
     for attempts in evidence.group_attempts().values():
         for earlier, later in itertools.pairwise(attempts):
             alive_at_s = earlier.ended_at_s or seen_times_s.get((earlier.node, earlier.epoch), -math.inf)

@@ -50,7 +50,7 @@ def run_interface(name: str, run: Run, directory: Path, pipe) -> None:
     pipe.send(time.monotonic())
     right_count = function(run)
     peak_kb = max(
-        resource.getrusage(who).ru_maxrss for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
+        resource.getrusage(scope).ru_maxrss for scope in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
     )
     pipe.send((time.monotonic(), right_count, peak_kb / 1024))
 

@@ -19,7 +19,7 @@ from command_line import create_parser, parse_count, run_main
 from evidence_stream import Forwarder
 from model_agents import run_model_agents
 
-from nodelease.agent.main import AgentOptions, preload, run_agent
+from nodelease.agent.main import AgentOptions, preload_modules, run_agent
 from nodelease.client.host_lists import expand_host_list
 from nodelease.config import load_site_config
 from nodelease.daemon import run_daemon
@@ -118,7 +118,7 @@ def start_node_processes(options: argparse.Namespace) -> Iterator[ProcessGroup]:
         agent_options = AgentOptions(name, addresses[name], run_directory, options.slots, labels=REAL_LABELS)
         targets[name] = functools.partial(run_agent, config, agent_options)
     targets["forwarder"] = lambda: run_daemon(Forwarder(evidence, real_names, options.collector).run)
-    preload()
+    preload_modules()
     gc.freeze()  # A collection in a child would otherwise copy the shared pages.
     with contextlib.closing(ProcessGroup(targets, "fork")) as processes:
         yield processes

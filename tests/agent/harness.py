@@ -43,9 +43,9 @@ SCHEDULER, AGENT, SERVICE = (
 AGENT_SCRIPT = """
 import os, pwd, sys
 from pathlib import Path
-from nodelease.agent.main import AgentOptions, preload, run_agent
+from nodelease.agent.main import AgentOptions, preload_modules, run_agent
 from nodelease.config import load_site_config
-preload()
+preload_modules()
 directory, account = Path(sys.argv[1]), pwd.getpwnam(sys.argv[2])
 config = load_site_config(directory / "site.toml")
 if account.pw_uid != os.geteuid():

@@ -39,7 +39,7 @@ AGENT_USERS = [CURRENT_USER, "nobody"] if IS_ROOT else [CURRENT_USER]
 
 # Every descendant inherits descriptor 9, so the lock is free only when all of them are dead.
 LOCK = "exec 9>>{0}.lock; flock -s 9; "
-SLEEPER = LOCK + "touch {0}; exec sleep 600"
+SLEEP_SCRIPT = LOCK + "touch {0}; exec sleep 600"
 TERM_IGNORER = LOCK + "trap '' TERM; touch {0}; sleep 600; sleep 600"
 TERM_HANDLER = LOCK + "trap 'exit 0' TERM; touch {0}; while :; do sleep 0.05; done"
 DAEMON = LOCK + "(setsid env -i sh -c \"trap '' TERM; : >{0}; /bin/sleep 600; :\" >/dev/null 2>&1 &); "
@@ -209,7 +209,7 @@ patch("nodelease.linux.mount_private_proc", side_effect=PermissionError).start()
         async with open_site() as site:
             await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
-            pilot.launch(1, SLEEPER.format("other"))
+            pilot.launch(1, SLEEP_SCRIPT.format("other"))
             pilot.launch(2, DAEMON.format("task") + WAIT_FOR.format("task") + WAIT_FOR.format("other"))
             assert (await pilot.receive_outcome(2)).exit_code == 0
             assert (is_alive(site, "task"), is_alive(site, "other")) == (False, True)
@@ -245,7 +245,7 @@ async def test_time_limit_kills_the_attempt(site):
 @with_agent
 async def test_clean_means_that_every_process_is_dead(site, grace_s):
     scripts = {
-        "sleeper": SLEEPER,
+        "sleeper": SLEEP_SCRIPT,
         "ignorer": TERM_IGNORER,
         "handler": TERM_HANDLER,
         "daemon": DAEMON + "sleep 600",
@@ -337,7 +337,7 @@ async def test_renewal_moves_the_kernel_timer(site):
     site.send_grant(1, lease_until_s=lease_until_s)
     site.scheduler.send(RenewNode(1, lease_until_s + 600))
     pilot = await site.attach_pilot(1)
-    pilot.launch(1, SLEEPER.format("task"))
+    pilot.launch(1, SLEEP_SCRIPT.format("task"))
     await site.wait_for_files("task")
     await wait_until(lambda: read_clock_s() > lease_until_s + 0.3)
     assert is_alive(site, "task")
@@ -347,7 +347,7 @@ async def test_renewal_moves_the_kernel_timer(site):
 @with_agent
 async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
     pilot = await site.grant_to_pilot(1)
-    pilot.launch(1, SLEEPER.format("first"))
+    pilot.launch(1, SLEEP_SCRIPT.format("first"))
     await site.wait_for_files("first")
     keeper_pidfd = open_pidfd(find_containment(site)["keeper"])
     await site.revoke(2)
@@ -357,7 +357,7 @@ async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
     site.send_grant(3)  # It takes the spare, so the next grant gets the former keeper.
     await site.revoke(4)
     pilot = await site.grant_to_pilot(5)
-    pilot.launch(2, SLEEPER.format("second"))
+    pilot.launch(2, SLEEP_SCRIPT.format("second"))
     await site.wait_for_files("second")
     await asyncio.sleep(CLOSE_TIMEOUT_S + 0.2)  # Past the kernel timers of the earlier grants.
     assert is_alive(site, "second")

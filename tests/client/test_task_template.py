@@ -10,7 +10,7 @@ ROW_FILES = {
     "quoted_tabs": b'\n"energy"\t"scan"\n"8.5"\t"a b"\n9\t{energy}',
     "spaces": b'scan, energy\n"a b", 8.5\n {energy} , "9"\n',
 }
-BAD_ROW_FILES = {
+INVALID_ROW_FILES = {
     "line 1: .*0 columns named 'energy'": b"scan,kev\na,1\n",
     "line 1: .*2 columns named 'scan'": b"scan,energy,Scan\na,1,b\n",
     "line 4: .*3 fields": b"scan,energy\na,1\n\nb,8,5\n",
@@ -29,7 +29,7 @@ def test_rows_become_commands(tmp_path, content):
     assert commands == [("fit", "a b", "--energy=8.5"), ("fit", "{energy}", "--energy=9")]
 
 
-@pytest.mark.parametrize(("message", "content"), BAD_ROW_FILES.items())
+@pytest.mark.parametrize(("message", "content"), INVALID_ROW_FILES.items())
 def test_bad_row_is_named(tmp_path, message, content):
     (tmp_path / "scans.csv").write_bytes(content)
     with pytest.raises(InvalidInputError, match=message):

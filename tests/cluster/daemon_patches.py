@@ -31,7 +31,7 @@ def disable_fence():
     apply_command = Fence._apply_command
 
     def apply_without_check(self, peer, command, now_s):
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if ownership is None or not isinstance(command, Launch) or command.authority.epoch == self.epoch:
             return apply_command(self, peer, command, now_s)
         ownership._node = replace(ownership._node, slots=1000)

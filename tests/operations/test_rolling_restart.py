@@ -42,7 +42,7 @@ def restart_cluster(cluster, client):
     def list_daemons(prefix):
         return [p for p in cluster.list_processes() if p.role != "pilot" and p.name.startswith(prefix)]
 
-    def is_store_whole():
+    def is_store_healthy():
         command = [sys.executable, "-m", "nodelease", "store", "status", "--config", cluster.site_config_path]
         output = subprocess.run(command, capture_output=True, text=True).stdout
         return (output.count("leader"), output.count("follower")) == (1, 2)
@@ -54,7 +54,7 @@ def restart_cluster(cluster, client):
         return all(node.state == "drained" for node in client.list_nodes() if node.name in names)
 
     for prefix, is_ready in (
-        ("store", is_store_whole),
+        ("store", is_store_healthy),
         ("scheduler", lambda: "quarantined" not in client.get_status().node_counts),
         ("service", are_pilots_served),
     ):

@@ -1,15 +1,15 @@
 from nodelease.pilot.dispatch.duration_affinity import LOOKAHEAD_FRACTION
-from tests.pilot.world import World, create_task
+from tests.pilot.harness import Harness, create_task
 
 NODE_COUNT, SLOTS = 8, 4
 
 
 def run_tasks(specs):
-    world = World(NODE_COUNT, SLOTS)
-    world.submit(*specs)
-    world.grant()
-    world.run_until_finished()
-    return world.list_started_ids()
+    harness = Harness(NODE_COUNT, SLOTS)
+    harness.submit(*specs)
+    harness.grant()
+    harness.run_until_finished()
+    return harness.list_started_ids()
 
 
 def test_task_passes_only_a_bounded_number_of_earlier_tasks():

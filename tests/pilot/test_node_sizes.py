@@ -8,7 +8,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.node_sizes import add_node_size
 from tests.pilot.calls import submit_tasks
-from tests.pilot.world import create_task
+from tests.pilot.harness import create_task
 
 MIXED_NODES = [(4, 1000, 0), (64, 8000, 0), (8, 4000, 2), (64, 8000, 0), (8, 4000, 1)]
 

@@ -12,7 +12,7 @@ from nodelease.pilot.queue.validation import MAX_SHAPE_COUNT
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, TaskSelection, TaskSpec
 from tests.pilot.calls import describe_task, list_tasks, submit_tasks
-from tests.pilot.world import World, create_task
+from tests.pilot.harness import Harness, create_task
 
 CANCELLATION_ENTRY_COUNT = CANCELLATION_BLOCK_COUNT * MAX_BLOCK_ENTRIES
 
@@ -114,21 +114,21 @@ def test_cancel_of_an_unknown_task_changes_nothing():
 
 
 def test_dependents_start_after_success_and_are_cancelled_after_failure():
-    world = World()
-    world.grant()
-    world.submit(
+    harness = Harness()
+    harness.grant()
+    harness.submit(
         create_task(1, 2, key="good"),
         create_task(0.1, exit_code=1, key="bad"),
         create_task(0.1, after=("good",)),
         create_task(0.1, 2, key="middle", after=("good", "bad")),
         create_task(0.1, after=("middle",)),
     )
-    world.run_until_finished()
-    world.submit(create_task(0.1, after=(3,)), create_task(0.1, after=(4, "good")))
-    world.run_until_finished()
-    assert world.list_started_ids() == [1, 2, 3, 4, 9]
-    assert world.starts[3][0] > world.starts[1][0] + 1
-    assert [describe_task(world.queue, task_id).reason for task_id in (6, 7, 8)] == [
+    harness.run_until_finished()
+    harness.submit(create_task(0.1, after=(3,)), create_task(0.1, after=(4, "good")))
+    harness.run_until_finished()
+    assert harness.list_started_ids() == [1, 2, 3, 4, 9]
+    assert harness.starts[3][0] > harness.starts[1][0] + 1
+    assert [describe_task(harness.queue, task_id).reason for task_id in (6, 7, 8)] == [
         f"dependency {dependency} did not succeed" for dependency in ("'bad'", "'middle'", "3")
     ]
 

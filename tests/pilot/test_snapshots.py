@@ -47,7 +47,7 @@ def use_small_pages(monkeypatch):
         monkeypatch.setattr(module, name, value)
 
 
-def read_everything(task_queue):
+def read_queue_state(task_queue):
     """Return all that a client can read."""
     statuses = [run_synchronously(views.find_status(task_queue, id)) for id in range(1, task_queue.next_id)]
     details = [status and (status.entry.spec, status.entry.submission, status.history) for status in statuses]
@@ -269,7 +269,7 @@ def test_stored_queue_equals_its_committed_records_after_any_step(seed):
         reader, reference = run.open_reader(), TaskQueue()  # The reference never takes a snapshot.
         # A recovery cancels the dependents of a failed task if the log has not yet done so.
         reference.replay(run.committed_records + reader.take_records())
-        assert read_everything(reader) == read_everything(reference)
+        assert read_queue_state(reader) == read_queue_state(reference)
         run.site.is_archive_writable = run.random.random() < 0.8
         if (draw := run.random.random()) < 0.2:
             run.kill_incarnations()
@@ -348,6 +348,6 @@ def test_incarnation_that_pauses_at_any_step_of_a_cleanup_deletes_only_committed
         with contextlib.suppress(UnavailableError):
             list([] if is_complete else steps)
         reader = run_synchronously(QueueLog(MemoryStorage(site), "q").recover_queue())
-        assert [(task.id, task.exit_code) for task in read_everything(reader)[0]] == [(1, 0), (2, 0), (3, 0)]
+        assert [(task.id, task.exit_code) for task in read_queue_state(reader)[0]] == [(1, 0), (2, 0), (3, 0)]
         if is_complete:
             break

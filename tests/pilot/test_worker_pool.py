@@ -8,12 +8,12 @@ import pytest
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec
-from tests.pilot.world import STEP_S, World, create_task
+from tests.pilot.harness import STEP_S, Harness, create_task
 
 NEVER_EXITS = ("sleep", "1e9", "0")
 
 
-class PoolWorld(World):
+class PoolHarness(Harness):
     """Its program reports at each step while `report_fields` is not None."""
 
     def __init__(self, node_count=2, slots=2, **description_fields):
@@ -54,217 +54,221 @@ class PoolWorld(World):
 
 
 def test_each_node_runs_one_worker_with_all_its_resources():
-    world = PoolWorld(3, 2, gpus=1)
-    node = world.nodes["n2"]
+    harness = PoolHarness(3, 2, gpus=1)
+    node = harness.nodes["n2"]
     node.description = msgspec.structs.replace(node.description, slots=8, gpus=4)
     node.restart()
-    world.grant()
-    world.start_pool()
-    assert world.count_processes() == [1, 1, 1]
-    assert {node: worker.slots for node, worker in world.get_workers().items()} == {"n0": 2, "n1": 2, "n2": 8}
-    assert world.queue.unfinished_tasks[world.get_workers()["n2"].id].entry.spec.gpus == 4
+    harness.grant()
+    harness.start_pool()
+    assert harness.count_processes() == [1, 1, 1]
+    assert {node: worker.slots for node, worker in harness.get_workers().items()} == {
+        "n0": 2,
+        "n1": 2,
+        "n2": 8,
+    }
+    assert harness.queue.unfinished_tasks[harness.get_workers()["n2"].id].entry.spec.gpus == 4
 
 
 def test_worker_count_limits_starts_and_is_the_demand():
-    world = PoolWorld(4, 4)
-    world.grant("n0", "n1")
-    world.start_pool(slots=2, worker_count=3, lease_s=60)
-    assert sum(world.count_processes()) == 3
-    world.report_fields = {"worker_count": 7}
-    world.run_for(2)
-    assert world.count_processes() == [2, 2, 0, 0]
-    assert world.list_messages(Renew)[-1].desired_node_count == 4
+    harness = PoolHarness(4, 4)
+    harness.grant("n0", "n1")
+    harness.start_pool(slots=2, worker_count=3, lease_s=60)
+    assert sum(harness.count_processes()) == 3
+    harness.report_fields = {"worker_count": 7}
+    harness.run_for(2)
+    assert harness.count_processes() == [2, 2, 0, 0]
+    assert harness.list_messages(Renew)[-1].desired_node_count == 4
 
 
 def test_reclaimed_worker_is_replaced_under_a_new_id():
-    world = PoolWorld()
-    world.grant()
-    world.start_pool()
-    worker = world.get_workers()["n0"]
-    world.reclaim("n0", grace_s=10)
-    world.step()
-    reclaimed = world.get_workers()["n0"]
+    harness = PoolHarness()
+    harness.grant()
+    harness.start_pool()
+    worker = harness.get_workers()["n0"]
+    harness.reclaim("n0", grace_s=10)
+    harness.step()
+    reclaimed = harness.get_workers()["n0"]
     assert reclaimed.is_reclaimed and reclaimed.remaining_s == pytest.approx(8, abs=2 * STEP_S)
-    world.revoke("n0")
-    world.run_for(1)
-    assert list(world.get_workers()) == ["n1"] and world.queue.counts["queued"] == 0
-    world.grant("n0")
-    world.run_for(1)
-    assert world.get_workers()["n0"].id > worker.id and world.count_processes() == [1, 1]
+    harness.revoke("n0")
+    harness.run_for(1)
+    assert list(harness.get_workers()) == ["n1"] and harness.queue.counts["queued"] == 0
+    harness.grant("n0")
+    harness.run_for(1)
+    assert harness.get_workers()["n0"].id > worker.id and harness.count_processes() == [1, 1]
 
 
 def test_stopped_worker_releases_its_reclaimed_node():
-    world = PoolWorld()
-    world.grant()
-    world.start_pool()
-    world.reclaim("n0", grace_s=30)
-    world.cancel((world.get_workers()["n0"].id,) * 2)
-    world.run_for(1)
-    assert [(list(m.nodes), m.reason) for m in world.list_messages(Release)] == [(["n0"], "drained")]
+    harness = PoolHarness()
+    harness.grant()
+    harness.start_pool()
+    harness.reclaim("n0", grace_s=30)
+    harness.cancel((harness.get_workers()["n0"].id,) * 2)
+    harness.run_for(1)
+    assert [(list(m.nodes), m.reason) for m in harness.list_messages(Release)] == [(["n0"], "drained")]
 
 
 def test_exiting_worker_restarts_with_backoff():
-    world = PoolWorld(1)
-    world.grant()
-    world.start_pool(command=("sleep", "0", "1"))
-    world.run_for(40)
-    gaps_s = [later[0] - earlier[0] for earlier, later in itertools.pairwise(world.starts)]
+    harness = PoolHarness(1)
+    harness.grant()
+    harness.start_pool(command=("sleep", "0", "1"))
+    harness.run_for(40)
+    gaps_s = [later[0] - earlier[0] for earlier, later in itertools.pairwise(harness.starts)]
     assert gaps_s == pytest.approx([1, 2, 4, 8, 16], abs=0.8)
 
 
 @pytest.mark.parametrize("step_count", range(8))
 def test_failover_adopts_the_workers(step_count):
-    world = PoolWorld(3)
-    world.grant("n0")
-    world.start_pool()
-    world.grant("n1", "n2")
-    world.run_for(step_count * STEP_S)
-    world.start_incarnation()
-    world.run_for(3)
-    assert world.count_processes() == [1, 1, 1] and len(world.starts) == len(world.get_workers()) == 3
-    world.workload.pool.end("it was stopped")
-    world.run_for(1)
-    assert world.count_processes() == [0, 0, 0] and not world.queue.unfinished_tasks
+    harness = PoolHarness(3)
+    harness.grant("n0")
+    harness.start_pool()
+    harness.grant("n1", "n2")
+    harness.run_for(step_count * STEP_S)
+    harness.start_incarnation()
+    harness.run_for(3)
+    assert harness.count_processes() == [1, 1, 1] and len(harness.starts) == len(harness.get_workers()) == 3
+    harness.workload.pool.end("it was stopped")
+    harness.run_for(1)
+    assert harness.count_processes() == [0, 0, 0] and not harness.queue.unfinished_tasks
 
 
 def test_lease_expires_only_without_reports():
-    world = PoolWorld()
-    world.grant()
-    world.start_pool(lease_s=10)
-    world.report_fields = {}
-    world.run_for(30)
-    world.report_fields, world.pilot.is_paused = None, True
-    world.run_for(30)
-    world.pilot.is_paused = False
-    world.run_for(8)
-    assert world.count_processes() == [1, 1]
-    world.run_for(3)
-    assert world.count_processes() == [0, 0]
+    harness = PoolHarness()
+    harness.grant()
+    harness.start_pool(lease_s=10)
+    harness.report_fields = {}
+    harness.run_for(30)
+    harness.report_fields, harness.pilot.is_paused = None, True
+    harness.run_for(30)
+    harness.pilot.is_paused = False
+    harness.run_for(8)
+    assert harness.count_processes() == [1, 1]
+    harness.run_for(3)
+    assert harness.count_processes() == [0, 0]
     with pytest.raises(ConflictError, match="no report for lease_s=10"):
-        world.get_workers()
+        harness.get_workers()
 
 
 def test_pool_without_a_lease_ends_with_the_pilot():
-    world = PoolWorld(1)
-    world.grant()
-    world.start_pool()
-    world.phase = "stopping"
-    world.revoke("n0")
-    world.run_for(1)
-    assert world.pool_spec is None and not world.queue.unfinished_tasks
+    harness = PoolHarness(1)
+    harness.grant()
+    harness.start_pool()
+    harness.phase = "stopping"
+    harness.revoke("n0")
+    harness.run_for(1)
+    assert harness.pool_spec is None and not harness.queue.unfinished_tasks
 
 
 def test_only_a_silent_program_is_replaced():
-    world = PoolWorld(1)
-    world.grant()
-    world.start_pool(lease_s=60)
+    harness = PoolHarness(1)
+    harness.grant()
+    harness.start_pool(lease_s=60)
     with pytest.raises(ConflictError, match="already runs the workers"):
-        world.start_pool("second", lease_s=60)
-    world.run_for(5)
-    world.start_pool("second", lease_s=60)
-    world.run_for(1)
-    assert world.count_processes() == [1] and len(world.starts) == 2
+        harness.start_pool("second", lease_s=60)
+    harness.run_for(5)
+    harness.start_pool("second", lease_s=60)
+    harness.run_for(1)
+    assert harness.count_processes() == [1] and len(harness.starts) == 2
     with pytest.raises(ConflictError, match="another program has replaced it"):
-        world.get_workers()
+        harness.get_workers()
 
 
 def test_gpus_need_slots():
     with pytest.raises(InvalidInputError, match="gpus=1 need slots"):
-        PoolWorld().start_pool(gpus=1)
+        PoolHarness().start_pool(gpus=1)
 
 
 def test_workers_share_nodes_with_tasks():
-    world = PoolWorld(1, 3)
-    world.grant()
-    world.start_pool(slots=2)
-    world.submit(create_task(1, count=3))
-    world.run_until(lambda: world.queue.counts["succeeded"] == 3)
-    assert world.count_processes() == [1]
+    harness = PoolHarness(1, 3)
+    harness.grant()
+    harness.start_pool(slots=2)
+    harness.submit(create_task(1, count=3))
+    harness.run_until(lambda: harness.queue.counts["succeeded"] == 3)
+    assert harness.count_processes() == [1]
 
 
 def test_costs_are_bounded_by_the_age_of_the_worker_and_lapse():
-    world = PoolWorld(2, 4)
-    world.grant()
-    world.start_pool(lease_s=60)
-    started_at_s = world.starts[0][0]
-    world.run_for(20)
-    first, second = (world.get_workers()[node].id for node in ("n0", "n1"))
-    world.report_fields = {
+    harness = PoolHarness(2, 4)
+    harness.grant()
+    harness.start_pool(lease_s=60)
+    started_at_s = harness.starts[0][0]
+    harness.run_for(20)
+    first, second = (harness.get_workers()[node].id for node in ("n0", "n1"))
+    harness.report_fields = {
         "costs": [
             WorkerCost(worker_id=first, work=[Work(elapsed_s=5, remaining_s=3, slots=2)], penalty_s=1),
             WorkerCost(worker_id=second, work=[Work(elapsed_s=1e6, slots=99)], penalty_s=1e9),
         ]
     }
-    now_s = world.now_s
-    world.step()
-    cost = world.get_cost("n0")
+    now_s = harness.now_s
+    harness.step()
+    cost = harness.get_cost("n0")
     assert (cost.busy_slots, cost.penalty_s) == (2, 1)
     assert cost.expected_ends == [pytest.approx((now_s - 5, now_s + 3, 2))]
     default = pytest.approx((4, 4 * started_at_s, 0), abs=1)
-    assert msgspec.structs.astuple(world.get_cost("n1"))[1:4] == default
-    world.report_fields = None
-    world.run_for(7)
-    costs = [cost for renew in world.list_messages(Renew) for cost in renew.costs if cost.node == "n0"]
+    assert msgspec.structs.astuple(harness.get_cost("n1"))[1:4] == default
+    harness.report_fields = None
+    harness.run_for(7)
+    costs = [cost for renew in harness.list_messages(Renew) for cost in renew.costs if cost.node == "n0"]
     assert msgspec.structs.astuple(costs[-1])[1:4] == default
 
 
 def test_node_of_an_idle_surplus_worker_is_released_to_others():
-    world = PoolWorld()
-    world.is_contended = True
-    world.grant()
-    world.start_pool(lease_s=60)
-    busy_id, idle_id = (world.get_workers()[node].id for node in ("n0", "n1"))
+    harness = PoolHarness()
+    harness.is_contended = True
+    harness.grant()
+    harness.start_pool(lease_s=60)
+    busy_id, idle_id = (harness.get_workers()[node].id for node in ("n0", "n1"))
     costs = [WorkerCost(worker_id=busy_id, work=[Work(elapsed_s=0)]), WorkerCost(worker_id=idle_id)]
-    world.report_fields = {"worker_count": 2, "costs": costs}
-    world.run_for(5)
-    assert not world.list_messages(Release)
-    world.report_fields["worker_count"] = 1
-    world.run_for(5)
-    assert [(list(m.nodes), m.reason) for m in world.list_messages(Release)] == [(["n1"], "idle")]
+    harness.report_fields = {"worker_count": 2, "costs": costs}
+    harness.run_for(5)
+    assert not harness.list_messages(Release)
+    harness.report_fields["worker_count"] = 1
+    harness.run_for(5)
+    assert [(list(m.nodes), m.reason) for m in harness.list_messages(Release)] == [(["n1"], "idle")]
 
 
 def test_worker_on_a_released_node_is_cancelled_without_the_scheduler():
-    world = PoolWorld(1)
-    world.is_contended = True
-    world.grant()
-    world.start_pool(lease_s=60)
-    world.is_scheduler_available = False
-    world.report_fields = {"worker_count": 0, "costs": [WorkerCost(worker_id=1)]}
-    world.run_until(lambda: not world.queue.unfinished_tasks)
-    assert world.queue.tasks[1].history[-1].outcome.kind == "cancelled"
+    harness = PoolHarness(1)
+    harness.is_contended = True
+    harness.grant()
+    harness.start_pool(lease_s=60)
+    harness.is_scheduler_available = False
+    harness.report_fields = {"worker_count": 0, "costs": [WorkerCost(worker_id=1)]}
+    harness.run_until(lambda: not harness.queue.unfinished_tasks)
+    assert harness.queue.tasks[1].history[-1].outcome.kind == "cancelled"
 
 
 @pytest.mark.parametrize(
     ("answer", "expected_nodes"), [(["n2", "n9"], ["n2"]), ([], []), (None, ["n1", "n2"])]
 )
 def test_offer_waits_for_the_program_until_half_its_timeout(answer, expected_nodes):
-    world = PoolWorld(3)
-    world.grant("n0")
-    world.start_pool(lease_s=60, answers_offers=True)
-    offer_id = world.offer(["n1", "n2"])
-    assert [offer.default_nodes for offer in world.workload.get_status("pool", 1).offers] == [["n1", "n2"]]
-    assert not world.list_messages(Accept)
+    harness = PoolHarness(3)
+    harness.grant("n0")
+    harness.start_pool(lease_s=60, answers_offers=True)
+    offer_id = harness.offer(["n1", "n2"])
+    assert [offer.default_nodes for offer in harness.workload.get_status("pool", 1).offers] == [["n1", "n2"]]
+    assert not harness.list_messages(Accept)
     if answer is not None:
-        world.report_fields = {"accepted_nodes": {offer_id: answer}}
-    world.run_for(1.1 if answer is None else STEP_S)
-    assert world.list_messages(Accept)[0] == Accept(offer_id, expected_nodes)
+        harness.report_fields = {"accepted_nodes": {offer_id: answer}}
+    harness.run_for(1.1 if answer is None else STEP_S)
+    assert harness.list_messages(Accept)[0] == Accept(offer_id, expected_nodes)
 
 
 @pytest.mark.parametrize(("duration_s", "expected_nodes"), [(20, []), (40, ["n1"])])
 def test_loan_is_accepted_above_min_loan_s(duration_s, expected_nodes):
-    world = PoolWorld()
-    world.grant("n0")
-    world.start_pool(min_loan_s=30)
-    offer_id = world.offer(["n1"], "loan", duration_s)
-    assert world.list_messages(Accept)[0] == Accept(offer_id, expected_nodes)
+    harness = PoolHarness()
+    harness.grant("n0")
+    harness.start_pool(min_loan_s=30)
+    offer_id = harness.offer(["n1"], "loan", duration_s)
+    assert harness.list_messages(Accept)[0] == Accept(offer_id, expected_nodes)
 
 
 def test_end_of_a_loan_is_announced_as_a_reclaim():
-    world = PoolWorld(1)
-    world.grant(loan_s=20)
-    end_s = world.now_s + 20 - 2  # The return margin.
-    world.start_pool(min_loan_s=5)
-    world.run_until(lambda: world.get_workers()["n0"].is_reclaimed)
-    assert end_s - world.now_s == pytest.approx(2, abs=3 * STEP_S)  # The pilot's notice period.
-    world.run_for(4)
-    assert world.count_processes() == [0] and len(world.starts) == 1
+    harness = PoolHarness(1)
+    harness.grant(loan_s=20)
+    end_s = harness.now_s + 20 - 2  # The return margin.
+    harness.start_pool(min_loan_s=5)
+    harness.run_until(lambda: harness.get_workers()["n0"].is_reclaimed)
+    assert end_s - harness.now_s == pytest.approx(2, abs=3 * STEP_S)  # The pilot's notice period.
+    harness.run_for(4)
+    assert harness.count_processes() == [0] and len(harness.starts) == 1

@@ -30,7 +30,7 @@ class ModelAgent:
         self.dismissed_holder_id = ""
         self.epoch = self.version = 0
         self.grant = self.exit_code = None
-        self.is_muted = self.is_stuck = False
+        self.is_muted = self.has_unkillable_process = False
         self.revocations = []
 
     def apply_message(self, message):
@@ -41,12 +41,14 @@ class ModelAgent:
             self.epoch, self.version, self.grant, self.exit_code = message.epoch, 0, None, None
         elif isinstance(message, Grant) and message.boot_id == self.boot_id:
             if message.epoch > self.epoch:
-                assert self.grant is None and not self.is_stuck, f"{message} reached a node that is not clean"
+                assert self.grant is None and not self.has_unkillable_process, (
+                    f"{message} reached a node that is not clean"
+                )
             if (message.epoch, message.version) > (self.epoch, self.version):
                 self.epoch, self.version, self.grant = message.epoch, message.version, message
 
     def build_report(self, now_s):
-        state = "owned" if self.grant else "draining" if self.is_stuck else "clean"
+        state = "owned" if self.grant else "draining" if self.has_unkillable_process else "clean"
         is_started = bool(self.grant and self.grant.rank_command)
         report = NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
         report.leave_at_s = self.leave_at_s

@@ -63,7 +63,7 @@ def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
     assert cluster.get_run(request_id).status == "granted"
 
 
-@pytest.mark.parametrize("fault", ["is_muted", "is_stuck"])
+@pytest.mark.parametrize("fault", ["is_muted", "has_unkillable_process"])
 def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault):
     setattr(cluster.agents["n00"], fault, True)
     request_id = cluster.request_urgent(2)
@@ -211,7 +211,7 @@ def test_node_that_runs_its_hooks_is_late_only_after_their_timeout_or_half_of_th
     cluster.elect_leader()
     cluster.start_pilot("tomo", 2)
     cluster.publish_costs("tomo", {"n00": 1.0, "n01": 100.0})
-    cluster.agents["n00"].is_stuck = True
+    cluster.agents["n00"].has_unkillable_process = True
     run_id = cluster.request_urgent(1, deadline_s=60)
     cluster.advance_time(expected_delay_s)
     assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])

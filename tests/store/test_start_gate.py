@@ -4,12 +4,12 @@ import json
 
 import pytest
 
-from nodelease.store.gate import find_start_obstacle
+from nodelease.store.gate import find_refusal_reason
 from nodelease.store.wal import DiskState, read_disk_state
 from nodelease.store.writer import acquire_writer
 
 EMPTY, OLD, RECENT = DiskState(), DiskState(1, 1, (2, 900)), DiskState(1, 1, (3, 200))
-CASES = {  # Test ID: (disk, peer_states, expected_obstacle)
+CASES = {  # Test ID: (disk, peer_states, expected_reason)
     "most_recent": (RECENT, [OLD, OLD], None),
     "second_most_recent": (OLD, [EMPTY, RECENT], None),
     "least_recent": (OLD, [RECENT, RECENT], "not among the most recent"),
@@ -21,10 +21,10 @@ CASES = {  # Test ID: (disk, peer_states, expected_obstacle)
 }
 
 
-@pytest.mark.parametrize(("disk", "peer_states", "expected_obstacle"), CASES.values(), ids=CASES)
-def test_start_obstacle(disk, peer_states, expected_obstacle):
-    obstacle = find_start_obstacle("a", disk, dict(zip("bc", peer_states, strict=True)))
-    assert obstacle is None if expected_obstacle is None else expected_obstacle in obstacle
+@pytest.mark.parametrize(("disk", "peer_states", "expected_reason"), CASES.values(), ids=CASES)
+def test_refusal_reason(disk, peer_states, expected_reason):
+    reason = find_refusal_reason("a", disk, dict(zip("bc", peer_states, strict=True)))
+    assert reason is None if expected_reason is None else expected_reason in reason
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
@@ -34,7 +34,7 @@ def test_exactly_the_most_recent_majority_starts(member_count):
         started_indexes = [
             disk.position[1]
             for name, disk in disks.items()
-            if not find_start_obstacle(name, disk, {peer: disks[peer] for peer in disks.keys() - {name}})
+            if not find_refusal_reason(name, disk, {peer: disks[peer] for peer in disks.keys() - {name}})
         ]
         assert sorted(started_indexes) == sorted(indexes)[member_count // 2 :]
 

@@ -94,7 +94,7 @@ class Fence:
     @property
     def state(self) -> AgentState:
         ownership = self._ownership
-        if ownership is None or ownership.is_vacated:
+        if ownership is None or ownership.is_revoked_and_empty:
             return "clean" if not self._needs_hooks else "faulty" if self._hook_error else "draining"
         if ownership.is_revoked:
             return "faulty" if ownership.is_faulty else "draining"
@@ -109,7 +109,7 @@ class Fence:
         return bool(self._outcomes)
 
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         return (
             ownership is not None and ownership.grant.queue_id == queue_id and attempt_id in ownership.running
         )
@@ -117,7 +117,7 @@ class Fence:
     def get_timer(self) -> float:
         """Return the time of the next `handle_timer`."""
         times_s = [self._report_at_s]
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if ownership is not None and ownership.close_kind is None:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
             times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
@@ -144,7 +144,7 @@ class Fence:
         self._apply_deadlines(now_s)
         for key in [key for key in self._early_attaches if key[1] <= self.epoch]:
             self._attach(key[0], self._early_attaches.pop(key), now_s)
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if self.epoch > previous_epoch and ownership is not None and ownership.is_in_transition:
             # The report of the proof or of the start usually follows at once, and then it is the answer.
             delay_s = REPORT_DELAY_FRACTION * self._timeouts.substitution_timeout_s
@@ -172,7 +172,7 @@ class Fence:
 
     def handle_rank_start(self, is_started: bool, now_s: float) -> list[Effect]:
         """The Grant's command was executed, or its `start_by_s` had passed."""
-        if (ownership := self._get_occupant()) is not None:
+        if (ownership := self._get_live_ownership()) is not None:
             ownership.is_started = is_started
             if not is_started:
                 ownership.running.clear()
@@ -182,14 +182,14 @@ class Fence:
 
     def handle_outcomes(self, outcomes: Iterable[Outcome], now_s: float) -> list[Effect]:
         """The containment has spooled `outcomes`, and all processes of those attempts are dead."""
-        if (ownership := self._get_occupant()) is not None:
+        if (ownership := self._get_live_ownership()) is not None:
             self._publish_outcomes(ownership, outcomes)
         return self._finish_step(now_s)
 
     def handle_containment_end(self, now_s: float, detail: str = "") -> list[Effect]:
         """Every process of the containment is proven dead, and `handle_outcomes` has had all it spooled."""
         self._apply_deadlines(now_s)
-        if (ownership := self._get_occupant()) is not None:
+        if (ownership := self._get_live_ownership()) is not None:
             ownership.detail = detail
             self._end_grant(ownership, "containment_lost", now_s)
             ownership.is_empty = True
@@ -222,13 +222,13 @@ class Fence:
         """The agent is about to exit: kill every process, and apply no further Grant."""
         self._apply_deadlines(now_s)
         self._is_shutting_down = True
-        if (ownership := self._get_occupant()) is not None:
+        if (ownership := self._get_live_ownership()) is not None:
             ownership.detail = "the agent is shutting down"
             self._end_grant(ownership, "containment_lost", now_s)
         self._request_report()
         return self._finish_step(now_s)
 
-    def _get_occupant(self) -> Ownership | None:
+    def _get_live_ownership(self) -> Ownership | None:
         """Return the ownership that may still have processes."""
         return None if self._ownership is None or self._ownership.is_empty else self._ownership
 
@@ -238,7 +238,7 @@ class Fence:
 
     def _get_pilot_ownership(self, epoch: int) -> Ownership | None:
         """Return the ownership of `epoch` if it is current, or revoked and within its notice period."""
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if ownership is not None and ownership.grant.epoch == epoch and ownership.close_kind is None:
             return ownership
         return self._get_current_ownership(epoch)
@@ -297,7 +297,7 @@ class Fence:
         self._sessions[peer, attach.queue_id] = None
         outcomes = list(self._outcomes.get(attach.queue_id, {}).values())
         answer = Attached(epoch, self._boot_id, now_s, "ended", [], outcomes)
-        if (ownership := self._get_occupant()) is not None and ownership.grant.epoch == epoch:
+        if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == epoch:
             self._end_subscribers[peer] = None
             answer.state = "active" if ownership.is_active else "draining"
             answer.running = [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
@@ -357,7 +357,7 @@ class Fence:
                 self._send(peer, AttemptsEnded(new_outcomes))
 
     def _apply_deadlines(self, now_s: float) -> None:
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if ownership is None:
             return
         if ownership.close_kind is not None:
@@ -402,13 +402,15 @@ class Fence:
 
     def _finish_step(self, now_s: float) -> list[Effect]:
         self._apply_deadlines(now_s)
-        ownership = self._get_occupant()
+        ownership = self._get_live_ownership()
         if ownership is not None and ownership.kernel_kill_at_s != self._kernel_kill_at_s:
             is_postponed = ownership.kernel_kill_at_s > self._kernel_kill_at_s
             if ownership.close_kind is None or not is_postponed:
                 self._kernel_kill_at_s = ownership.kernel_kill_at_s
                 self._effects.append(SetKillTimer(self._kernel_kill_at_s))
-        if self._pending_hooks is not None and (self._ownership is None or self._ownership.is_vacated):
+        if self._pending_hooks is not None and (
+            self._ownership is None or self._ownership.is_revoked_and_empty
+        ):
             self._effects.append(self._pending_hooks)
             self._pending_hooks = None
         if now_s >= self._report_at_s:

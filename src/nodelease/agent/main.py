@@ -59,7 +59,7 @@ class AgentOptions:
                 raise InvalidInputError(f"{parameter}={value} is less than {minimum}")
 
 
-def preload() -> None:
+def preload_modules() -> None:
     """Load what an agent would load on first use, so that agents forked from this process share it."""
     for module_name in ("encodings.idna", "concurrent.futures.thread"):
         importlib.import_module(module_name)

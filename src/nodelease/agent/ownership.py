@@ -57,7 +57,7 @@ class Ownership:
         return not self.is_revoked and self.end_reason is None
 
     @property
-    def is_vacated(self) -> bool:
+    def is_revoked_and_empty(self) -> bool:
         return self.is_revoked and self.is_empty
 
     @property

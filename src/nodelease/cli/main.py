@@ -50,7 +50,7 @@ def run_command(arguments: list[str]) -> int:
     options = _move_config_option([option for option in options if option != "--json"])
     try:
         _validate_encoding(arguments)
-        return _dispatch([*options, *arguments[separator_index:]])
+        return _dispatch_command([*options, *arguments[separator_index:]])
     except typer.TyperException as usage_error:
         context = getattr(usage_error, "ctx", None)
         hint = f" (see `{context.command_path} --help`)" if context else ""
@@ -76,7 +76,7 @@ def _validate_encoding(arguments: list[str]) -> None:
             raise InvalidInputError(f"{argument=} is not valid UTF-8") from None
 
 
-def _dispatch(arguments: list[str]) -> int:
+def _dispatch_command(arguments: list[str]) -> int:
     if arguments == ["--version"]:
         from importlib.metadata import version
 

@@ -93,11 +93,11 @@ class Session:
             pilot is not None,
             started_at_s,
         )
-        give_up_at_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
+        connect_deadline_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
         if pilot is None:
             first_address = self._leader
             self._leader, response = await self._retry(
-                call, lambda index: self._get_replica(first_address, index), give_up_at_s
+                call, lambda index: self._get_replica(first_address, index), connect_deadline_s
             )
         else:
             _, response = await self._retry(
@@ -136,7 +136,7 @@ class Session:
         return address
 
     async def _retry(
-        self, call: _Call, select_address: Callable[[int], Awaitable[str]], give_up_at_s: float
+        self, call: _Call, select_address: Callable[[int], Awaitable[str]], connect_deadline_s: float
     ) -> tuple[str, Response]:
         """Return the first final response, and the address that sent it."""
         attempt_index = 0
@@ -147,7 +147,7 @@ class Session:
             # With the pilot and every replica refusing connections, the cluster is stopped, not failing over.
             refused_since_s = max(self._refused_since_s, call.started_at_s)
             is_stopped = call.is_for_pilot and resume_at_s >= refused_since_s + self.timeout_s
-            is_absent = resume_at_s >= give_up_at_s and not self._has_reached_server
+            is_absent = resume_at_s >= connect_deadline_s and not self._has_reached_server
             if resume_at_s >= call.deadline_s or is_stopped or is_absent:
                 failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())
                 raise UnavailableError(

@@ -13,7 +13,7 @@ import traceback
 from pathlib import Path
 from typing import NoReturn
 
-from nodelease.agent.main import AgentOptions, preload, run_agent
+from nodelease.agent.main import AgentOptions, preload_modules, run_agent
 from nodelease.config import SiteConfig, load_site_config
 from nodelease.local.processes import read_status
 from nodelease.local.state_directory import Manifest, StateDirectory
@@ -27,7 +27,7 @@ def fork_daemons(state: StateDirectory, names: set[str]) -> None:
     daemons = [daemon for daemon in manifest.topology.list_daemons() if daemon.name in names]
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     if any(daemon.kind == "node" for daemon in daemons):
-        preload()
+        preload_modules()
     gc.freeze()  # A collection in a child would otherwise copy the shared pages.
     for daemon in daemons:
         pid = os.fork()

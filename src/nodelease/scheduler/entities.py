@@ -156,11 +156,11 @@ class Claim:
     is_urgent: bool
     nodes: dict[str, Node] = field(default_factory=dict)
     # A claimed node is in at most one of the next three.
-    asked: dict[str, Node] = field(default_factory=dict)  # It owes a report.
+    awaited: dict[str, Node] = field(default_factory=dict)  # Its report is outstanding.
     ready: dict[str, Node] = field(default_factory=dict)  # It is clean.
     failed: dict[str, Node] = field(default_factory=dict)  # It needs a substitute, but may still recover.
     progress_time_s: float = -math.inf
-    asked_step: int = -1  # The step whose output carries the latest question to a node.
+    report_request_step: int = -1  # The step whose output carries the latest `Ledger.request_report`.
     next_selection_time_s: float = -math.inf
     is_reprobed: bool = False
     min_leave_time_s: float = -math.inf  # A command's nodes stay until its walltime ends.

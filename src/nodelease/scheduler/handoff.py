@@ -78,7 +78,7 @@ def recover_claims(ledger: Ledger) -> None:
         if node.record.claimant is not None:
             claim = ledger.claims[node.record.claimant]
             claim.nodes[node.name] = node
-            ledger.ask_node(node, claim)
+            ledger.request_report(node, claim)
 
 
 def open_claim(ledger: Ledger, claim: Claim) -> None:
@@ -112,7 +112,7 @@ def take_nodes(ledger: Ledger, claim: Claim, selection: Selection) -> None:
     for node in selection.nodes:
         record = node.record
         ledger.claim_node(node, claim)
-        ledger.ask_node(node, claim)
+        ledger.request_report(node, claim)
         pilot = ledger.get_pilot_of(node)
         if pilot and claim.is_urgent and record.loan_id is None and record.reclaim_time_s is None:
             surplus_counts[pilot] -= 1
@@ -144,9 +144,9 @@ def note_report(ledger: Ledger, claim: Claim, node: Node) -> None:
     if not node.is_usable:
         fail_node(ledger, claim, node)
     elif report is not None and report.epoch >= node.record.epoch and name not in claim.ready:
-        if node.is_clean or name in claim.asked:
+        if node.is_clean or name in claim.awaited:
             claim.progress_time_s = ledger.now_s
-        claim.asked.pop(name, None)
+        claim.awaited.pop(name, None)
         claim.failed.pop(name, None)
         if node.is_clean:
             claim.ready[name] = node
@@ -159,7 +159,7 @@ def fail_node(ledger: Ledger, claim: Claim, node: Node) -> None:
         ledger.unclaim_node(node)
         ledger.cancel_reclaim(node)
     else:
-        claim.asked.pop(node.name, None)
+        claim.awaited.pop(node.name, None)
         claim.ready.pop(node.name, None)
         claim.failed[node.name] = node
 
@@ -182,7 +182,7 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
             ledger.unclaim_node(node)
             ledger.cancel_reclaim(node)
             ledger.claim_node(replacement, claim)
-            ledger.ask_node(replacement, claim)
+            ledger.request_report(replacement, claim)
             ledger.send("agent", replacement.name, Probe())
             ledger.reclaim_node(replacement, pilot, kill_time_s)
             ledger.record_event(
@@ -235,7 +235,7 @@ def advance_claims(ledger: Ledger) -> None:
 
 def _advance_claim(ledger: Ledger, claim: Claim) -> None:
     now_s = ledger.now_s
-    if claim.asked_step >= ledger.step - 1:
+    if claim.report_request_step >= ledger.step - 1:
         # The question was just sent, or is not sent yet: the time of a commit is not the node's delay.
         claim.progress_time_s = now_s
     elif now_s >= claim.progress_time_s + claim.stall_timeout_s:
@@ -264,7 +264,9 @@ def _advance_claim(ledger: Ledger, claim: Claim) -> None:
 
     wake_times_s = [claim.cutoff_time_s, claim.start_time_s, claim.next_selection_time_s]
     wake_times_s.append(claim.progress_time_s + claim.stall_timeout_s)
-    wake_time_s = now_s if claim.asked_step == ledger.step else min(t for t in wake_times_s if t > now_s)
+    wake_time_s = (
+        now_s if claim.report_request_step == ledger.step else min(t for t in wake_times_s if t > now_s)
+    )
     ledger.set_timer(f"claim/{claim.recipient.owner}", wake_time_s, lambda: None)
 
 
@@ -304,7 +306,7 @@ def _fail_overdue_nodes(ledger: Ledger, claim: Claim) -> None:
     overdue_time_s = ledger.now_s - claim.stall_timeout_s
     failed_nodes = []
     for node in claim.nodes.values():
-        if node.name in claim.asked:
+        if node.name in claim.awaited:
             ledger.set_problem(node, node.problem or SILENT)
         elif node.name in claim.ready or node.name in claim.failed:
             continue
@@ -336,7 +338,7 @@ def _reprobe_nodes(ledger: Ledger, claim: Claim) -> bool:
     claim.is_reprobed = True
     nodes = [node for node in claim.ready.values() if node.heard_time_s < ledger.now_s - MAX_PROOF_AGE_S]
     for node in nodes:
-        ledger.ask_node(node, claim)
+        ledger.request_report(node, claim)
         ledger.send("agent", node.name, Probe())
     return bool(nodes)
 

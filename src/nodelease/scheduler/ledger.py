@@ -73,7 +73,7 @@ class Ledger:
         self.is_contended = False
         self.bridge_id: str | None = None
         self.pool_version = 0  # Rises with each change of a transfer.
-        self.is_cut_off = False  # Most nodes fell silent in this term; another replica may reach them.
+        self.is_partitioned = False  # Most nodes fell silent in this term; another replica may reach them.
         # Indexes.
         self.owners: dict[str, Pilot | Run] = {}
         self.unowned_nodes: dict[str, Node] = {}
@@ -299,7 +299,7 @@ class Ledger:
     def unclaim_node(self, node: Node) -> None:
         if node.record.claimant is not None:
             claim = self.claims[node.record.claimant]
-            for index in (claim.nodes, claim.asked, claim.ready, claim.failed):
+            for index in (claim.nodes, claim.awaited, claim.ready, claim.failed):
                 index.pop(node.name, None)
             node.record.claimant = None
             self.mark_node(node)
@@ -354,14 +354,14 @@ class Ledger:
         record.signal_number = signal_number
         self.unowned_nodes[node.name] = node
         if record.claimant is not None:
-            self.ask_node(node, self.claims[record.claimant])
+            self.request_report(node, self.claims[record.claimant])
 
-    def ask_node(self, node: Node, claim: Claim) -> None:
+    def request_report(self, node: Node, claim: Claim) -> None:
         """Note that `claim` waits for a report from `node`."""
         if node.name not in claim.failed:
             claim.ready.pop(node.name, None)
-            claim.asked[node.name] = node
-            claim.asked_step = self.step
+            claim.awaited[node.name] = node
+            claim.report_request_step = self.step
 
     def grant_node(
         self, node: Node, holder: Pilot | Run, epoch: int, end_time_s: float, loan_id: str | None = None

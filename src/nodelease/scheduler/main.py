@@ -31,10 +31,10 @@ def run_scheduler(config: SiteConfig, name: str) -> None:
     replicas = {replica.name: replica for replica in config.scheduler}
     if name not in replicas:
         raise InvalidInputError(f"{name=} is not among the configured schedulers, {list(replicas)}")
-    run_daemon(lambda: _serve(config, replicas[name]))
+    run_daemon(lambda: _serve_replica(config, replicas[name]))
 
 
-async def _serve(config: SiteConfig, settings: SchedulerReplica) -> None:
+async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None:
     identity = Identity("scheduler", settings.name)
     async with contextlib.AsyncExitStack() as stack:
         client = StoreClient(config, settings.name)

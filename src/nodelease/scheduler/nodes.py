@@ -83,7 +83,7 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
             return
         _quarantine_node(ledger, node, SILENT)
         # Only when the majority is lost, so that replicas do not take turns while the nodes are down.
-        ledger.is_cut_off |= len(ledger.heard_nodes) == (len(ledger.nodes) - 1) // 2
+        ledger.is_partitioned |= len(ledger.heard_nodes) == (len(ledger.nodes) - 1) // 2
 
 
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:

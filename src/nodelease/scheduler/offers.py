@@ -28,8 +28,8 @@ def _count_missing_nodes(pilot: Pilot, target_count: int, *, with_loans: bool) -
     """Return how many more nodes bring `pilot` to `target_count`, within its maximum."""
     count = pilot.count_kept_nodes() + _count_offered_nodes(pilot, "regrow", "grow")
     loan_count = len(pilot.list_loaned_nodes()) + _count_offered_nodes(pilot, "loan")
-    room = pilot.record.spec.node_limit - count - loan_count
-    return max(0, min(room, target_count - count - (loan_count if with_loans else 0)))
+    headroom = pilot.record.spec.node_limit - count - loan_count
+    return max(0, min(headroom, target_count - count - (loan_count if with_loans else 0)))
 
 
 def _count_entitled_nodes(pilot: Pilot) -> int:

@@ -9,7 +9,7 @@ from nodelease.store.wal import DiskState
 PeerState = DiskState | Literal["unreachable", "without_leader", "with_leader"]
 
 
-def find_start_obstacle(name: str, disk: DiskState, peers: Mapping[str, PeerState]) -> str | None:
+def find_refusal_reason(name: str, disk: DiskState, peers: Mapping[str, PeerState]) -> str | None:
     """Return why member `name` must not start without a quorum of `peers`, or None if it may.
 
     Any one disk may be old. The largest minority of least recent logs therefore waits, so that the first

@@ -16,7 +16,7 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError, Unavail
 from nodelease.store.binary import check_etcd_version
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
-from nodelease.store.gate import PeerState, find_start_obstacle
+from nodelease.store.gate import PeerState, find_refusal_reason
 from nodelease.store.process import (
     create_etcd_command,
     create_etcd_environment,
@@ -72,7 +72,7 @@ class StartGate:
         self._data_directory = data_directory
         self._is_new_cluster = is_new_cluster
         self._credentials = find_credentials(config, member.name)
-        self._last_obstacle = ""
+        self._last_refusal_reason = ""
 
     async def wait_for_command(self) -> list[str]:
         """Return etcd's command line once it is safe to run."""
@@ -95,7 +95,7 @@ class StartGate:
                     if leader is None or await self._prepare_rejoin(client, leader, disk):
                         return self._create_command()
                 except grpc.RpcError as error:
-                    self._report_obstacle(f"the other members rejected a request: {error.details()}")
+                    self._log_refusal_reason(f"the other members rejected a request: {error.details()}")
                     await asyncio.sleep(POLL_INTERVAL_S)
                 disk = read_disk_state(self._data_directory)
 
@@ -124,19 +124,19 @@ class StartGate:
         """Return the leader that committed a write without this member, or None to start without one."""
         while True:
             states = await survey_members(client, self._credentials)
-            obstacle = find_start_obstacle(self._member.name, disk, states)
+            reason = find_refusal_reason(self._member.name, disk, states)
             is_overridden = self._consume_override(disk)
             if leader := await self._commit_through_peers(client, states):
                 return leader
-            if obstacle is None or is_overridden:
+            if reason is None or is_overridden:
                 _logger.info("starting without a quorum, at log position %s", disk.position)
                 return None
             if "unreachable" in states.values() and not disk.is_empty:
-                obstacle += (
+                reason += (
                     "; if a member is permanently lost and this data directory is current, run "
                     f"`nodelease store recover --data-dir {self._data_directory}`"
                 )
-            self._report_obstacle(obstacle)
+            self._log_refusal_reason(reason)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _commit_through_peers(
@@ -234,10 +234,10 @@ class StartGate:
                         _logger.debug("the learner is not promoted yet: %s", error)
         raise NodeleaseError(f"etcd exited with code {process.returncode} while it copied the store")
 
-    def _report_obstacle(self, obstacle: str) -> None:
-        if obstacle != self._last_obstacle:
-            self._last_obstacle = obstacle
-            _logger.warning("store member %s waits: %s", self._member.name, obstacle)
+    def _log_refusal_reason(self, reason: str) -> None:
+        if reason != self._last_refusal_reason:
+            self._last_refusal_reason = reason
+            _logger.warning("store member %s waits: %s", self._member.name, reason)
 
 
 async def _transfer_leadership(client: StoreClient, leader: MemberChannel) -> None:

@@ -40,23 +40,23 @@ class HandshakePool:
 
     async def run_step(self, step: Callable[[], bool], priority: int) -> bool:
         loop = asyncio.get_running_loop()
-        turn: asyncio.Future[None] = loop.create_future()
-        heapq.heappush(self._waiters, (priority, next(self._sequence), turn))
+        permit: asyncio.Future[None] = loop.create_future()
+        heapq.heappush(self._waiters, (priority, next(self._sequence), permit))
         self._start_waiters()
         try:
-            await turn
+            await permit
             return await loop.run_in_executor(self._executor, step)
         finally:
-            if not turn.cancelled():
+            if not permit.cancelled():
                 self._free_count += 1
                 self._start_waiters()
 
     def _start_waiters(self) -> None:
         while self._waiters and self._free_count:
-            turn = heapq.heappop(self._waiters)[2]
-            if not turn.cancelled():
+            permit = heapq.heappop(self._waiters)[2]
+            if not permit.cancelled():
                 self._free_count -= 1
-                turn.set_result(None)
+                permit.set_result(None)
 
 
 class TlsLayer(asyncio.Protocol, asyncio.Transport):

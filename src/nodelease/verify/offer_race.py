@@ -49,7 +49,7 @@ class PromiseViolationError(NodeleaseError):
     pass
 
 
-def _require(condition: bool, description: str, *evidence: object) -> None:
+def _check_condition(condition: bool, description: str, *evidence: object) -> None:
     if not condition:
         raise PromiseViolationError(f"{description}: {evidence}")
 
@@ -69,7 +69,7 @@ class ScriptedPilot:
         self._outcomes: list[OfferOutcome] = []
         self._attachments: dict[tuple[str, int], AgentToPilot] = {}
         self._agents: dict[str, Connection | None] = {}
-        self._has_news = asyncio.Event()
+        self._state_changed = asyncio.Event()
         self.tasks.append(group.create_task(self._host_link.run(config.scheduler, self._context)))
         self.tasks.append(group.create_task(self._renew_leases()))
 
@@ -86,7 +86,7 @@ class ScriptedPilot:
             self.allocation = message
         elif isinstance(message, OfferOutcome):
             self._outcomes.append(message)
-        self._has_news.set()
+        self._state_changed.set()
 
     async def _renew_leases(self) -> None:
         while True:
@@ -113,8 +113,8 @@ class ScriptedPilot:
     async def wait_until(self, get_value: Callable[[], ValueT | None]) -> ValueT:
         async with asyncio.timeout(STEP_TIMEOUT_S):
             while not (value := get_value()):
-                self._has_news.clear()
-                await self._has_news.wait()
+                self._state_changed.clear()
+                await self._state_changed.wait()
         return value
 
     async def accept_offer(self, offer: Offer, delay_s: float = 0.0) -> OfferOutcome:
@@ -127,11 +127,11 @@ class ScriptedPilot:
 
         def store_connection(connection: Connection) -> None:
             self._agents[connection.peer.name] = connection
-            self._has_news.set()
+            self._state_changed.set()
 
         def store_answer(connection: Connection, answer: AgentToPilot) -> None:
             self._attachments[connection.peer.name, getattr(answer, "epoch", 0)] = answer
-            self._has_news.set()
+            self._state_changed.set()
 
         if grant.node not in self._agents:
             self._agents[grant.node] = None
@@ -186,7 +186,9 @@ async def _run_race(pilot: ScriptedPilot, client: Client, order: Order, lag_s: f
     pilot.set_demand(3)
     [offer] = await pilot.wait_until(pilot.list_offers)
     pilot.set_demand(1)
-    _require(offer.kind == "loan" and len(offer.nodes) == 2, "the offer is no loan of both idle nodes", offer)
+    _check_condition(
+        offer.kind == "loan" and len(offer.nodes) == 2, "the offer is no loan of both idle nodes", offer
+    )
     node_count = random.choice((1, 2))
 
     async def request_urgent() -> UrgentRequest:
@@ -218,23 +220,27 @@ async def _check_agreement(
     pilot: ScriptedPilot, client: Client, offer: Offer, outcome: OfferOutcome, request: UrgentRequest
 ) -> None:
     evidence = (offer, outcome, request)
-    _require(
+    _check_condition(
         sorted(outcome.confirmed + outcome.rescinded) == sorted(offer.nodes), "not one outcome", *evidence
     )
-    _require(sorted(request.nodes) == sorted(outcome.rescinded), "the two sides disagree", *evidence)
-    _require(bool(request.nodes) or request.status == "refused", "the request has no answer", *evidence)
-    _require(await pilot.accept_offer(offer) == outcome, "a repeated Accept has another outcome", *evidence)
+    _check_condition(sorted(request.nodes) == sorted(outcome.rescinded), "the two sides disagree", *evidence)
+    _check_condition(
+        bool(request.nodes) or request.status == "refused", "the request has no answer", *evidence
+    )
+    _check_condition(
+        await pilot.accept_offer(offer) == outcome, "a repeated Accept has another outcome", *evidence
+    )
     loans = pilot.get_loans()
-    _require(
+    _check_condition(
         loans.keys() == set(outcome.confirmed), "the allocation differs from the outcome", loans, *evidence
     )
     owners = {node.name: node.owner for node in await asyncio.to_thread(client.list_nodes)}
     for name in offer.nodes:
         expected_owner = "pilot:borrower" if name in loans else f"urgent:{request.id}"
-        _require(owners[name] == expected_owner, "the ledger disagrees", owners, *evidence)
+        _check_condition(owners[name] == expected_owner, "the ledger disagrees", owners, *evidence)
     for grant in loans.values():
-        _require(grant.end_time_s == offer.return_time_s, "the loan was shortened", grant, *evidence)
+        _check_condition(grant.end_time_s == offer.return_time_s, "the loan was shortened", grant, *evidence)
         answer = await pilot.attach_node(grant, pilot.allocation.queue_id if pilot.allocation else "")
-        _require(
+        _check_condition(
             isinstance(answer, Attached) and answer.state == "active", "the node disagrees", answer, grant
         )

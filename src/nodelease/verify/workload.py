@@ -23,7 +23,7 @@ from nodelease.verify.loans import observe_loans
 from nodelease.verify.waiting import start_thread, wait_until
 
 CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
-FEED_INTERVAL_S = 0.2
+REFILL_INTERVAL_S = 0.2
 OUTPUT_SAMPLE_SIZE = 10  # For each pilot.
 
 
@@ -73,7 +73,7 @@ class Workload:
         self._is_feeding_stopped = threading.Event()
         self._request_numbers = itertools.count(1)
         self._is_closed = threading.Event()
-        self._feeders: list[Future[None]] = []
+        self._refills: list[Future[None]] = []
         self._loan_observer: Future[None] | None = None
 
     def __enter__(self) -> Self:
@@ -92,7 +92,7 @@ class Workload:
         self.pilots.append(name)
         self.history.accepted_task_ids[format_owner("pilot", name)] = []
         slot_count = (max_nodes or node_count) * self.slots
-        self._feeders.append(start_thread(lambda: self._feed_pilot(name, slot_count)))
+        self._refills.append(start_thread(lambda: self._refill_queue(name, slot_count)))
 
     def fill_cluster(self, pilot_count: int, timeout_s: float = 180.0) -> None:
         """Give every node to one of `pilot_count` uneven pilots, and wait until they are busy."""
@@ -108,7 +108,7 @@ class Workload:
         expected_count = math.ceil(slot_fraction * self.slots * (node_count or len(nodes)))
 
         def is_busy() -> bool:
-            self._raise_feeder_errors()
+            self._raise_refill_errors()
             self.evidence.read_new_records()
             return sum(map(self.evidence.count_running_tasks, nodes)) >= expected_count
 
@@ -172,8 +172,8 @@ class Workload:
 
     def stop_submitting(self) -> None:
         self._is_feeding_stopped.set()
-        for feeder in self._feeders:
-            feeder.result()
+        for refill in self._refills:
+            refill.result()
 
     def finish(self, timeout_s: float = 120.0) -> Verdict:
         """Stop submitting, let all probes complete, collect the results and check the gate."""
@@ -208,12 +208,12 @@ class Workload:
             for task in heapq.nlargest(OUTPUT_SAMPLE_SIZE, tasks, key=lambda task: task.attempt_count):
                 self.history.task_outputs[owner, task.id] = self.client.read_task_logs(pilot, task.id)
 
-    def _raise_feeder_errors(self) -> None:
-        for feeder in self._feeders:
-            if feeder.done():
-                feeder.result()
+    def _raise_refill_errors(self) -> None:
+        for refill in self._refills:
+            if refill.done():
+                refill.result()
 
-    def _feed_pilot(self, pilot: str, slot_count: int) -> None:
+    def _refill_queue(self, pilot: str, slot_count: int) -> None:
         """Keep `tasks_per_slot` unfinished tasks for each slot, or half a task less."""
         owner = format_owner("pilot", pilot)
         accepted_ids = self.history.accepted_task_ids[owner]
@@ -231,7 +231,7 @@ class Workload:
                     if len(task_ids) != len(tasks):
                         raise NodeleaseError(f"{pilot=} answered {len(tasks)} tasks with {receipt}")
                     accepted_ids += task_ids
-                self._is_feeding_stopped.wait(FEED_INTERVAL_S)
+                self._is_feeding_stopped.wait(REFILL_INTERVAL_S)
 
     def _create_task(self, owner: str, generator: random.Random, is_first_of_slot: bool) -> TaskSpec:
         sigma = self._duration_sigma

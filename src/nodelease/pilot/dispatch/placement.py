@@ -35,7 +35,7 @@ class Placement:
                 continue
             if not self._ends_in_time(session, rank[2], now_s, clock_offset_s):
                 continue
-            if session.has_room(shape):
+            if session.has_capacity_for(shape):
                 self._reservations.pop(shape, None)
                 return rank[2], shape
             holder = self._reservations.get(shape, session)

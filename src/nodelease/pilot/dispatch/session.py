@@ -44,7 +44,7 @@ class Session:
     scheduler_stop_active_s: float = math.inf
     pilot_stop_active_s: float = 0.0
 
-    def has_room(self, shape: Shape) -> bool:
+    def has_capacity_for(self, shape: Shape) -> bool:
         capacity = self.capacity
         return (
             self.used_slots + shape.slots <= capacity.slots

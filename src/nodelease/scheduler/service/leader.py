@@ -19,7 +19,7 @@ HEARTBEATS_PER_TIMEOUT = 10
 _logger = logging.getLogger(__name__)
 
 
-class CutOffError(UnavailableError):
+class PartitionedError(UnavailableError):
     """The leader reaches the store but not the nodes."""
 
 
@@ -74,8 +74,8 @@ class Leader:
                 for topic in output.changed_topics:
                     _wake_waiters(list(self._topic_waiters.get(topic, ())))
                 _log_events(output)
-                if self.scheduler.ledger.is_cut_off and len(self._config.scheduler) > 1:
-                    raise CutOffError("most nodes are silent, so this replica resigns")
+                if self.scheduler.ledger.is_partitioned and len(self._config.scheduler) > 1:
+                    raise PartitionedError("most nodes are silent, so this replica resigns")
                 delay_s = min(
                     self.scheduler.get_next_step_time() - self.clock.read_time_s(),
                     self._confirmed_at_s + self._heartbeat_interval_s - read_clock_s(),

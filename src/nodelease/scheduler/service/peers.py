@@ -44,7 +44,7 @@ class Peers:
             if leader is not None and isinstance(hello, AgentHello):
                 self._unannounced[connection] = hello
             else:
-                self._dispatch(connection, hello, hello)
+                self._dispatch_message(connection, hello, hello)
         if leader is not None:  # Handoffs that are in progress need their nodes first.
             ledger = leader.scheduler.ledger
             groups = [
@@ -59,7 +59,7 @@ class Peers:
     def _announce_leader(self) -> None:
         for _ in range(min(ANNOUNCEMENT_BATCH_SIZE, len(self._unannounced))):
             connection, hello = self._unannounced.popitem()
-            self._dispatch(connection, hello, hello)
+            self._dispatch_message(connection, hello, hello)
 
     def deliver(self, output: Output) -> None:
         if self._leader is None:
@@ -84,19 +84,19 @@ class Peers:
                 previous.close()
             self._hellos[connection] = message
             self._connections[_get_key(connection, message)] = connection
-            self._dispatch(connection, message, message)
+            self._dispatch_message(connection, message, message)
         elif hello is None or isinstance(message, Hello):
             connection.close()
         elif connection not in self._unannounced:  # Otherwise the agent reports again after the announcement.
-            self._dispatch(connection, hello, message)
+            self._dispatch_message(connection, hello, message)
 
     def _handle_close(self, connection: Connection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
             del self._connections[_get_key(connection, hello)]
             if self._unannounced.pop(connection, None) is None:
-                self._dispatch(connection, hello, None)
+                self._dispatch_message(connection, hello, None)
 
-    def _dispatch(self, connection: Connection, hello: Hello, message: Message | None) -> None:
+    def _dispatch_message(self, connection: Connection, hello: Hello, message: Message | None) -> None:
         """Give the leader a message, or None for the end of the connection."""
         leader = self._leader
         if leader is None or not leader.has_authority:

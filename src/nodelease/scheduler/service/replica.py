@@ -8,7 +8,7 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.leader import CutOffError, Leader
+from nodelease.scheduler.service.leader import Leader, PartitionedError
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership
@@ -42,16 +42,16 @@ class Replica:
                 tracking = group.create_task(self._clock.track_leader(self.store_client))
                 leadership = await self.election.campaign()
                 tracking.cancel()
-            is_cut_off = False
+            is_partitioned = False
             try:
                 await self._lead(leadership)
             except* UnavailableError as errors:
-                is_cut_off = errors.subgroup(CutOffError) is not None
+                is_partitioned = errors.subgroup(PartitionedError) is not None
                 _logger.warning("term %d ended: %s", leadership.writer.term, errors.exceptions[0])
             finally:
                 self.leader = None
                 self.peers.set_leader(None)
-            if is_cut_off:  # Another replica wins meanwhile.
+            if is_partitioned:  # Another replica wins meanwhile.
                 await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
     async def _lead(self, leadership: Leadership) -> None:

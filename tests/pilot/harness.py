@@ -42,9 +42,9 @@ def create_task(duration_s, count=1, exit_code=0, **fields):
 class Node:
     """An agent with simulated processes. The kernel timer and the processes also run while it is cut off."""
 
-    def __init__(self, world, name, description):
-        self.world, self.name, self.description = world, name, description
-        self.is_cut_off = False
+    def __init__(self, harness, name, description):
+        self.harness, self.name, self.description = harness, name, description
+        self.is_partitioned = False
         self.spool = {}
         self.processes = {}  # Attempt id to (start time, end time, exit code).
         self.boot_count = 0
@@ -58,10 +58,10 @@ class Node:
         self.fence = Fence(self.name, self.boot_id, self.description, TIMEOUTS, spooled)
 
     def send(self, message):
-        self.apply(self.fence.handle_scheduler_message(message, self.world.now_s))
+        self.apply(self.fence.handle_scheduler_message(message, self.harness.now_s))
 
     def step(self):
-        now_s = self.world.now_s
+        now_s = self.harness.now_s
         self.end_processes([key for key, process in self.processes.items() if process[1] <= now_s], "exited")
         self.apply(self.fence.handle_timer(now_s))
 
@@ -69,11 +69,11 @@ class Node:
         outcomes = []
         for attempt_id in attempt_ids:
             started_at_s, _, exit_code = self.processes.pop(attempt_id)
-            outcome = Outcome(attempt_id, self.epoch, kind, exit_code, self.world.now_s - started_at_s)
+            outcome = Outcome(attempt_id, self.epoch, kind, exit_code, self.harness.now_s - started_at_s)
             self.spool[attempt_id] = outcome
             outcomes.append(outcome)
-            self.world.completions[attempt_id.task_id] += kind == "exited"
-        self.apply(self.fence.handle_outcomes(outcomes, self.world.now_s))
+            self.harness.completions[attempt_id.task_id] += kind == "exited"
+        self.apply(self.fence.handle_outcomes(outcomes, self.harness.now_s))
 
     def apply(self, fence_effects):
         for effect in fence_effects:
@@ -83,15 +83,15 @@ class Node:
                 case effects.OpenContainment():
                     self.epoch = effect.epoch
                 case effects.StartProcess():
-                    self.world.record_start(self.name, effect.attempt_id)
+                    self.harness.record_start(self.name, effect.attempt_id)
                     _, duration_s, exit_code = effect.command.argv
-                    now_s = self.world.now_s
+                    now_s = self.harness.now_s
                     self.processes[effect.attempt_id] = (now_s, now_s + float(duration_s), int(exit_code))
                 case effects.KillAttempt() if effect.attempt_id in self.processes:
                     self.end_processes([effect.attempt_id], effect.kind)
                 case effects.CloseContainment():
                     self.end_processes(list(self.processes), effect.kind)
-                    self.apply(self.fence.handle_containment_end(self.world.now_s))
+                    self.apply(self.fence.handle_containment_end(self.harness.now_s))
                 case effects.DeleteOutcome():
                     self.spool.pop(effect.outcome.attempt_id, None)
 
@@ -111,7 +111,7 @@ class Incarnation:
         self.batch = None  # (encoded records, position) of the commit in flight.
 
 
-class World:
+class Harness:
     def __init__(self, node_count=2, slots=2, **description_fields):
         self.now_s = 1000.0
         description = NodeDescription("host:1", slots, **description_fields)
@@ -253,7 +253,7 @@ class World:
         self.now_s += STEP_S
         for name, node in self.nodes.items():
             node.step()
-            if self.is_scheduler_available and not node.is_cut_off:
+            if self.is_scheduler_available and not node.is_partitioned:
                 if name in self.unfenced_nodes:
                     self.unfenced_nodes.remove(name)
                     node.send(Revoke(self.take_number(), self.now_s, self.now_s))
@@ -274,7 +274,7 @@ class World:
     def step_incarnation(self, incarnation, get_delivery_count):
         dispatcher = incarnation.core.dispatcher
         for name, node in self.nodes.items():
-            if node.is_cut_off:
+            if node.is_partitioned:
                 continue
             if name in incarnation.dialed_nodes and name not in incarnation.links:
                 incarnation.links[name] = Link()
