@@ -1,0 +1,97 @@
+"""The text of `nodelease task`: receipts, summaries, progress and details."""
+
+import shlex
+
+import typer
+
+from nodelease.cli.common import print_fields, print_result, print_table
+from nodelease.cli.display import (
+    format_counts,
+    format_duration,
+    show_progress,
+)
+from nodelease.client.client import Client
+from nodelease.client.result_directories import get_submitted_command
+from nodelease.client.tasks import count_unfinished_tasks
+from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSummary
+
+
+def merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
+    ranges: list[tuple[int, int]] = []
+    for first, last in receipt.id_ranges:
+        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] + 1 == first else first, last))
+    return ranges
+
+
+def describe_receipt(receipt: Receipt) -> str:
+    ranges = merge_id_ranges(receipt)
+    ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+    verb = "already accepted" if receipt.is_duplicate else "accepted"
+    return f"{verb} task {ids}" if receipt.task_count == 1 else f"{verb} {receipt.task_count} tasks: {ids}"
+
+
+def describe_summary(pilot: str, summary: TaskSummary) -> str:
+    text = format_counts(summary.counts) or "no tasks"
+    if count_unfinished_tasks(summary) and not summary.is_pilot_active:
+        text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
+    return text
+
+
+def wait_and_report(
+    client: Client,
+    pilot: str,
+    timeout_s: float | None,
+    result_directory: str | None = None,
+    id_ranges: list[tuple[int, int]] | None = None,
+) -> None:
+    with show_progress() as update:
+
+        def report_progress(summary: TaskSummary) -> None:
+            total = sum(summary.counts.values())
+            update(format_counts(summary.counts), total - count_unfinished_tasks(summary), total)
+
+        summary = client.wait_for_tasks(pilot, id_ranges, timeout_s=timeout_s, on_progress=report_progress)
+    if result_directory is not None:
+        client.publish_results(pilot, result_directory)
+    print_result(summary, describe_summary(pilot, summary))
+    if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
+        raise typer.Exit(1)
+
+
+def print_details(task: TaskDetail) -> None:
+    print_fields(
+        {
+            "id": task.id,
+            "array index": task.array_index,
+            "key": task.spec.key,
+            "state": task.state,
+            "explanation": task.explanation,
+            "exit code": task.exit_code,
+            "command": shlex.join(get_submitted_command(task.spec)),
+            "working directory": task.spec.working_directory,
+            "slots": task.spec.slots,
+            "memory (MB)": task.spec.memory_mb or None,
+            "GPUs": task.spec.gpus or None,
+            "priority": task.spec.priority or None,
+            "retries": task.spec.retries or None,
+            "after": ",".join(map(str, task.spec.after)) or None,
+            "estimate": format_duration(task.spec.estimate_s),
+            "time limit": format_duration(task.spec.time_limit_s),
+        }
+    )
+    if task.attempts:
+        print()
+        print_table(
+            ("ATTEMPT", "NODE", "EPOCH", "OUTCOME", "EXIT", "DURATION"),
+            (
+                (
+                    row.attempt,
+                    row.node,
+                    row.epoch,
+                    row.outcome,
+                    row.exit_code,
+                    format_duration(row.duration_s),
+                )
+                for row in task.attempts
+            ),
+        )

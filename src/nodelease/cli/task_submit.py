@@ -1,0 +1,137 @@
+"""`nodelease task submit`."""
+
+import re
+import sys
+from typing import Annotated, Any
+
+import typer
+
+from nodelease.cli.common import ConfigOption, parse_assignments, print_result
+from nodelease.cli.connection import (
+    DirectoryOption,
+    EnvironmentOption,
+    PilotOption,
+    PriorityOption,
+    create_command_argument,
+    create_duration_option,
+    open_client,
+    parse_duration_option,
+)
+from nodelease.cli.task_display import describe_receipt, merge_id_ranges, wait_and_report
+from nodelease.client.specs import create_spec, parse_ranges, validate_command
+from nodelease.client.task_file import read_task_lines
+from nodelease.client.task_template import expand_lines, expand_rows
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.tasks import TaskSpec
+
+MAX_DEPENDENCY_IDS = 100_000
+
+
+def submit_tasks(
+    pilot: PilotOption,
+    command: Annotated[list[str] | None, create_command_argument("A program and its arguments.")] = None,
+    file: Annotated[
+        str | None, typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin.")
+    ] = None,
+    each_line: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each line, which replaces {}.")
+    ] = None,
+    each_row: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each CSV row, which replaces {COLUMN}.")
+    ] = None,
+    array: Annotated[
+        str | None, typer.Option(metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9.")
+    ] = None,
+    key: Annotated[str | None, typer.Option(help="Submitting again with this key adds no tasks.")] = None,
+    estimate: Annotated[str | None, create_duration_option("The expected duration of a task.")] = None,
+    time_limit: Annotated[str | None, create_duration_option("An attempt is killed after this time.")] = None,
+    retries: Annotated[int, typer.Option(min=0, metavar="N", help="Further attempts after a failure.")] = 0,
+    priority: PriorityOption = 0,
+    slots: Annotated[int, typer.Option(min=1, metavar="N", help="Slots of one node for each task.")] = 1,
+    memory_mb: Annotated[int, typer.Option(min=0, metavar="MB", help="Memory for each task.")] = 0,
+    gpus: Annotated[int, typer.Option(min=0, metavar="N", help="GPUs for each task.")] = 0,
+    after: Annotated[
+        list[str] | None,
+        typer.Option(metavar="ID", help="Task ids (7, 1-100) or a row key to succeed first."),
+    ] = None,
+    environment: EnvironmentOption = None,
+    working_directory: DirectoryOption = None,
+    result_directory: Annotated[
+        str | None, typer.Option(metavar="DIR", help="Publish each task's own directory as DIR/ID.")
+    ] = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Then wait for these tasks like `task wait`.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
+    if bool(command) == (file is not None):
+        raise InvalidInputError(
+            f"expected either --file or a command after --; got --file={file!r}, COMMAND={command or None}"
+        )
+    if sum(path is not None for path in (file, each_line, each_row)) > 1:
+        raise InvalidInputError(
+            f"expected one task file; got --file={file!r}, --each-line={each_line!r}, --each-row={each_row!r}"
+        )
+    fields: dict[str, Any] = {
+        "array": None if array is None else parse_ranges("--array", array),
+        "estimate_s": parse_duration_option("--estimate", estimate),
+        "time_limit_s": parse_duration_option("--time-limit", time_limit),
+        "retries": retries,
+        "priority": priority,
+        "slots": slots,
+        "memory_mb": memory_mb,
+        "gpus": gpus,
+        "after": _parse_dependencies(after or []),
+    }
+    lines = {} if file is None else read_task_lines(file, fields)
+    with open_client(config) as client:
+        if command:
+            validate_command(command)
+            template = create_spec(TaskSpec, command=command, **fields)
+            if each_line is not None:
+                file, lines = each_line, expand_lines(each_line, template)
+            elif each_row is not None:
+                file, lines = each_row, expand_rows(each_row, template)
+            else:
+                lines = {1: template}
+        try:
+            receipt = client.submit_tasks(
+                pilot,
+                lines.values(),
+                key=key,
+                working_directory=working_directory,
+                environment=parse_assignments("--env", environment),
+                result_directory=result_directory,
+            )
+        except InvalidInputError as error:
+            raise type(error)(_locate_entry(str(error), file, list(lines))) from None
+        if wait:
+            print(describe_receipt(receipt), file=sys.stderr)
+            wait_and_report(client, pilot, None, result_directory, merge_id_ranges(receipt))
+        else:
+            print_result(receipt, describe_receipt(receipt))
+
+
+def _parse_dependencies(texts: list[str]) -> list[int | str]:
+    dependencies: list[int | str] = []
+    for item in (item.strip() for text in texts for item in text.split(",")):
+        if not re.fullmatch(r"[0-9]+(-[0-9]+)?", item):
+            dependencies.append(item)
+            continue
+        ((first, last, _),) = parse_ranges("--after", item)
+        if len(dependencies) + last - first >= MAX_DEPENDENCY_IDS:
+            raise InvalidInputError(
+                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS=}; submit the array as a row of --file with "
+                "a key, and name that key"
+            )
+        dependencies += range(first, last + 1)
+    return dependencies
+
+
+def _locate_entry(message: str, file: str | None, line_numbers: list[int]) -> str:
+    """Replace the server's `tasks[INDEX]` with the line of the file, or remove it for a single command."""
+    return re.sub(
+        r"\btasks\[(\d+)\](?:\.|: )?",
+        lambda match: "" if file is None else f"{file}, line {line_numbers[int(match[1])]}: ",
+        message,
+        count=1,
+    )
