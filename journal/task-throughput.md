@@ -40,6 +40,18 @@ Three later changes were not timed alone: one confirmation for each node and com
 each frame, and conditions that the pilot evaluates without resuming their tasks (`Event.wait` was 3 to 5% of
 its samples).
 
+## On 32 quiet cores
+
+[performance.md](../docs/performance.md#task-throughput) has the result: 8,626 to 10,865 tasks a second before and
+14,542 to 15,519 after, for one pilot. So the release already met the rate targets, and the first figure had
+measured the overload. The bottleneck has now moved to the pilot's core, at 62% of the better of two spawn rooflines.
+The slot idle time's p99 rose by about 2 ms while its median fell; we did not find out why.
+
+- **A wrong guess: `munmap`.** In one run on a host that withheld the vCPUs for 58 s, the init took 2.4 ms for each
+  task, and one pilot ran 4,070 a second against the release's 4,665. We suspected TLB shootdowns from the stack
+  that `posix_spawn` maps, and tried `vfork` through `_posixsubprocess`: 14,313, 14,582 and 14,387 against 14,542,
+  15,519 and 15,076. No gain, and the 2.4 ms did not return on a quiet host.
+
 ## Functions
 
 With 8 workers the pilot used 92% of a core for 2,500 calls a second. Each read of results needs a commit, and
