@@ -1,19 +1,15 @@
 """Reading and deleting the recorded output of an attempt."""
 
 import asyncio
-import contextlib
 import logging
-import os
-import stat
-from collections.abc import Iterator
 from pathlib import Path
 
+from nodelease.output_files import delete_output_file, read_output_file
 from nodelease.protocol.attempts import Output
 from nodelease.protocol.errors import NodeleaseError
 
 MAX_CHUNK_BYTES = 4 * 2**20
 
-_OPEN_FLAGS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 _logger = logging.getLogger(__name__)
 
 
@@ -23,8 +19,9 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
         return b""
     if not output.path:
         return output.inline[offset:]
+    path = _locate_file(output.path, output_directory)
     try:
-        return await asyncio.to_thread(_read_chunk, output.path, offset, output_directory)
+        return await asyncio.to_thread(read_output_file, path, offset, MAX_CHUNK_BYTES)
     except OSError as error:
         raise NodeleaseError(f"cannot read the output file {output.path}: {error.strerror}") from None
 
@@ -36,8 +33,7 @@ async def delete_outputs(paths: list[str], output_directory: str) -> None:
         errors = []
         for path in paths:
             try:
-                with _open_directory(path, output_directory) as (directory_descriptor, file_name):
-                    os.unlink(file_name, dir_fd=directory_descriptor)
+                delete_output_file(_locate_file(path, output_directory))
             except FileNotFoundError:
                 continue
             except (OSError, NodeleaseError) as error:
@@ -48,28 +44,9 @@ async def delete_outputs(paths: list[str], output_directory: str) -> None:
     await asyncio.to_thread(delete_files)
 
 
-@contextlib.contextmanager
-def _open_directory(path: str, output_directory: str) -> Iterator[tuple[int, str]]:
-    """Yield a descriptor of the directory of an output file, and the file's name."""
+def _locate_file(path: str, output_directory: str) -> Path:
     # Only QUEUE/FILE counts: output_directory may have moved, or have another mount point on the node.
-    # The user owns both, and the pilot may be more privileged, so neither may be a link.
     *_, queue_name, file_name = Path("/", path).parts
     if queue_name in ("/", ".."):
         raise NodeleaseError(f"the output file {path} is outside {output_directory=}")
-    descriptor = os.open(Path(output_directory, "tasks", queue_name), _OPEN_FLAGS | os.O_DIRECTORY)
-    try:
-        yield descriptor, file_name
-    finally:
-        os.close(descriptor)
-
-
-def _read_chunk(path: str, offset: int, output_directory: str) -> bytes:
-    with _open_directory(path, output_directory) as (directory_descriptor, file_name):
-        descriptor = os.open(file_name, _OPEN_FLAGS, dir_fd=directory_descriptor)
-    try:
-        file_status = os.fstat(descriptor)
-        if not stat.S_ISREG(file_status.st_mode):
-            raise NodeleaseError(f"the output file {path} is not a regular file")
-        return os.pread(descriptor, MAX_CHUNK_BYTES, min(offset, file_status.st_size))
-    finally:
-        os.close(descriptor)
+    return Path(output_directory, "tasks", queue_name, file_name)

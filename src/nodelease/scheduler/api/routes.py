@@ -1,18 +1,17 @@
 """The scheduler's HTTP endpoints. Every answer but the clock's waits until the state it shows is durable."""
 
 import asyncio
-import os
 import secrets
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 from typing import TypeVar, cast
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
+from nodelease.output_files import read_output_file
 from nodelease.protocol import resources
-from nodelease.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
@@ -301,15 +300,9 @@ async def _read_run_log(call: Call, rank: Index = 0, offset: Index = 0) -> bytes
     if rank >= len(run.record.nodes):
         raise NotFoundError(f"{rank=} does not exist: {run.owner} has {len(run.record.nodes)} ranks")
     path = call.scheduler.ledger.get_output_path(run, rank)
-    return await asyncio.to_thread(_read_chunk, path, offset)
-
-
-def _read_chunk(path: Path, offset: int) -> bytes:
     try:
-        descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-    except FileNotFoundError:
+        return await asyncio.to_thread(read_output_file, path, offset, MAX_LOG_CHUNK_BYTES)
+    except FileNotFoundError:  # The rank has not started.
         return b""
-    try:
-        return os.pread(descriptor, MAX_LOG_CHUNK_BYTES, offset)
-    finally:
-        os.close(descriptor)
+    except OSError as error:
+        raise NodeleaseError(f"cannot read the output file {path}: {error.strerror}") from None
