@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.result_directories import STAGING_VARIABLE, publish_attempt
 from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, open_site, wait_until
@@ -21,6 +22,10 @@ os.fchown = refuse_chown
 SYNC_SCRIPT = """#!/bin/sh
 echo "$@" >> {0}/synced
 case "$*" in *2.1*) echo "Disk quota exceeded" >&2; exit 1;; *3.1*) touch {0}/syncing; exec sleep 600;; esac
+"""
+SLOW_SYNC_SCRIPT = """#!/usr/bin/env perl
+open my $file, ">", "{0}/syncing";
+select undef, undef, undef, 0.01 until -e "{0}/synced";
 """
 
 
@@ -52,6 +57,30 @@ def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
             await wait_until((tmp_path / "syncing").exists)
             await site.revoke(2)
             assert (await pilot.receive_outcome(3)).kind == "reclaimed"
+
+    asyncio.run(run_tasks())
+
+
+def test_sync_of_a_finished_task_outlasts_a_cancellation_and_the_signal_of_a_reclaim(tmp_path, monkeypatch):
+    (tmp_path / "sync").write_text(SLOW_SYNC_SCRIPT.format(tmp_path))
+    (tmp_path / "sync").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+
+    async def run_tasks():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, f"mkdir {tmp_path}/1.1", environment={STAGING_VARIABLE: str(tmp_path)})
+            await wait_until((tmp_path / "syncing").exists)
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
+            pilot.launch(2, "touch started; exec sleep 600")
+            await site.wait_for_files("started")
+            revocation = asyncio.create_task(site.revoke(2, grace_s=500))
+            assert (await pilot.receive_outcome(2)).kind == "reclaimed"
+            (tmp_path / "synced").touch()
+            await revocation
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
     asyncio.run(run_tasks())
 

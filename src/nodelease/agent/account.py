@@ -61,6 +61,8 @@ class Account:
         stdout_descriptor: int,
         stderr_descriptor: int,
         stdin_descriptor: int | None = None,
+        *,
+        blocks_signals: bool = False,
     ) -> int:
         """Start `command` in a new process group and return its pid, or raise OSError or ValueError."""
         if self.error:
@@ -87,7 +89,7 @@ class Account:
                     (os.POSIX_SPAWN_DUP2, stderr_descriptor, 2),
                 ],
                 setpgroup=0,  # With autogroup scheduling, a session would cost a run queue on every CPU.
-                setsigmask=(),
+                setsigmask=signal.valid_signals() if blocks_signals else (),
                 setsigdef=_DEFAULT_SIGNALS,
             )
         finally:

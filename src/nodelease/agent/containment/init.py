@@ -53,6 +53,7 @@ class _Attempt:
     pid: int = 0
     worker: Worker | None = None  # Set while its answer is awaited.
     sync_command: Command | None = None  # Becomes the main process after exit code 0.
+    is_syncing: bool = False  # Its command has succeeded, so only the close of the containment kills it.
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
@@ -62,6 +63,8 @@ class _Attempt:
     duration_s: float = 0.0
 
     def get_kind(self) -> OutcomeKind:
+        if self.is_syncing and self.exit_code == 0:
+            return "exited"
         # SIGKILL reaches the main process first, so any other status means that it had already ended.
         return self.signal_kind or (self.kill_kind if self.exit_code == -signal.SIGKILL else None) or "exited"
 
@@ -200,7 +203,7 @@ class _Init:
                 self._start_attempt(command)
             case KillAttempt():
                 for attempt in self._running.values():
-                    if attempt.attempt_id == command.attempt_id:
+                    if attempt.attempt_id == command.attempt_id and not attempt.is_syncing:
                         self._kill_main_process(attempt, command.kind)
             case SignalProcesses():
                 self._reap_children()
@@ -254,15 +257,16 @@ class _Init:
     def _end_main_process(self, attempt: _Attempt) -> None:
         """End `attempt`, unless it has a result directory to sync before it counts as a success."""
         command, attempt.sync_command = attempt.sync_command, None
-        if command is not None and attempt.exit_code == 0:
+        if command is not None and attempt.exit_code == 0 and self._closed_at_s is not None:
             attempt.signal_kind = attempt.signal_kind or attempt.kill_kind
         if command is None or attempt.exit_code != 0 or attempt.signal_kind:
             self._ending.append(attempt)
             return
         writers = [writer for _, writer in attempt.pipes]
+        attempt.is_syncing, attempt.kill_kind = True, None
         try:
             set_attempt_tag(attempt.tag)
-            attempt.pid = self._account.spawn_command(command, *writers)
+            attempt.pid = self._account.spawn_command(command, *writers, blocks_signals=True)
             self._running[attempt.pid] = attempt
         except (OSError, ValueError) as error:
             self._fail_start(attempt, writers, error)
