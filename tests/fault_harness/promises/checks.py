@@ -1,14 +1,16 @@
 """One function for each promise. It yields the violations in a `Record`."""
 
 import math
+import signal
 from collections import Counter, defaultdict
 from itertools import pairwise, zip_longest
 
+from nodelease.result_directories import STAGING_VARIABLE
 from tests.fault_harness.promises.record import HOOK_OWNER
 
-START_LATENCY_S = 0.25  # From the start of a process until Perl reads the clock.
-CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler states.
+CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler or /proc states.
 SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its delay in transit.
+KILLED = ("reclaimed", -signal.SIGKILL)
 FAULT_DETECTION_S = 45.0  # A node's lease and its margin, with slack.
 
 
@@ -142,6 +144,10 @@ def check_no_needless_attempt(record):
             if sum(a.outcome == "exited" for a in task.attempts) > task.spec.retries + 1:
                 yield f"{pilot}/{task.id} exceeds retries={task.spec.retries}: {task.attempts}"
             outcomes = {attempt.attempt: attempt.outcome for attempt in task.attempts}
+            if (
+                STAGING_VARIABLE in task.spec.environment
+            ):  # Such an attempt ends with the sync of its directory.
+                outcomes |= {a.attempt: "killed" for a in task.attempts if (a.outcome, a.exit_code) == KILLED}
             for number, execution in executions.items():
                 outcome, last_time = outcomes.get(number, "unrecorded"), execution.last_time
                 if _has_node_fault(record, execution.node, last_time - 1, last_time + FAULT_DETECTION_S):
@@ -213,11 +219,9 @@ def check_commands(record):
         ranks = {rank.node: rank for rank in call.final_answer.ranks} if is_granted else {}
         deadline_time = call.sent_time + call.deadline_s
         for node, execution in executions.items():
-            earliest_time = call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
-            if (
-                node not in ranks
-                or not earliest_time <= execution.start_time <= deadline_time + START_LATENCY_S
-            ):
+            is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
+            is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
+            if node not in ranks or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
         for node, rank in ranks.items():
             has_succeeded = node in executions and "success" in executions[node].times

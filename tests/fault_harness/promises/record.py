@@ -105,7 +105,9 @@ class Record:
         executions = {}
         for path in (self.directory / "nodes").iterdir():
             for line in path.read_text().splitlines():
-                kind, line_time, *identity = line.split()
+                if not line.endswith(";"):
+                    continue
+                kind, line_time, *identity, _ = line.split()
                 if (key := (path.name, *identity)) not in executions:
                     start_time, owner, label, *numbers = identity
                     executions[key] = Execution(

@@ -9,13 +9,18 @@ my ($task_id, $attempt) = ($ENV{NODELEASE_TASK_ID} // 0, $ENV{NODELEASE_ATTEMPT}
 my ($HEARTBEAT_INTERVAL_S, $start_time) = (0.03, time);
 open my $file, ">>", "$directory/$node" or die "cannot open $directory/$node: $!";
 
+# SIGKILL can cut a write short, so a line starts with its newline and ends with a marker.
 sub write_line {
-    syswrite $file, sprintf "%s %.6f %.6f %s %s %d %d %d\n",
-        $_[0], time, $start_time, $owner, $label, $epoch, $task_id, $attempt;
+    syswrite $file, sprintf "\n%s %.6f %.6f %s %s %d %d %d ;",
+        $_[0], $_[1] // time, $start_time, $owner, $label, $epoch, $task_id, $attempt;
 }
+
+sub read_fields { open my $input, "<", $_[0] or die "cannot open $_[0]: $!"; split " ", <$input> }
 
 $SIG{TERM} = sub { write_line("signal"); exit 0 unless $behavior eq "ignores_sigterm" };
 write_line("start");
+# The kernel's creation time of this process, in ticks of 10 ms. It excludes the time to load Perl.
+write_line("spawn", time - (read_fields("/proc/uptime"))[0] + (read_fields("/proc/self/stat"))[21] / 100) unless $task_id;
 write_line("wrong_owner") if $ENV{NODELEASE_OWNER} ne $owner;
 write_line("missing_input") if $required_path && !-e $required_path;
 if ($behavior eq "leaves_daemon" && !(fork // die "fork: $!")) {
