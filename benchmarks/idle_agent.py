@@ -1,9 +1,12 @@
-"""The memory and CPU time of one idle agent with its keepers and inits, first free and then under a pilot.
+"""The memory and CPU time of one idle agent with its keepers and inits, free, under a pilot and after work.
 
-The agent is started by `nodelease agent run`, as on a site. Its proportional set size is lower here than on a
-machine of its own, because the local cluster maps the same libraries. With --pid it measures a running agent.
+The agent is started by `nodelease agent run`, as on a site. Its proportional set size (PSS) depends on which
+other processes map the same libraries. "Alone" is the PSS if none does: each resident file page counts once,
+in full. With --pid it measures a running agent.
 """
 
+import array
+import mmap
 import re
 import subprocess
 import sys
@@ -19,6 +22,9 @@ from nodelease.verify.waiting import wait_until
 AGENT_NAME = "idle"
 SETTLE_DURATION_S = 5.0  # For the spare containment.
 START_TIMEOUT_S = 60.0
+TASK_COUNT = 10_000
+HANDOFF_COUNT = 20
+PRESENT_FILE_PAGE_BITS = 1 << 63 | 1 << 61  # Of an entry of /proc/PID/pagemap.
 
 
 def list_threads(pid: int) -> list[Path]:
@@ -26,6 +32,24 @@ def list_threads(pid: int) -> list[Path]:
     threads = list(Path(f"/proc/{pid}/task").iterdir())
     child_pids = [int(child) for thread in threads for child in (thread / "children").read_text().split()]
     return threads + [thread for child_pid in child_pids for thread in list_threads(child_pid)]
+
+
+def list_file_pages(process: Path) -> set[tuple[str, int]]:
+    """Return the path and the page index of each resident page that `process` maps from a file."""
+    pages = set()
+    with (process / "pagemap").open("rb", buffering=0) as pagemap:
+        for line in (process / "maps").read_text().splitlines():
+            addresses, _, offset, _, inode, *path = line.split(maxsplit=5)
+            if inode != "0":
+                start, end = (int(address, 16) // mmap.PAGESIZE for address in addresses.split("-"))
+                pagemap.seek(8 * start)
+                entries = array.array("Q", pagemap.read(8 * (end - start)))
+                pages |= {
+                    (path[0], index)
+                    for index, entry in enumerate(entries, int(offset, 16) // mmap.PAGESIZE)
+                    if entry & PRESENT_FILE_PAGE_BITS == PRESENT_FILE_PAGE_BITS
+                }
+    return pages
 
 
 def measure_agent(title: str, pid: int, duration_s: float) -> None:
@@ -40,10 +64,28 @@ def measure_agent(title: str, pid: int, duration_s: float) -> None:
     core_fraction = (read_cpu_s() - cpu_before_s) / duration_s
     processes = {thread.parent.parent for thread in threads}
     rollups = "".join((process / "smaps_rollup").read_text() for process in processes)
-    pss_mb = sum(map(int, re.findall(r"^Pss: +(\d+) kB", rollups, re.MULTILINE))) * 1024 / 1e6
-    print(
-        f"{title}: {len(processes)} processes, {pss_mb:.1f} MB PSS, {core_fraction:.3%} of a core", flush=True
+    pss_mb, anonymous_mb = (
+        sum(map(int, re.findall(rf"^{field}: +(\d+) kB", rollups, re.MULTILINE))) * 1024 / 1e6
+        for field in ("Pss", "Pss_Anon")
     )
+    file_mb = len(set().union(*map(list_file_pages, processes))) * mmap.PAGESIZE / 1e6
+    print(
+        f"{title}: {len(processes)} processes, {pss_mb:.1f} MB PSS here, "
+        f"{anonymous_mb + file_mb:.1f} MB alone ({anonymous_mb:.1f} anonymous, {file_mb:.1f} of files), "
+        f"{core_fraction:.3%} of a core",
+        flush=True,
+    )
+
+
+def run_workload(client: Client) -> None:
+    client.submit_tasks("pilot", [["true"]] * TASK_COUNT)
+    client.wait_for_tasks("pilot")
+    for _ in range(HANDOFF_COUNT):
+        request = client.request_urgent(["true"], nodes=2, deadline_s=60, walltime_s=60, grace_s=0)
+        if request.status != "granted":
+            sys.exit(f"request {request.id} was not granted: {request.status}")
+        client.wait_for_urgent(request.id)
+        wait_until(lambda: len(client.get_pilot("pilot").nodes) == 2, START_TIMEOUT_S, "the regrowth")
 
 
 def measure_local_agent(duration_s: float) -> None:
@@ -64,6 +106,8 @@ def measure_local_agent(duration_s: float) -> None:
                     lambda: client.get_status().node_counts.get("owned") == 2, START_TIMEOUT_S, "the pilot"
                 )
                 measure_agent("under a pilot without tasks", agent.pid, duration_s)
+                run_workload(client)
+                measure_agent("under a pilot, after tasks and handoffs", agent.pid, duration_s)
             finally:
                 agent.terminate()
 
