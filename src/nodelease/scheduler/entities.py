@@ -71,42 +71,60 @@ class Pilot:
     accepts_deltas: bool = False
     sent_version: tuple[int, int] | None = None  # Of the latest `Allocation` on its connection.
     unsent_names: dict[str, None] = field(default_factory=dict)  # Of the grants that have changed since.
-    unchecked_nodes: dict[str, Node] = field(default_factory=dict)  # A superset of the irregular nodes.
+    _unchecked_nodes: dict[str, Node] = field(default_factory=dict)  # Changed since `_update_indexes`.
+    _irregular_nodes: dict[str, Node] = field(default_factory=dict)  # Loans, reclaimed or not usable.
+    _loaned_nodes: dict[str, Node] = field(default_factory=dict)
+    _reclaimed_nodes: dict[str, Node] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.owner = format_owner("pilot", self.name)
 
     def note_change(self, node: Node) -> None:
-        """Every change of one of its nodes calls this, before or after the change."""
+        """Every change of one of its nodes calls this, with no read of the indexes between the two."""
         self.unsent_names[node.name] = None
-        self.unchecked_nodes[node.name] = node
+        self._unchecked_nodes[node.name] = node
+
+    def _update_indexes(self) -> None:
+        for name, node in self._unchecked_nodes.items():
+            for index, is_member in (
+                (self._irregular_nodes, not (node.is_kept and node.is_usable)),
+                (self._loaned_nodes, node.record.loan_id is not None),
+                (self._reclaimed_nodes, node.record.reclaim_time_s is not None),
+            ):
+                if is_member and name in self.nodes:
+                    index[name] = node
+                else:
+                    index.pop(name, None)
+        self._unchecked_nodes.clear()
 
     def list_irregular_nodes(self) -> list[Node]:
         """Return its nodes that are loans, reclaimed or not usable, without reading the others."""
-        self.unchecked_nodes = {
-            name: node
-            for name, node in self.unchecked_nodes.items()
-            if name in self.nodes and not (node.is_kept and node.is_usable)
-        }
-        return list(self.unchecked_nodes.values())
+        self._update_indexes()
+        return list(self._irregular_nodes.values())
 
     def list_reclaimed_nodes(self) -> list[Node]:
-        return [node for node in self.list_irregular_nodes() if node.record.reclaim_time_s is not None]
+        self._update_indexes()
+        return list(self._reclaimed_nodes.values())
 
     def list_loaned_nodes(self) -> list[Node]:
-        return [node for node in self.list_irregular_nodes() if node.record.loan_id is not None]
+        self._update_indexes()
+        return list(self._loaned_nodes.values())
 
     def list_regular_nodes(self) -> list[Node]:
+        self._update_indexes()
         nodes = self.nodes.copy()
-        for node in self.list_irregular_nodes():
-            del nodes[node.name]
+        for name in self._irregular_nodes:
+            del nodes[name]
         return list(nodes.values())
 
     def count_regular_nodes(self) -> int:
-        return len(self.nodes) - len(self.list_irregular_nodes())
+        self._update_indexes()
+        return len(self.nodes) - len(self._irregular_nodes)
 
     def count_kept_nodes(self) -> int:
-        return len(self.nodes) - sum(not node.is_kept for node in self.list_irregular_nodes())
+        self._update_indexes()
+        reclaimed_count = sum(name not in self._loaned_nodes for name in self._reclaimed_nodes)
+        return len(self.nodes) - len(self._loaned_nodes) - reclaimed_count
 
     def list_kept_nodes(self) -> list[Node]:
         return [node for node in self.nodes.values() if node.is_kept]
