@@ -5,6 +5,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
+from nodelease.scheduler import core
 from tests.scheduler.harness import Cluster
 
 
@@ -192,3 +193,15 @@ TestOfferMachine, TestShortLoanMachine = OfferMachine.TestCase, ShortLoanMachine
 TestOfferMachine.settings = TestShortLoanMachine.settings = settings(
     max_examples=100, stateful_step_count=30, deadline=None
 )
+
+
+def test_regrowth_does_not_wait_for_the_plan_of_a_waiting_job(monkeypatch):
+    monkeypatch.setattr(core, "QUEUE_PLAN_INTERVAL_PER_NODE_S", core.MAX_PLAN_INTERVAL_S)
+    cluster = Cluster(4)
+    cluster.start_pilot("a", 4)
+    cluster.submit_job(4, 100)
+    request_id = cluster.request_urgent(2)
+    assert len(cluster.list_nodes_of("pilot:a")) == 2
+    monkeypatch.setattr(core.backfill, "plan_queue", lambda _: pytest.fail("the plan interval has not ended"))
+    cluster.finish_run(request_id)
+    assert len(cluster.list_nodes_of("pilot:a")) == 4

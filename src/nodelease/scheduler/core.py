@@ -27,8 +27,9 @@ from nodelease.scheduler.records import Record
 
 # Changes within one interval share one plan of the queue and the offers. A plan costs up to 5 microseconds
 # for each node that it reads: all of them while a job waits, and otherwise the unowned ones. The maximum
-# stays well below `start_margin_s`.
-PLAN_INTERVAL_PER_NODE_S = 20e-6
+# stays well below `start_margin_s`. Regrowth after an urgent request waits only for the minimum.
+QUEUE_PLAN_INTERVAL_PER_NODE_S = 50e-6
+OFFER_PLAN_INTERVAL_PER_NODE_S = 20e-6
 MIN_PLAN_INTERVAL_S = 0.02
 MAX_PLAN_INTERVAL_S = 0.5
 
@@ -71,6 +72,8 @@ class Scheduler:
         if ledger.needs_plan and not ledger.has_timer("plan"):
             self._run_plan()
             handoff.advance_claims(ledger)
+        elif ledger.needs_plan and not ledger.has_timer("home_offers"):
+            self._offer_home_nodes()
         for node in ledger.changed_nodes.values():
             if node.report is not None and node.sent_version != (node.record.epoch, node.record.version):
                 nodes.note_sent_version(ledger, node)
@@ -92,9 +95,13 @@ class Scheduler:
         ledger.start_step()
         return output
 
+    def _offer_home_nodes(self) -> None:
+        offers.offer_home_nodes(self.ledger)
+        self.ledger.set_timer("home_offers", self.ledger.now_s + MIN_PLAN_INTERVAL_S, lambda: None)
+
     def _run_plan(self) -> None:
         ledger = self.ledger
-        offers.offer_home_nodes(ledger)
+        self._offer_home_nodes()
         ledger.needs_plan = False
         backfill.plan_queue(ledger)
         if not (ledger.waiting and ledger.count_unreported_nodes()):
@@ -103,7 +110,10 @@ class Scheduler:
 
     def _compute_next_plan_time(self) -> float:
         ledger = self.ledger
-        interval_s = PLAN_INTERVAL_PER_NODE_S * len(ledger.nodes if ledger.waiting else ledger.unowned_nodes)
+        if ledger.waiting:
+            interval_s = QUEUE_PLAN_INTERVAL_PER_NODE_S * len(ledger.nodes)
+        else:
+            interval_s = OFFER_PLAN_INTERVAL_PER_NODE_S * len(ledger.unowned_nodes)
         return ledger.now_s + min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
 
     def _set_time(self, now_s: float) -> Ledger:
