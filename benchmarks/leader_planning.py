@@ -5,7 +5,6 @@ always due, and an urgent request for 3% of the nodes comes and goes every 2 s. 
 messages that were handled since the previous one: an urgent request that arrives meanwhile waits for it.
 """
 
-import argparse
 import gc
 import random
 import statistics
@@ -15,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from command_line import create_parser
 from msgspec.structs import replace
 
 from nodelease.protocol.allocation import AllocationDelta, Renew
@@ -112,9 +112,7 @@ def measure_steps(node_count: int, job_count: int, nominal_fraction: float, requ
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=10_000, help="model agents")
     parser.add_argument("--jobs", type=int, default=50, help="waiting jobs")
     parser.add_argument(
