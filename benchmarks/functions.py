@@ -3,15 +3,13 @@
 import argparse
 import contextlib
 import importlib.util
-import tempfile
 import time
-from pathlib import Path
 
 from command_line import parse_count
 from peers import SUBMISSION_SIZE, start_dask_client
 
 from nodelease import Client, Executor
-from nodelease.local.cluster import LocalCluster
+from nodelease.verify.temporary_cluster import start_temporary_cluster
 
 
 def echo_value(value):
@@ -27,8 +25,7 @@ def main():
     parser.add_argument("--repeats", type=parse_count, default=3)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()), "cluster")
-        cluster = stack.enter_context(LocalCluster.create(state_directory, options.nodes, options.slots))
+        cluster, _ = stack.enter_context(start_temporary_cluster(options.nodes, options.slots))
         client = stack.enter_context(Client(cluster.client_config_path))
         client.start_pilot("functions", options.nodes)
         client.wait_for_pilot("functions", node_count=options.nodes)
@@ -36,7 +33,7 @@ def main():
         systems = {"nodelease": lambda values: list(executor.map(echo_value, values))}
         if importlib.util.find_spec("distributed"):
             worker_count = options.dask_workers or options.nodes * options.slots
-            dask = stack.enter_context(start_dask_client(state_directory.parent, worker_count, 1))
+            dask = stack.enter_context(start_dask_client(cluster.state_directory.parent, worker_count, 1))
             systems["dask"] = lambda values: dask.gather(
                 dask.map(echo_value, values, pure=False, batch_size=SUBMISSION_SIZE)
             )

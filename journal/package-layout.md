@@ -30,8 +30,8 @@ it has a layer. The scheduler and the pilot each have one for their subpackages.
 imports: the queue took `Capacity` from the dispatcher's sessions, and `local` reached `functions` through the root
 package.
 
-The moves change no stored or transmitted name, because msgspec tags use class names. Only logger names follow the
-modules. Nothing was timed: the handoff and task paths got renames and no new calls.
+The moves change no stored or transmitted name, because msgspec tags use class names.
+Nothing was timed: the handoff and task paths got renames and no new calls.
 
 ## Left as it is
 
@@ -42,5 +42,6 @@ modules. Nothing was timed: the handoff and task paths got renames and no new ca
 | `simulation/faults/` repeats the order of steps of the three services | The services use asyncio and the simulator has its own loop. One implementation needs an abstraction of the loop on the hot paths |
 | `cli/job.py` and `cli/urgent.py` have similar commands | The logic is in `cli/runs.py`; what repeats is Typer's signatures |
 | `scheduler/api/routes.py` compares an endpoint's function with three handlers, for admission and the quota | It could be two columns of the route table. It is on the urgent request's path |
+| `functions/worker.py` and `integrations/snakemake_worker.py` both parse a worker request | Two lines, on the path of every function call; their loops differ, since one forks |
 | `simulation/faults/`, `cli/` and `benchmarks/` are long flat lists | Each has one subject, with one file for each model, noun or benchmark |
 | `home`, `is_dismissed` and `loan_slack_s` are not standard terms | They are stored fields or configuration keys |

@@ -66,3 +66,16 @@ def start_cluster(request, tmp_path):
             return stack.enter_context(LocalCluster.create(state_directory, node_count, slots, **options))
 
         yield start
+
+
+@pytest.fixture
+def start_default_cluster(start_cluster, monkeypatch, tmp_path):
+    """Like `start_cluster`, and makes it the clients' default and `tmp_path` the working directory."""
+
+    def start(node_count, slots):
+        cluster = start_cluster(node_count, slots)
+        monkeypatch.setenv(CONFIG_VARIABLE, str(cluster.client_config_path))
+        monkeypatch.chdir(tmp_path)
+        return cluster
+
+    return start

@@ -9,11 +9,8 @@ from nodelease.verify.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(start_cluster, monkeypatch, tmp_path):
-    cluster = start_cluster(4, 2)
-    monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
-    monkeypatch.chdir(tmp_path)
-    return cluster
+def cluster(start_default_cluster):
+    return start_default_cluster(4, 2)
 
 
 def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_path):

@@ -22,11 +22,8 @@ os.kill(os.getpid(), signal.SIGSTOP)
 
 
 @pytest.fixture
-def cluster(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster(2, 2)
-    monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
-    monkeypatch.chdir(tmp_path)
-    return cluster
+def cluster(start_default_cluster):
+    return start_default_cluster(2, 2)
 
 
 def wait_for_running_ids(client, worker_count, first_id=1):

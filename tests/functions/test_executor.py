@@ -16,10 +16,8 @@ TIMEOUT_S = 120
 
 
 @pytest.fixture
-def cluster(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster(2, 2)
-    monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
-    monkeypatch.chdir(tmp_path)
+def cluster(start_default_cluster):
+    cluster = start_default_cluster(2, 2)
     with Client() as client:
         client.start_pilot("functions", 2)
         client.wait_for_pilot("functions", node_count=2, timeout_s=TIMEOUT_S)
