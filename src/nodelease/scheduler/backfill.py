@@ -190,10 +190,10 @@ def _compute_return_time(ledger: Ledger, candidates: list[tuple[float, Node]], n
         if node.record.owner in urgent_end_times_s and node.record.claimant is None:
             time_s = min(time_s, max(urgent_end_times_s[node.record.owner], _get_home_end_time(ledger, node)))
         elif node.problem is not None and node.record.owner is None:
-            written_off_time_s = max(node.heard_time_s, ledger.elected_time_s) + outage_limit_s
-            if written_off_time_s <= ledger.now_s:
+            presumed_lost_time_s = max(node.last_report_time_s, ledger.elected_time_s) + outage_limit_s
+            if presumed_lost_time_s <= ledger.now_s:
                 continue
-            ledger.set_timer("write_off", written_off_time_s, ledger.request_plan)
+            ledger.set_timer("presumed_lost", presumed_lost_time_s, ledger.request_plan)
         expected.append((time_s, node))
     time_s, last_node = sorted(expected, key=itemgetter(0))[node_count - 1]
     return time_s if last_node.record.claimant is None else -math.inf

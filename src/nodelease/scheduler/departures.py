@@ -68,7 +68,7 @@ def remove_nodes(ledger: Ledger, nodes: list[Node], reason: str) -> None:
         take_out_of_service(ledger, node, reason)
         ledger.cancel_timer(f"leave/{node.name}")
         del ledger.nodes[node.name], ledger.unowned_nodes[node.name], ledger.changed_nodes[node.name]
-        ledger.heard_nodes.pop(node.name, None)
+        ledger.reporting_nodes.pop(node.name, None)
         ledger.unreported_names.discard(node.name)
         ledger.delete(node.record)
     if nodes:

@@ -21,7 +21,7 @@ class Node:
     record: NodeRecord
     boot_id: str | None = None  # Of the connected agent.
     report: NodeReport | None = None  # The latest on that connection.
-    heard_time_s: float = -math.inf
+    last_report_time_s: float = -math.inf
     clock: PeerClock = field(default_factory=PeerClock)
     problem: str | None = DISCONNECTED  # Why the node is quarantined.
     sent_version: tuple[int, int] | None = None  # (epoch, version) sent on that connection.
@@ -207,5 +207,5 @@ class Reservation:
 class ServiceHost:
     name: str
     boot_id: str
-    heard_time_s: float = -math.inf
+    last_report_time_s: float = -math.inf
     running: frozenset[PilotProcess] = frozenset()

@@ -295,7 +295,7 @@ def _count_recently_lost_nodes(ledger: Ledger, claim: Claim) -> int:
     """Count the unreachable nodes that a brief partition or a restart would explain. A refusal is final."""
     return sum(
         node.problem in (SILENT, DISCONNECTED)
-        and max(node.heard_time_s, ledger.elected_time_s) > ledger.now_s - REJOIN_WAIT_S
+        and max(node.last_report_time_s, ledger.elected_time_s) > ledger.now_s - REJOIN_WAIT_S
         and node.record.drain_reason is None
         and claim.can_use(node)
         for node in ledger.nodes.values()
@@ -336,7 +336,9 @@ def _reprobe_nodes(ledger: Ledger, claim: Claim) -> bool:
     if claim.is_reprobed or ledger.now_s + 2 * claim.stall_timeout_s >= claim.cutoff_time_s:
         return False
     claim.is_reprobed = True
-    nodes = [node for node in claim.ready.values() if node.heard_time_s < ledger.now_s - MAX_PROOF_AGE_S]
+    nodes = [
+        node for node in claim.ready.values() if node.last_report_time_s < ledger.now_s - MAX_PROOF_AGE_S
+    ]
     for node in nodes:
         ledger.request_report(node, claim)
         ledger.send("agent", node.name, Probe())

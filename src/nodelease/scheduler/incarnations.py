@@ -19,7 +19,7 @@ def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
     hosts = [
         host
         for host in ledger.service_hosts.values()
-        if ledger.now_s - host.heard_time_s < ledger.timeouts.node_timeout_s
+        if ledger.now_s - host.last_report_time_s < ledger.timeouts.node_timeout_s
     ]
     if record.incarnation is not None or not record.needs_process or not hosts:
         return
@@ -78,7 +78,7 @@ def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
 
 
 def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceReport) -> None:
-    host.heard_time_s, host.running = ledger.now_s, frozenset(report.running)
+    host.last_report_time_s, host.running = ledger.now_s, frozenset(report.running)
     timeouts = ledger.timeouts
     # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.
     harmless_since_s = (

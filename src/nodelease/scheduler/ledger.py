@@ -81,7 +81,7 @@ class Ledger:
         self.running_pilots: dict[str, Pilot] = {}
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
-        self.heard_nodes: OrderedDict[str, Node] = OrderedDict()  # Least recently heard first.
+        self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
         self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         self.needs_plan = True

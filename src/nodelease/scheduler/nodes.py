@@ -56,7 +56,7 @@ def _quarantine_node(ledger: Ledger, node: Node, problem: str) -> None:
     if node.problem is None:
         ledger.record_event("quarantined", node.record.owner, [node], detail=problem)
     ledger.set_problem(node, problem)
-    ledger.heard_nodes.pop(node.name, None)
+    ledger.reporting_nodes.pop(node.name, None)
     ledger.rescind_offer(node)
     ledger.request_plan()
     if node.record.claimant is not None:
@@ -75,25 +75,25 @@ def set_silent_run_timer(ledger: Ledger) -> None:
 
 
 def _quarantine_silent_nodes(ledger: Ledger) -> None:
-    while ledger.heard_nodes:
-        node = next(iter(ledger.heard_nodes.values()))
-        timeout_time_s = node.heard_time_s + ledger.timeouts.node_timeout_s
+    while ledger.reporting_nodes:
+        node = next(iter(ledger.reporting_nodes.values()))
+        timeout_time_s = node.last_report_time_s + ledger.timeouts.node_timeout_s
         if timeout_time_s > ledger.now_s:
             ledger.set_timer("silent_nodes", timeout_time_s, lambda: _quarantine_silent_nodes(ledger))
             return
         _quarantine_node(ledger, node, SILENT)
         # Only when the majority is lost, so that replicas do not take turns while the nodes are down.
-        ledger.is_partitioned |= len(ledger.heard_nodes) == (len(ledger.nodes) - 1) // 2
+        ledger.is_partitioned |= len(ledger.reporting_nodes) == (len(ledger.nodes) - 1) // 2
 
 
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     record, was_available = node.record, node.problem is None and node.is_clean
-    node.report, node.heard_time_s = report, ledger.now_s
+    node.report, node.last_report_time_s = report, ledger.now_s
     ledger.unreported_names.discard(node.name)
     node.clock.record_reading(report.clock_s, ledger.now_s)
     apply_leave_time(ledger, node, report)
-    ledger.heard_nodes[node.name] = node
-    ledger.heard_nodes.move_to_end(node.name)
+    ledger.reporting_nodes[node.name] = node
+    ledger.reporting_nodes.move_to_end(node.name)
     if not ledger.has_timer("silent_nodes"):
         _quarantine_silent_nodes(ledger)
     if report.state == "faulty":

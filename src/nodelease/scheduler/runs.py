@@ -183,7 +183,7 @@ def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
     def end_at_walltime() -> None:
         silent_times_s = []
         for node in [ledger.nodes[name] for name in run.ranks]:
-            silent_time_s = max(node.heard_time_s, ledger.elected_time_s) + timeout_s
+            silent_time_s = max(node.last_report_time_s, ledger.elected_time_s) + timeout_s
             if is_inherited and silent_time_s > ledger.now_s:
                 silent_times_s.append(silent_time_s)
             else:
@@ -268,7 +268,7 @@ def end_silent_runs(ledger: Ledger) -> None:
         return
     for run in list(ledger.open_runs.values()):
         nodes = [ledger.nodes[name] for name in run.ranks]
-        if all(node.heard_time_s <= silent_since_s for node in nodes):
+        if all(node.last_report_time_s <= silent_since_s for node in nodes):
             for node in nodes:
                 # No outage kills a command: the node returns when the command or its walltime ends.
                 ledger.fence_node(node, node.record.end_time_s)

@@ -21,7 +21,9 @@ class SimulatedStorage:
         self.on_batch_applied: Callable[[], None] = lambda: None
         self._site, self._store, self._process, self._writer = site, site.store, process, writer
         self._prefix = f"queues/{queue_id}/"
-        self._turns: deque[Future[None]] = deque()  # Like `FencedWriter`, it commits one change at a time.
+        self._pending_commits: deque[Future[None]] = (
+            deque()
+        )  # Like `FencedWriter`, it commits one change at a time.
 
     async def read_value(self, name: str) -> bytes | None:
         return (await self.read_keys([self._prefix + name]))[0]
@@ -38,17 +40,17 @@ class SimulatedStorage:
 
     async def commit(self, puts: Mapping[str, bytes], delete_ranges: Sequence[KeyRange] = ()) -> None:
         is_batch = not delete_ranges and all("/log/" in key for key in puts)
-        self._turns.append(Future())
-        if len(self._turns) > 1:
-            await self._turns[-1]
+        self._pending_commits.append(Future())
+        if len(self._pending_commits) > 1:
+            await self._pending_commits[-1]
         self._site.on_step(self._process)
         keys = [key for start, stop in delete_ranges for key in self._store.values if start <= key < stop]
         await self._writer.commit(puts, keys, self.on_batch_applied if is_batch else lambda: None)
         self._site.on_step(self._process)
         await self.yield_control()
-        self._turns.popleft()
-        if self._turns:
-            self._process.call_later(0, lambda: self._turns[0].resolve(None))
+        self._pending_commits.popleft()
+        if self._pending_commits:
+            self._process.call_later(0, lambda: self._pending_commits[0].resolve(None))
 
     async def write_file(self, name: str, data: bytes) -> None:
         await self._wait_for_disk()
