@@ -95,6 +95,7 @@ def test_reclaimed_worker_is_replaced_under_a_new_id():
     harness.grant("n0")
     harness.run_for(1)
     assert harness.get_workers()["n0"].id > worker.id and harness.count_processes() == [1, 1]
+    assert harness.queue.killed_slot_s == 0
 
 
 def test_stopped_worker_releases_its_reclaimed_node():

@@ -9,6 +9,8 @@ from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import TaskSpec, TaskState
 
+POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
+
 # An admitted task is reported as queued.
 Phase = TaskState | Literal["admitted"]
 

@@ -7,7 +7,15 @@ from typing import Any, assert_never, get_args
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.blocks import Block, BlockTable
 from nodelease.pilot.queue.durations import KILLED_DURATION_FACTOR, DurationModel
-from nodelease.pilot.queue.entries import AttemptRecord, Entry, IdRange, Rank, Shape, TaskStatus
+from nodelease.pilot.queue.entries import (
+    POOL_VARIABLE,
+    AttemptRecord,
+    Entry,
+    IdRange,
+    Rank,
+    Shape,
+    TaskStatus,
+)
 from nodelease.pilot.queue.keys import KeyBatch, KeyIndex, create_item
 from nodelease.pilot.queue.pages import NoPages, PageCache, PagedList, PageSource
 from nodelease.pilot.queue.ready import Job, ReadyIndex, TaskGroup
@@ -288,6 +296,8 @@ class TaskQueue:
         self._release_task(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
 
     def _record_duration(self, entry: Entry, outcome: Outcome) -> None:
+        if POOL_VARIABLE in entry.spec.environment:
+            return  # Only the worker's own system knows which part of its run time was completed work.
         if outcome.kind == "exited":
             self.completed_slot_s += entry.spec.slots * outcome.duration_s
         elif outcome.kind in ("reclaimed", "lost"):

@@ -13,7 +13,7 @@ from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.dispatch.session import Session
-from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus, compute_shape
+from nodelease.pilot.queue.entries import POOL_VARIABLE, Capacity, Shape, TaskStatus, compute_shape
 from nodelease.pilot.queue.pages import NoPages, run_synchronously
 from nodelease.pilot.queue.records import Admitted, Cancelled, Withdrawn
 from nodelease.pilot.queue.submissions import append_tasks
@@ -22,7 +22,6 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
 
-POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
 WORKER_PRIORITY = 1_000_000
 RECONCILE_INTERVAL_S = 0.1
 MIN_RESTART_DELAY_S = 1.0  # After a worker exits. It doubles for each further exit on that node.
