@@ -22,7 +22,10 @@ class LoggedCluster(Cluster):
     def __init__(self, monkeypatch, archive_directory):
         super().__init__(6, history_event_count=KEPT_EVENT_COUNT)
         self.config = replace(self.config, archive_directory=archive_directory and str(archive_directory))
-        clock = types.SimpleNamespace(**vars(event_log.time) | {"time": lambda: self.now_s})
+        self.wall_offset_s = 0.0
+        clock = types.SimpleNamespace(
+            **vars(event_log.time) | {"time": lambda: self.now_s + self.wall_offset_s}
+        )
         monkeypatch.setattr(event_log, "time", clock)
         monkeypatch.setattr(pacing, "PAUSE_S", 0)
         self.samples = []  # (time, owner by node)
@@ -82,6 +85,25 @@ def test_archive_answers_for_every_time_while_the_store_stays_flat(monkeypatch, 
     assert [event.owner for event in events if event.kind == "succeeded"] == [
         f"urgent:u{number}" for number in range(1, 16)
     ]
+
+
+@pytest.mark.parametrize("step_s", [3600.0, -3600.0])
+def test_step_of_the_wall_clock_changes_no_usage(monkeypatch, tmp_path, step_s):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    started_at_s, cluster.wall_offset_s = cluster.now_s, 1e6
+    cluster.run_workload(5)
+    cluster.wall_offset_s += step_s
+    for _ in range(5):
+        report = asyncio.run(cluster.log.get_usage(None, None, None))
+        assert report.users[0].node_s == pytest.approx(6 * (cluster.now_s - started_at_s), rel=0.02)
+        run_id = cluster.request_urgent(2)
+        cluster.sample_owners()
+        cluster.finish_run(run_id)
+        cluster.sample_owners()
+        while asyncio.run(cluster.log.seal_segment()):
+            pass
+    unix_time = cluster.samples[-3][0] + cluster.wall_offset_s
+    assert asyncio.run(cluster.log.get_usage(unix_time - 1, unix_time + 1, None)).users[0].node_s == 12
 
 
 def test_history_names_why_the_owner_changed(monkeypatch):

@@ -27,10 +27,10 @@ class LedgerView:
     def __init__(self, ledger: Ledger, unix_offset_s: float) -> None:
         """`unix_offset_s` is Unix time minus cluster time."""
         self._ledger = ledger
-        self._unix_offset_s = unix_offset_s
+        self.unix_offset_s = unix_offset_s
 
     def _convert_time(self, time_s: float) -> float:
-        return round(time_s + self._unix_offset_s, 3)
+        return round(time_s + self.unix_offset_s, 3)
 
     def _convert_optional_time(self, time_s: float | None) -> float | None:
         return None if time_s is None else self._convert_time(time_s)

@@ -18,6 +18,7 @@ UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or 
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
 _GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
 _AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
+_MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
 
 
 class _Checkpoint(Struct):
@@ -29,12 +30,14 @@ class _Checkpoint(Struct):
     ownerships: list[tuple[Ownership, list[str]]]
     usage: list[Usage]
     work: dict[str, Work]
+    unix_offset_s: float | None = None
 
 
 class History:
-    def __init__(self, start_sequence: int, start_time: float) -> None:
+    def __init__(self, start_sequence: int, start_time: float, unix_offset_s: float | None) -> None:
         """The events up to `start_sequence` are older than this history, and change nothing."""
         self.start_sequence, self.start_time = start_sequence, start_time
+        self._unix_offset_s = unix_offset_s  # Each time of this history, minus the same in cluster time.
         self.sequence, self.time = 0, start_time  # Of the latest applied event.
         self.ownerships: dict[str, Ownership] = {}  # An open one has an `end_reason` once it is reclaimed.
         self.work: dict[str, Work] = {}  # The latest totals, by owner.
@@ -53,13 +56,17 @@ class History:
             list(names_by_ownership.items()),
             list(self._usage.values()),
             self.work,
+            self._unix_offset_s,
         )
         return zlib.compress(msgspec.msgpack.encode(checkpoint), 1)
 
     @classmethod
-    def decode(cls, data: bytes) -> Self:
+    def decode(cls, data: bytes, unix_offset_s: float | None = None) -> Self:
+        """`unix_offset_s` is that of the events that will be applied. The default is the stored one."""
         checkpoint = msgspec.msgpack.decode(zlib.decompress(data), type=_Checkpoint)
-        history = cls(checkpoint.start_sequence, checkpoint.start_time)
+        if unix_offset_s is not None:
+            _convert_times(checkpoint, unix_offset_s)
+        history = cls(checkpoint.start_sequence, checkpoint.start_time, checkpoint.unix_offset_s)
         history.sequence, history.time, history.work = checkpoint.sequence, checkpoint.time, checkpoint.work
         history.ownerships = {name: ownership for ownership, names in checkpoint.ownerships for name in names}
         history._usage = {(u.user, cast(OwnerKind, u.kind), u.pilot or ""): u for u in checkpoint.usage}
@@ -126,6 +133,23 @@ class History:
             )
             usage = _get_usage(self._usage, ownership.owner, ownership.user)
             usage.node_s += len(group) * (self.time - ownership.start_time)
+
+
+def _convert_times(checkpoint: _Checkpoint, unix_offset_s: float) -> None:
+    """Restate the times for another wall clock, so that a step or a failover changes no duration."""
+    step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
+    if checkpoint.unix_offset_s is not None and abs(step_s) < _MIN_CLOCK_STEP_S:
+        return
+
+    def convert_time(time: float) -> float:
+        return round(time + step_s, 3)
+
+    checkpoint.unix_offset_s = unix_offset_s
+    checkpoint.time, checkpoint.start_time = map(convert_time, (checkpoint.time, checkpoint.start_time))
+    for index, (ownership, names) in enumerate(checkpoint.ownerships):
+        end_time = None if ownership.end_time is None else convert_time(ownership.end_time)
+        ownership = replace(ownership, start_time=convert_time(ownership.start_time), end_time=end_time)
+        checkpoint.ownerships[index] = (ownership, names)
 
 
 def _get_usage(usage: dict[UsageKey, Usage], owner: str, user: str) -> Usage:

@@ -48,7 +48,7 @@ class EventLog:
             self._checkpoint = cast(CheckpointRecord, decode_records({CHECKPOINT_KEY: value})[0]).data
             return
         ledger = self._ledger
-        history = History(ledger.counters.sequence, round(time.time(), 3))
+        history = History(ledger.counters.sequence, round(time.time(), 3), self._create_view().unix_offset_s)
         history.work = {pilot.owner: _get_work(pilot) for pilot in ledger.pilots.values()}
         for owner, holder in ledger.owners.items():
             for name, node in holder.nodes.items():
@@ -86,15 +86,16 @@ class EventLog:
         event_count = min(SEGMENT_EVENT_COUNT, kept_count)
         if len(ledger.events) < kept_count + event_count:
             return False
-        events = list(map(self._create_view().build_event, itertools.islice(ledger.events, event_count)))
+        view = self._create_view()
+        events = list(map(view.build_event, itertools.islice(ledger.events, event_count)))
         await self._wait_for_commit()
-        history = await asyncio.to_thread(History.decode, self._checkpoint)
-        after_sequence = history.sequence
+        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s)
+        after_sequence, checkpoint = history.sequence, await asyncio.to_thread(history.encode)
         async for event in iterate_paced(events):
             history.apply_event(event)
         name = SegmentName(after_sequence, ledger.term, history.sequence, round(history.time * 1000))
         try:
-            await self._write_segment(name, Segment(1, self._checkpoint, events))
+            await self._write_segment(name, Segment(1, checkpoint, events))
         except OSError as error:
             if len(ledger.events) < MAX_BACKLOG_FACTOR * kept_count:
                 _logger.warning("cannot write to archive_directory, so events stay in the store: %r", error)
@@ -134,11 +135,12 @@ class EventLog:
         if not self._checkpoint:
             raise UnavailableError("the event log is not loaded yet")
         archive, view, records = self._archive, self._create_view(), list(self._ledger.events)
-        history = await asyncio.to_thread(History.decode, self._checkpoint)
+        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s)
         sealed_sequence, names = history.sequence, []
         if archive is not None and is_needed is not None:
             names = await asyncio.to_thread(archive.list_segments, sealed_sequence)
-            if names := list(itertools.dropwhile(lambda name: not is_needed(name), names)):
+            # From the newest, because a time occurs twice after a step back of the wall clock.
+            if names := list(itertools.takewhile(is_needed, reversed(names)))[::-1]:
                 segment = await asyncio.to_thread(archive.read_segment, names[0])
                 history = await asyncio.to_thread(History.decode, segment.checkpoint)
 
