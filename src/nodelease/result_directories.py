@@ -8,6 +8,7 @@ import contextlib
 import os
 import re
 import shutil
+import stat
 from pathlib import Path
 
 from nodelease.files import sync_path
@@ -64,16 +65,28 @@ def sync_publications(staging_directory: str) -> None:
 
 def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        recorded_path.rename(target_path)
+        _move_directory(recorded_path, target_path)
         return True
     # An NFS client remembers that a name was absent, until it opens the directory of that name again.
     for directory in reversed(recorded_path.parents):
         with contextlib.suppress(OSError):
             os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
     try:
-        recorded_path.rename(target_path)
+        _move_directory(recorded_path, target_path)
     except FileNotFoundError:
         if target_path.exists():
             return False
         raise
     return True
+
+
+def _move_directory(path: Path, target_path: Path) -> None:
+    """rename(2) needs write permission on `path` for its `..` entry, which a task may have removed."""
+    try:
+        path.rename(target_path)
+    except PermissionError:
+        if (mode := path.lstat().st_mode) & stat.S_IWUSR:
+            raise
+        path.chmod(stat.S_IMODE(mode) | stat.S_IWUSR)
+        path.rename(target_path)
+        target_path.chmod(stat.S_IMODE(mode))

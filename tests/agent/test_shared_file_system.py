@@ -2,13 +2,18 @@
 
 import asyncio
 import os
+import shutil
 import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import STAGING_VARIABLE, publish_attempt
 from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, open_site, wait_until
 
@@ -124,3 +129,17 @@ def test_publication_passes_a_cached_absence_of_the_directory(tmp_path, monkeypa
 def test_publication_without_any_directory_is_an_error(tmp_path):
     with pytest.raises(NodeleaseError, match=r"cannot rename .*1\.1"):
         publish_attempt(str(tmp_path / ".attempts-p"), 1, 1)
+
+
+def test_read_only_result_directory_is_published():
+    user = "nobody" if os.geteuid() == 0 else CURRENT_USER  # Root needs no write permission.
+    with tempfile.TemporaryDirectory() as directory:
+        attempt_path = Path(directory, ".attempts-p/1.1")
+        attempt_path.mkdir(mode=0o555, parents=True)
+        for path in (directory, attempt_path.parent, attempt_path):
+            shutil.chown(path, user if os.geteuid() == 0 else os.geteuid())
+        request = msgspec.json.encode(PublicationRequest([(str(attempt_path.parent), 1, 1)]))
+        command = [sys.executable, "-m", "nodelease.agent.publisher", user]
+        reply = msgspec.json.decode(subprocess.check_output(command, input=request), type=PublicationReply)
+        assert reply.errors == []
+        assert not Path(directory, "1").stat().st_mode & 0o222

@@ -99,6 +99,21 @@ def test_commands_run_under_their_users_account(site):
     assert site.alice.read_urgent_logs(request.id).decode().strip() == site.accounts[0]
 
 
+@pytest.mark.parametrize(("name", "script"), [("alice", "true"), ("bob", "chmod -R a-w .")])
+def test_results_are_published_under_their_users_account(site, name, script):
+    client, entry = getattr(site, name), pwd.getpwnam(site.accounts[name == "bob"])
+    directory = site.cluster.state_directory.parent / f"home-{name}"
+    directory.mkdir(mode=0o700)
+    os.chown(directory, entry.pw_uid, entry.pw_gid)
+    command = ["sh", "-c", f'cd "$NODELEASE_RESULT_DIRECTORY" && id -u > user_id && {script}']
+    receipt = client.submit_tasks(
+        name, [command], working_directory="/", result_directory=directory / "results"
+    )
+    client.wait_for_tasks(name, timeout_s=60)
+    result_path = directory / "results" / str(receipt.id_ranges[0][0])
+    assert int((result_path / "user_id").read_text()) == result_path.stat().st_uid == entry.pw_uid
+
+
 def test_user_without_an_account_does_not_run_as_root(site):
     client, _ = create_client(site, f"nodelease-none{os.getpid()}", "user")
     job = client.submit_job(["id"], nodes=1, walltime_s=60, working_directory="/")
