@@ -1,6 +1,7 @@
 """A local cluster that exists for one run."""
 
 import contextlib
+import shutil
 import signal
 import tempfile
 from collections.abc import Iterator
@@ -8,6 +9,8 @@ from pathlib import Path
 from typing import Any
 
 from nodelease.local.cluster import LocalCluster
+from nodelease.local.state_directory import StateDirectory
+from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.evidence import find_memory_directory
 
 _EXIT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -37,8 +40,18 @@ def start_temporary_cluster(
         evidence_parent = stack.enter_context(
             tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory() or directory)
         )
-        cluster = stack.enter_context(
-            LocalCluster.create(directory / "cluster", node_count, slots, **options)
-        )
+        cluster = stack.enter_context(_create_cluster(directory / "cluster", node_count, slots, **options))
         stack.callback(ignore_signals)
         yield cluster, Path(evidence_parent, "evidence")
+
+
+def _create_cluster(path: Path, node_count: int, slots: int, **options: Any) -> LocalCluster:
+    """If the start fails, move its logs out of `path`, and name their new directory in the error."""
+    try:
+        return LocalCluster.create(path, node_count, slots, **options)
+    except NodeleaseError as error:
+        log_directory = StateDirectory(path).log_directory
+        if str(log_directory) not in str(error):
+            raise
+        kept_directory = shutil.move(log_directory, tempfile.mkdtemp(prefix="nodelease-failed-"))
+        raise type(error)(str(error).replace(str(log_directory), str(kept_directory))) from None
