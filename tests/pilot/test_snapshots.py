@@ -318,15 +318,32 @@ def test_finished_tasks_leave_memory_and_a_purge_frees_their_keys():
         save_snapshot()
 
 
-def finish_task(queue_log, task_queue):
+def finish_task(queue_log, task_queue, *, is_cleanup=True):
     """Commit a new task with its result, and capture the queue."""
     task_id = task_queue.next_id
     append_tasks(task_queue, Submission(key=str(task_id), tasks=[TaskSpec(command=("true",))]))
     task_queue.append(Admitted(task_id))
     task_queue.append(Ended(Outcome(AttemptId(task_id, 1), 1, "exited", 0, 1.0)))
-    task_queue.is_cleanup_requested = True
+    task_queue.is_cleanup_requested |= is_cleanup
     queue_log.capture_if_due(task_queue)
     run_synchronously(queue_log.write_batch(task_queue.take_records()))
+
+
+def test_each_backup_opens_with_the_archive_of_later_snapshots_and_restores():
+    site, backups = Site(), []
+    for _ in range(2):
+        for _ in range(6):
+            log = QueueLog(MemoryStorage(site), "q")
+            task_queue = run_synchronously(log.recover_queue())
+            while not log.has_capture:
+                finish_task(log, task_queue, is_cleanup=False)
+            run_synchronously(log.save_snapshot())
+            backups.append((dict(site.values), read_queue_state(task_queue)))
+        site.values = dict(backups[0][0])  # A restore. The terms of the new generation are higher.
+    assert len(site.files) == 12
+    for site.values, expected_state in backups:
+        reader = run_synchronously(QueueLog(MemoryStorage(site), "q").recover_queue())
+        assert read_queue_state(reader) == expected_state
 
 
 def test_incarnation_that_pauses_at_any_step_of_a_cleanup_deletes_only_committed_purges():
