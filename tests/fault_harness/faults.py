@@ -37,15 +37,16 @@ def select_processes(cluster, target, generator):
         def select(prefix, is_leader=False):
             return [p for p in processes if p.name.startswith(prefix) and p.is_leader == is_leader]
 
+        if target in ("store_follower", "nodes"):
+            prefix, count = ("node", FAULTY_NODE_COUNT) if target == "nodes" else ("store", 1)
+            return generator.sample(select(prefix), count)
         pilots = [process for process in processes if process.role == "pilot"]
         pilot_directories = [pilot.data_directory for pilot in pilots]
         return {
             "scheduler_leader": select("scheduler", is_leader=True),
             "store_leader": select("store", is_leader=True),
-            "store_follower": generator.sample(select("store"), 1),
             "pilots": pilots,
             "service_host": [p for p in select("service") if p.data_directory in pilot_directories][:1],
-            "nodes": generator.sample(select("node"), FAULTY_NODE_COUNT),
         }[target]
 
     return wait_until(find_processes, RECOVERY_TIMEOUT_S, target)
