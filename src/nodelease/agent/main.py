@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import importlib
 import os
 import pwd
@@ -70,6 +71,7 @@ def preload_modules() -> None:
 def run_agent(config: SiteConfig, options: AgentOptions) -> int:
     """Serve the node until SIGTERM, SIGINT or its departure, kill its processes, and return an exit code."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
+    gc.freeze()  # A full collection would copy the modules' pages, which the keepers share.
     if options.is_in_batch_job:
         return run_with_witness(lambda witness: run_daemon(lambda: _serve_node(config, options, witness)))
     run_daemon(lambda: _serve_node(config, options, None))
