@@ -2,11 +2,9 @@
 
 import os
 import socket
-import sys
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from nodelease.cli.common import LabelOption, SiteConfigOption, parse_assignments
@@ -47,7 +45,7 @@ def run_agent_daemon(
     ] = None,
 ) -> None:
     """Run an agent in the foreground. SIGTERM kills its processes and ends it."""
-    from nodelease.agent.main import AgentOptions
+    from nodelease.agent.main import AgentOptions, run_agent
     from nodelease.agent.service_host import run_service_host
     from nodelease.config import load_site_config
     from nodelease.protocol.errors import InvalidInputError
@@ -81,6 +79,5 @@ def run_agent_daemon(
         advertised_address,
         is_in_batch_job=is_in_batch_job,
     )
-    load_site_config(config_path)  # Reports its errors as every command does.
-    arguments = [str(config_path), msgspec.json.encode(options, enc_hook=str).decode()]
-    os.execv(sys.executable, [sys.executable, "-P", "-m", "nodelease.agent", *arguments])
+    if exit_code := run_agent(load_site_config(config_path), options):
+        raise typer.Exit(exit_code)
