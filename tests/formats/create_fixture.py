@@ -24,7 +24,7 @@ SLOTS = 2
 TIMEOUT_S = 120
 MAX_WALLTIME_S = 300 * 86_400
 LOCATION = {"working_directory": "/", "environment": {"PATH": "/usr/bin:/bin"}}
-# The log is sealed and archived at 1 MiB.
+# Enough for a segment in the archive.
 BULK_TASKS = [TaskSpec(command=("echo", f"{index:01000d}")) for index in range(1200)]
 SAMPLE_TASKS = [
     TaskSpec(command=("sh", "-c", "echo $NODELEASE_ARRAY_INDEX"), array=((1, 3, 1),)),
@@ -37,6 +37,7 @@ FILE_NAMES = ["site.toml", "client.toml", "cluster.json", "store.db", "expected.
 def read_state(client):
     """Return what must never change."""
     task_ids = [task.id for task in client.list_tasks("sample")]
+    other_pilots = {pilot.name for pilot in client.list_pilots()} & {"results", "workers"}
     return msgspec.to_builtins(
         {
             "tasks": [client.get_task("sample", task_id) for task_id in task_ids],
@@ -53,11 +54,12 @@ def read_state(client):
             "tokens": client.list_tokens(),
             "drained_nodes": [(n.name, n.reason) for n in client.list_nodes() if n.state == "drained"],
             "events": client.list_events(after=0, limit=20),
+            "other_tasks": {name: client.get_task(name, 2).spec for name in other_pilots},
         }
     )
 
 
-def store_records(client):
+def store_records(client, directory):
     client.create_token("nobody", "urgent", urgent_node_quota=7)
     client.drain_nodes(["node0004"], reason="a fan is broken")
     for name in ("sample", "bulk"):
@@ -76,6 +78,18 @@ def store_records(client):
     client.cancel_tasks("sample", [6])
     client.submit_tasks("bulk", BULK_TASKS, **LOCATION)
     client.cancel_tasks("bulk", [(1, len(BULK_TASKS) - 1)])
+    client.start_pilot("results", 2)
+    client.submit_tasks("results", [["true"]] * 3, result_directory=directory / "results", **LOCATION)
+    client.wait_for_tasks("results", timeout_s=TIMEOUT_S)
+    client.submit_tasks("results", BULK_TASKS, **LOCATION)
+    client.wait_for_tasks("results", timeout_s=TIMEOUT_S)
+    client.purge_tasks("results", [1])
+    client.stop_pilot("results")
+    client.start_pilot("workers", 2, walltime_s=MAX_WALLTIME_S)
+    client.start_workers("workers", ["sleep", "86400"], **LOCATION)
+    wait_until(lambda: client.get_task_summary("workers").counts["running"] == 2, TIMEOUT_S, "two workers")
+    client.resize_pilot("workers", 1, max_nodes=1)
+    wait_until(lambda: client.get_pilot("workers").node_count == 1, TIMEOUT_S, "the resize")
     client.submit_job(["true"], id="waiting", nodes=NODE_COUNT, walltime_s=60, **LOCATION)
 
 
@@ -101,10 +115,12 @@ def main():
     with tempfile.TemporaryDirectory(prefix="nodelease-") as name:
         directory = Path(name)
         with (
-            LocalCluster.create(directory, NODE_COUNT, SLOTS, replicas=1) as cluster,
+            LocalCluster.create(
+                directory, NODE_COUNT, SLOTS, replicas=1, policy={"history_event_count": 10}
+            ) as cluster,
             Client(cluster.client_config_path) as client,
         ):
-            store_records(client)
+            store_records(client, directory)
             (directory / "expected.json").write_text(json.dumps(read_state(client)))
             spool_outcome(cluster, client)
             backup = ["store", "backup", directory / "store.db", "--config", cluster.site_config_path]
