@@ -73,14 +73,57 @@ and each pilot's allowance and fair share, so it would have duplicated the polic
 The first gate failure on separate machines was the checker's: it took a task's last attempt from the order of the
 records, and those of different machines arrive in batches. The records' times showed attempts 80 ms apart, in order.
 
+## Third round: a waiting job with loans
+
+No run above had a waiting job. `benchmarks/leader_planning.py` times the state machine alone at 10,000 nodes, with 50
+waiting jobs, a plan always due and a request every 2 s. The three versions ran at the same time on three cores, at a
+load average of 180 to 250. Cells are the share of a core and the longest step, over three runs of 10 requests.
+
+| Version | 2,000 loans, no surplus nodes | 4,000 loans, half of the pilots' nodes are surplus |
+| --- | --- | --- |
+| Before | 11 to 20%; 39 to 84 ms | 44 to 71%; 597 to 1,042 ms |
+| Indexes of loaned and reclaimed nodes | 14 to 15%; 38 to 45 ms | 24 to 33%; 179 to 223 ms |
+| And a plan interval of 0.5 s instead of 0.2 s | 5 to 7%; 26 to 36 ms | 8 to 12%; 51 to 85 ms |
+
+- **The long step was not the plan**, which had been the suspect. Each accepted loan counts the headroom, and that pruned
+  every pilot's irregular nodes twice: 100 acceptances times 4,000 loans. Now a read checks only the changed nodes.
+- **The interval.** A plan still reads every node, so it runs less often. The price is that a queued job or a loan
+  can start 0.5 s late instead of 0.2 s. Regrowth offers do not depend on the reservation, so they now have their own
+  interval of 20 ms. Why the longest step also fell in this row was not traced. With one request every 2 s and plans
+  0.5 s apart, the runs sample few of the possible coincidences of a plan with a burst of acceptances.
+- **Still open.** An acceptance of a loan forces a plan if anything else has changed since the last one, whatever the
+  interval. The benchmark delivers all acceptances of a plan together, so it does not show that case. An incremental
+  reservation was not built. With the heartbeats' 22%, the worst row is 30 to 34% of a core.
+
+### Garbage collections
+
+A `gc.callbacks` hook logged every collection above 20 ms in `scale.py` with 4,000 model agents, 20 pilots and 150
+requests, on 8 loaded cores.
+
+| | Collections at 0.5% of the time | Only after 25% of heap growth, or hourly |
+| --- | --- | --- |
+| The leader's full collections during the requests | 4 in 128 s, of 0.12 to 0.17 s; none freed an object | 1 in 194 s |
+| Those of the followers | 12 | 0 |
+| Those of the 16 processes of model agents | 131 | 0 |
+| The leader's memory | 231 MiB | 233 MiB |
+| Start latency, p50 / max | 0.26 / 0.70 s | 0.41 / 1.04 s |
+
+The latencies cannot be compared: the second run shared its cores with test suites and the fault simulator. In the first,
+the 3 requests that met a collection of the leader took 0.29 to 0.41 s. But **the six slowest all met a collection
+in a process of model agents**, which follow the same policy. Requests that met one took 0.31 s (p50) and at most
+0.70 s, and the others 0.25 and 0.44 s; a slow request is also more likely to meet one. So a part of the tail is probably the
+benchmark's own. At 19,500 nodes the leader's collection would take about 0.7 s every 140 s, which fits the gap between the median
+and the p99 of 300 requests. That is an estimate.
+
+Growth is measured by `sys.getallocatedblocks`. The resident size was rejected: it does not fall after a collection, so each
+limit would be a quarter above the last.
+
 ## Missed
 
 - **20,000 nodes.** The machines' hard descriptor limit was 20,000 and could not be raised, so the largest run has 19,500.
-- **The tail at 19,500 nodes**: p99 1.05 s against a median of 0.29 s. Full garbage collections are the likely cause, and
-  of the single 1.2 s request at 10,000; neither was traced.
-- **The idle agent's 30 MB.** On a machine of its own it has 34.6 MB when free, and 41.1 MB under a pilot. Python with
-  asyncio, ssl, uvloop and msgspec is 23 MB, the agent's modules 5 MB, the command line 1 MB, and each keeper and init
-  about 3 MB. `malloc_trim` returns 0.4 MB. Only a keeper and an init that are not Python would close the gap.
+- **The tail at 19,500 nodes**: p99 1.05 s against a median of 0.29 s. Full garbage collections are the likely cause,
+  but they were traced only at 4,000 nodes, and the run was not repeated after their change.
+- **The idle agent's 30 MB**: see [agent-memory.md](agent-memory.md).
 
 ## What would break at 100,000 nodes
 
@@ -91,6 +134,6 @@ By extrapolation from the runs up to 19,500, in the order in which they would ap
 2. **A full garbage collection**, 0.3 s at 10,000 nodes, exceeds `leader_timeout_s` above about 30,000.
 3. **Choosing victims** takes 0.3 to 0.5 s, the whole latency target. It needs an index, or a sample of the nodes.
 4. **A restart of everything** needs minutes of handshakes, longer than `node_lease_s`. This too needs relays.
-5. **A failover** decodes the whole ledger in one call, and a plan with a waiting job (0.4 s) fills its interval.
+5. **A failover** decodes the whole ledger in one call, and a plan with a waiting job (0.4 s) nearly fills its interval.
 6. **A pilot** reads all its grants for each delta and each tick: a fifth of its main thread's samples at 8,570 nodes
    during requests. Sites of that size need many pilots.

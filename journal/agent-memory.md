@@ -1,0 +1,52 @@
+# The idle agent's memory
+
+The target is a proportional set size (PSS) of 30 MB. On a machine of its own, an agent with its keepers and inits had
+34.6 MB when free and 41.1 MB under a pilot. **The target is still missed**, and the idle figure has not changed.
+
+## Measuring
+
+On a shared machine the PSS is 24 and 30 MB, because other Python processes pay for most library pages.
+`benchmarks/idle_agent.py` therefore adds the anonymous PSS to the union of the resident file pages, from
+`/proc/PID/pagemap`. That gives 38.7 and 44.6 MB, about 4 MB more than on the separate machine. It is an upper bound:
+a real node's other daemons share at least libc. Repeated runs differ by up to 0.4 MB.
+
+| Part, under a pilot | MB |
+| --- | --- |
+| Library pages: libpython 4.0, libcrypto 3.8, libc 1.6, uvloop 1.4, others 3.8 | 14.6 |
+| The agent's heap: the interpreter 3.0, ssl 2.9, asyncio 4.6, uvloop and msgspec 2.1, its own modules with their imports 3.0, typer 1.3, at run time 1.3 | 18.2 |
+| The first keeper and init: the pages that they or the agent have written since the fork | 6.0 |
+| The spare keeper and init | 5.8 |
+
+rich and ClusterShell, the first suspects, are never loaded.
+
+## Attempts
+
+Each row is one run with that change alone, with cached bytecode.
+
+| Change | Free, MB | Under a pilot, MB | Decision |
+| --- | --- | --- | --- |
+| None | 38.6 | 44.5 | |
+| No cached bytecode | 39.6 | 45.8 | `pip install` compiles it |
+| `agent run` executes a process without typer (commit `f4707f0`) | 37.1 | 43.2 | Removed: for 3%, it imports the agent twice, changes its command line in `ps`, and loses JSON errors |
+| No typer, and neither shutil nor difflib | 36.5 | 42.2 | No: each init would import shutil at its first task |
+| `python -OO` | 38.1 | 43.9 | No: it needs a second start too |
+| `malloc_trim` before the first fork | 38.5 | 44.4 | No gain |
+| Loading the lazily imported modules before the first fork | 38.7 | 44.5 | No gain |
+| `PYTHONMALLOC=malloc` | 39.6 | 45.7 | Worse |
+| `gc.freeze` before the first fork | 38.8 | 44.8 | **Kept**, because of the next two rows |
+| One forced full collection | 44.4 | 50.2 | It writes to every container, which copies the shared pages |
+| The same after `gc.freeze` | 38.8 | 44.8 | |
+| No typer, shutil or difflib, with `-OO`, the trim, the early imports and the freeze | 35.8 | 41.6 | Still far from 30 |
+| `MADV_DONTNEED` on the libraries' code, once after the start | 33.1 | 43.0 | No: the pages stay in the page cache, so only the figure falls, until the next use |
+
+The freeze only prevents later growth. Without it, an agent had 42.3 MB after 60,000 tasks and 300 handoffs, so it had
+not reached a full collection yet.
+
+Two more were ruled out without being built:
+
+- **A keeper in a new interpreter.** Importing only the keeper's and the init's modules takes 11.8 MB of heap, as much as
+  all four forked processes cost together.
+- **No spare containment under a pilot** would save 5.8 MB, and would put its creation on the handoff's critical path.
+
+The agent alone, without typer and without any keeper, is about 31 MB by this measure. So even a keeper and an init that
+are not Python would not be enough; the agent would also have to do without asyncio.
