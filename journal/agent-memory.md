@@ -21,7 +21,8 @@ rich and ClusterShell, the first suspects, are never loaded.
 
 ## Attempts
 
-Each row is one run with that change alone, with cached bytecode.
+Each row is one run with that change alone, with cached bytecode. Only the re-execution and the freeze were built into
+the product; the others were applied by a wrapper script, which replaced shutil and difflib by empty modules.
 
 | Change | Free, MB | Under a pilot, MB | Decision |
 | --- | --- | --- | --- |
@@ -48,5 +49,18 @@ Two more were ruled out without being built:
   all four forked processes cost together.
 - **No spare containment under a pilot** would save 5.8 MB, and would put its creation on the handoff's critical path.
 
-The agent alone, without typer and without any keeper, is about 31 MB by this measure. So even a keeper and an init that
-are not Python would not be enough; the agent would also have to do without asyncio.
+The agent alone, without typer and without any keeper, is about 31 MB by this measure, or 27 MB on the separate machine.
+So only keepers and inits that are not Python could come near the target.
+
+## Cost elsewhere
+
+The versions before and after the freeze and the [third round's scheduler changes](scale.md#third-round-a-waiting-job-with-loans)
+ran at the same time on 7 heavily loaded cores, three times. Every run passed the gate. No difference shows.
+
+| | Before | After |
+| --- | --- | --- |
+| `storm.py`, 6 of 20 nodes, p50 of 20 requests | 0.25, 0.27, 0.19 s | 0.24, 0.28, 0.16 s |
+| `throughput.py`, 2 nodes, tasks/s | 446, 434, 380 | 517, 445, 379 |
+
+An earlier pair ran one after the other, and the second version shared its cores with a test suite: 0.20 against 0.61 s, and
+469 against 260 tasks/s. That is why the versions then ran at the same time.
