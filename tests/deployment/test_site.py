@@ -93,10 +93,11 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         run_site(site, "rotate", stage)
     for bundle in (tmp_path / "old", site / "bundles" / "cn02", site / "bundles" / "cn03"):
         shutil.copytree(bundle, tls_directory, dirs_exist_ok=True)
+    shutil.copytree(site / "bundles" / "scheduler1" / "scheduler", tls_directory / "scheduler")
     (tls_directory / "agent" / "cn03.pem").chmod(0o644)
     config_path = tmp_path / "doctor.toml"
     config_path.write_text(  # No server can listen on port 0.
-        'tls_directory = "tls"\noutput_directory = "output"\n'
+        'tls_directory = "tls"\noutput_directory = "output"\narchive_directory = "archive"\n'
         'store = [{name = "a", address = "127.0.0.1:0", peer_address = "127.0.0.1:0"}]\n'
         'hook = [{name = "c", command = ["/nonexistent"]}]\n'
         'scheduler = [{name = "b", address = "127.0.0.1:0", http_address = "127.0.0.1:0"}]\n'
@@ -110,7 +111,9 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         "certificate agent/cn01.pem": "error",
         "certificate agent/cn02.pem": "ok",
         "certificate agent/cn03.pem": "error",
+        "certificate scheduler/scheduler1.pem": "ok",
         "output_directory": "error",
+        "archive_directory": "error",
         "hook c": "error",
         "scheduler b": "error",
     }

@@ -50,8 +50,10 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings = [_check_certificate(path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
-        findings.append(_check_output_directory(config.output_directory))
+        findings.append(_check_directory("output_directory", config.output_directory))
         findings += map(_check_hook, config.hook)
+    if roles & {"scheduler", "service"} and config.archive_directory is not None:
+        findings.append(_check_directory("archive_directory", config.archive_directory))
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
     if STORE_ROLE in roles:
         findings += _check_store(config)
@@ -81,17 +83,15 @@ def _check_certificate(path: Path) -> Finding:
     return Finding(check, "warning" if expires_at - now < EXPIRY_WARNING_PERIOD else "ok", validity)
 
 
-def _check_output_directory(path: str) -> Finding:
+def _check_directory(key: str, path: str) -> Finding:
     try:
         with tempfile.TemporaryFile(dir=path) as file:
             owner_id = os.fstat(file.fileno()).st_uid
     except OSError as error:
-        return Finding("output_directory", "error", f"cannot create a file in {path}: {error.strerror}")
+        return Finding(key, "error", f"cannot create a file in {path}: {error.strerror}")
     if owner_id != os.geteuid():
-        return Finding(
-            "output_directory", "error", f"a new file has {owner_id=}; export it with no_root_squash"
-        )
-    return Finding("output_directory", "ok", f"{path} is writable")
+        return Finding(key, "error", f"a new file has {owner_id=}; export it with no_root_squash")
+    return Finding(key, "ok", f"{path} is writable")
 
 
 def _check_hook(hook: Hook) -> Finding:
