@@ -16,10 +16,10 @@ from nodelease.cli.connection import (
 from nodelease.cli.display import (
     format_duration,
 )
-from nodelease.cli.task_display import describe_receipt, describe_summary, print_details, wait_and_report
+from nodelease.cli.task_display import describe_summary, print_details, report_receipt, wait_and_report
 from nodelease.cli.task_export import export_tasks
 from nodelease.cli.task_logs import print_logs
-from nodelease.cli.task_submit import submit_tasks
+from nodelease.cli.task_submit import WaitOption, submit_tasks
 from nodelease.client.specs import parse_ranges
 from nodelease.client.tasks import PAGE_SIZE
 from nodelease.protocol.errors import InvalidInputError
@@ -115,11 +115,18 @@ def publish_results(
 
 
 @app.command("resubmit")
-def resubmit_tasks(pilot: PilotOption, config: ConfigOption = None) -> None:
+def resubmit_tasks(
+    pilot: PilotOption,
+    includes_dependents: Annotated[
+        bool, typer.Option("--dependents", help="Also the tasks that the failures cancelled.")
+    ] = False,
+    wait: WaitOption = False,
+    config: ConfigOption = None,
+) -> None:
     """Submit a copy of each failed task that has no copy yet."""
     with open_client(config) as client:
-        receipt = client.resubmit_failed_tasks(pilot)
-    print_result(receipt, describe_receipt(receipt) if receipt.task_count else "no task to resubmit")
+        receipt = client.resubmit_failed_tasks(pilot, includes_dependents=includes_dependents)
+        report_receipt(client, pilot, receipt, wait=wait)
 
 
 app.command("logs")(print_logs)

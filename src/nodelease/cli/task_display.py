@@ -1,6 +1,7 @@
 """The text of `nodelease task`: receipts, summaries, progress and details."""
 
 import shlex
+import sys
 
 import typer
 
@@ -16,15 +17,16 @@ from nodelease.client.tasks import count_unfinished_tasks
 from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSummary
 
 
-def merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
+def _merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
     ranges: list[tuple[int, int]] = []
     for first, last in receipt.id_ranges:
         ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] + 1 == first else first, last))
     return ranges
 
 
-def describe_receipt(receipt: Receipt) -> str:
-    ranges = merge_id_ranges(receipt)
+def _describe_receipt(receipt: Receipt) -> str:
+    if not (ranges := _merge_id_ranges(receipt)):
+        return "no task to resubmit"
     ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
     verb = "already accepted" if receipt.is_duplicate else "accepted"
     return f"{verb} task {ids}" if receipt.task_count == 1 else f"{verb} {receipt.task_count} tasks: {ids}"
@@ -35,6 +37,16 @@ def describe_summary(pilot: str, summary: TaskSummary) -> str:
     if count_unfinished_tasks(summary) and not summary.is_pilot_active:
         text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
     return text
+
+
+def report_receipt(
+    client: Client, pilot: str, receipt: Receipt, result_directory: str | None = None, *, wait: bool
+) -> None:
+    if wait:
+        print(_describe_receipt(receipt), file=sys.stderr)
+        wait_and_report(client, pilot, None, result_directory, _merge_id_ranges(receipt))
+    else:
+        print_result(receipt, _describe_receipt(receipt))
 
 
 def wait_and_report(

@@ -1,12 +1,11 @@
 """`nodelease task submit`."""
 
 import re
-import sys
 from typing import Annotated, Any
 
 import typer
 
-from nodelease.cli.common import ConfigOption, parse_assignments, print_result
+from nodelease.cli.common import ConfigOption, parse_assignments
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
@@ -17,7 +16,7 @@ from nodelease.cli.connection import (
     open_client,
     parse_duration_option,
 )
-from nodelease.cli.task_display import describe_receipt, merge_id_ranges, wait_and_report
+from nodelease.cli.task_display import report_receipt
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import read_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
@@ -25,6 +24,8 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_DEPENDENCY_IDS = 100_000
+
+WaitOption = Annotated[bool, typer.Option("--wait", help="Then wait for these tasks like `task wait`.")]
 
 
 def submit_tasks(
@@ -59,7 +60,7 @@ def submit_tasks(
     result_directory: Annotated[
         str | None, typer.Option(metavar="DIR", help="Publish each task's own directory as DIR/ID.")
     ] = None,
-    wait: Annotated[bool, typer.Option("--wait", help="Then wait for these tasks like `task wait`.")] = False,
+    wait: WaitOption = False,
     config: ConfigOption = None,
 ) -> None:
     """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
@@ -104,11 +105,7 @@ def submit_tasks(
             )
         except InvalidInputError as error:
             raise type(error)(_locate_entry(str(error), file, list(lines))) from None
-        if wait:
-            print(describe_receipt(receipt), file=sys.stderr)
-            wait_and_report(client, pilot, None, result_directory, merge_id_ranges(receipt))
-        else:
-            print_result(receipt, describe_receipt(receipt))
+        report_receipt(client, pilot, receipt, result_directory, wait=wait)
 
 
 def _parse_dependencies(texts: list[str]) -> list[int | str]:

@@ -80,15 +80,20 @@ class TaskMethods(PilotMethods):
             pilot, result_directory, partial(self.get_task, pilot)
         )
 
-    async def resubmit_failed_tasks(self, pilot: str) -> Receipt:
-        """Add a copy, with a new id, of each failed task that has no copy yet."""
+    async def resubmit_failed_tasks(self, pilot: str, *, includes_dependents: bool = False) -> Receipt:
+        """Add a copy, with a new id, of each failed task that has no copy yet.
+
+        `includes_dependents` also copies the tasks that those failures cancelled. They wait for the copies.
+        """
         task_ids = [task.id async for task in self.iterate_tasks(pilot, state="failed")]
+        if includes_dependents:
+            task_ids += [task.id async for task in self.iterate_tasks(pilot, state="cancelled")]
         id_ranges = []
         for start in range(0, len(task_ids), PAGE_SIZE):
             body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
             receipt = await self._session.request("POST", "/resubmit", Receipt, body, pilot=pilot)
             id_ranges += receipt.id_ranges
-        return Receipt(len(id_ranges), id_ranges, is_duplicate=False)
+        return Receipt(sum(last - first + 1 for first, last in id_ranges), id_ranges, is_duplicate=False)
 
     async def iterate_tasks(
         self,

@@ -16,7 +16,7 @@ from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.queue import selections, submissions
+from nodelease.pilot.queue import resubmissions, selections, submissions
 from nodelease.pilot.queue.entries import Shape
 from nodelease.pilot.queue.node_sizes import find_oversized_task
 from nodelease.pilot.queue.task_queue import TaskQueue
@@ -129,7 +129,7 @@ class PilotService:
     async def resubmit_tasks(self, request: Resubmission) -> Receipt:
         conditions = await self._read_conditions({})
         async with self.read_queue() as dispatcher, self._reference_lock:
-            return await submissions.resubmit_tasks(dispatcher.queue, request, conditions)
+            return await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
         async with self.read_queue() as dispatcher:

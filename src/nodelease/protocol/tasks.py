@@ -50,7 +50,11 @@ class TaskSelection(Spec, frozen=True, kw_only=True):
 
 
 class Resubmission(Spec, frozen=True, kw_only=True):
-    """Adds a copy of each of these failed tasks that has none yet. A retry with the same `key` adds none."""
+    """Adds a copy of each of these failed tasks that has none yet. A retry with the same `key` adds none.
+
+    A task that a dependency cancelled is copied with its entry, if each unsuccessful dependency has a copy by
+    then. Other cancelled tasks are skipped.
+    """
 
     key: str
     task_ids: Annotated[list[int], Meta(max_length=10_000)]

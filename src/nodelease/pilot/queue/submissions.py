@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
-import msgspec
 from msgspec import Raw
 
 from nodelease.pilot.queue import states
@@ -24,7 +23,7 @@ from nodelease.pilot.queue.validation import (
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import NodeSize
 from nodelease.protocol.quota import require_store_space
-from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSpec
+from nodelease.protocol.tasks import Receipt, Submission, TaskSpec
 
 MAX_UNFINISHED_TASKS = 1_000_000_000
 MAX_RESIDENT_BYTES = 2 * 2**30  # Of the compressed blocks that have an unfinished task.
@@ -44,10 +43,10 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
     Calls whose submission `has_references` must not overlap.
     """
     is_duplicate = True
-    if (stored := await _find_receipt(queue, validated.key)) is None:
+    if (stored := await find_receipt(queue, validated.key)) is None:
         _check_limits(queue, validated, conditions)
         plan = await plan_submission(queue, validated)
-        if (stored := await _find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
+        if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
             record = plan.create_record()
             queue.append(record)
             stored, is_duplicate = record.receipt, not record.blocks
@@ -55,7 +54,7 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
                 await queue.finish_jobs()
     if stored.digest != validated.digest:
         raise ConflictError(f"key={validated.key!r} was already submitted with other content")
-    return await _expand_receipt(queue, stored, is_duplicate=is_duplicate)
+    return await expand_receipt(queue, stored, is_duplicate=is_duplicate)
 
 
 def append_tasks(queue: TaskQueue, submission: Submission) -> None:
@@ -66,34 +65,6 @@ def append_tasks(queue: TaskQueue, submission: Submission) -> None:
     queue.append(plan.create_record())
     while len(plan.validated.chunks) > 1 and queue.jobs:  # The caller may admit any of the tasks.
         queue.run_jobs()
-
-
-async def resubmit_tasks(queue: TaskQueue, request: Resubmission, conditions: Conditions) -> Receipt:
-    """It counts as a call of `submit_tasks` with references."""
-    if (stored := await _find_receipt(queue, request.key)) is not None:
-        return await _expand_receipt(queue, stored, is_duplicate=True)
-    specs = []
-    for task_id in dict.fromkeys(request.task_ids):
-        is_failed = 1 <= task_id < queue.next_id and queue.get_state(task_id) == "failed"
-        if not is_failed or (entry := await queue.blocks.load_entry(task_id)) is None:
-            raise InvalidInputError(f"task_ids contains {task_id}, which is not the id of a failed task")
-        if await _find_entry(queue, key := f"resubmission-of-{task_id}"):
-            continue
-        command, index = create_command(entry.spec, entry.submission), entry.get_array_index(task_id)
-        spec = msgspec.structs.replace(
-            entry.spec,
-            key=key,
-            array=() if index is None else ((index, index, 1),),
-            after=(),
-            working_directory=command.working_directory,
-            environment=command.environment,
-        )
-        specs.append(spec)
-        await queue.source.yield_control()
-    if not specs:
-        return Receipt(0, [], is_duplicate=False)
-    validated = await validate_submission(Submission(key=request.key, tasks=specs), queue.source)
-    return await submit_tasks(queue, validated, conditions)
 
 
 async def plan_submission(queue: TaskQueue, validated: ValidatedSubmission) -> "SubmissionPlan":
@@ -149,7 +120,7 @@ class SubmissionPlan:
             problem = "a task's id"
         elif (new := self._new_keys.get(dependency)) is not None:
             return (new[0] - block_offset, new[1] - block_offset, True)
-        elif entry := await _find_entry(self._queue, dependency):
+        elif entry := await find_entry(self._queue, dependency):
             return (entry.ids.start, entry.ids[-1], False)
         else:
             problem = "the key of an earlier entry"
@@ -161,7 +132,7 @@ class SubmissionPlan:
         """Add the entry that already has `key` to the receipt, and return whether there is one."""
         if (new := self._new_keys.get(key)) is not None:
             is_same, ids = new[2] == encoded, range(new[0], new[1] + 1)
-        elif entry := await _find_entry(self._queue, key):
+        elif entry := await find_entry(self._queue, key):
             commands = (
                 create_command(spec, context) for context in (entry.submission, self.validated.context)
             )
@@ -211,7 +182,7 @@ async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[
     return index.list_candidates(key)
 
 
-async def _find_entry(queue: TaskQueue, key: str) -> Entry | None:
+async def find_entry(queue: TaskQueue, key: str) -> Entry | None:
     """A purge of all tasks of an entry releases its key."""
     for task_id in await _list_candidates(queue, queue.entry_keys, key):
         entry = await queue.blocks.load_entry(task_id)
@@ -220,7 +191,7 @@ async def _find_entry(queue: TaskQueue, key: str) -> Entry | None:
     return None
 
 
-async def _find_receipt(queue: TaskQueue, key: str) -> StoredReceipt | None:
+async def find_receipt(queue: TaskQueue, key: str) -> StoredReceipt | None:
     """None is current until the caller's next `await`. A purge of all its tasks releases a receipt's key."""
     checked_indexes: set[int] = set()
     while indexes := set(await _list_candidates(queue, queue.submission_keys, key)) - checked_indexes:
@@ -233,7 +204,7 @@ async def _find_receipt(queue: TaskQueue, key: str) -> StoredReceipt | None:
     return None
 
 
-async def _expand_receipt(queue: TaskQueue, stored: StoredReceipt, *, is_duplicate: bool) -> Receipt:
+async def expand_receipt(queue: TaskQueue, stored: StoredReceipt, *, is_duplicate: bool) -> Receipt:
     id_ranges: list[IdRange] = []
     for first, size, count in stored.runs:
         for start in range(0, count, ENTRIES_PER_STEP):
