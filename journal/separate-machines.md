@@ -1,7 +1,8 @@
 # Faults on separate machines
 
 Tests on one machine share a kernel, a page cache and a clock, so they cannot show a missing fsync, a peer that
-vanishes without a reset, or a dependence on wall clocks. This entry records two runs on 17 virtual machines.
+vanishes without a reset, or a dependence on wall clocks. This entry records two runs on 17 virtual machines, and a
+third on 12 that upgraded release 0.1.0.
 
 ## Method
 
@@ -76,6 +77,64 @@ mainly the regression test, which blocks every Range and expects the reads to co
 A pilot's replacement took 7 s from its start to serving, which looked like a wait for its dead predecessor.
 The machines had `PYTHONDONTWRITEBYTECODE` set, and two pilots compiled every import on one core. With bytecode
 cached, a service host's restart cost its clients 1.7 to 3.3 s.
+
+## Run 3: installation from the manual, an upgrade, and the new queue storage
+
+Pilots now take snapshots and move finished tasks to segments, so the durability results above no longer covered
+the code. This run installed 0.1.0 (`f3a2072`) by `docs/deployment.md`, upgraded it to `cf287d0` under load, and
+then repeated the faults.
+
+- 3 machines with a store member (etcd 3.4.16) and a scheduler, 2 service hosts and a client, with 2 cores each;
+  6 agents with 1 core and 6 slots. Default timeouts, MTU 1500, the same caveats about speed as above.
+- Load: pilots of 3, 2 and 1 nodes, kept full of probes of up to 12 s (median 0.3 s) that ran as an ordinary user,
+  and an urgent request every 1.6 s for 1 to 3 nodes, with no grace and a deadline of 5 s. Each task had 6 KB of
+  random environment, so that snapshots were frequent: the phase with an archive alone wrote 11 segments.
+- The evidence was merged as before. Each node sampled its live probes every 50 ms.
+
+| The manual | The departure, and why |
+| --- | --- |
+| `pip install .` | No package index: wheels built elsewhere, and `--no-index`. The manual now has this form |
+| systemd units | No systemd: a shell loop ran each `ExecStart`, and a restart was a SIGTERM |
+| `rsync` of each bundle | All bundles were copied to all machines, and each installed only its own |
+| Shared directories | No shared file system: `output_directory` was local, and `archive_directory` unset until one service host was left. Then it was a local directory of that host. Output files and the event archive were not tested |
+
+The manual also lacked these, which it now has: putting `nodelease` on `PATH`, the configuration for
+`token create`, when to install the new package, and that clients are upgraded last. The changelog said to upgrade
+the service hosts "together" and the manual "one at a time"; one at a time worked.
+
+| Step or fault | What the client saw |
+| --- | --- |
+| New package installed in place everywhere; then members, schedulers and service hosts restarted one at a time, and drained agents in two groups | With the old SDK: 92 of 92 requests granted, in at most 0.94 s. Task calls waited up to 3.3 s. No error |
+| Power loss of etcd's leader and its scheduler (a follower), for 8 s | No grant over 0.7 s, no task call over 1 s |
+| Power loss of all three members and schedulers, for 10 s | 2 requests unavailable. Task calls waited 13 s |
+| The scheduler leader and its member cut off from all but the client, for 15 s | Every request granted, in at most 1.4 s |
+| Every wall clock stepped by +1 h or -1 h, then by 2 h the other way | Nothing in tasks or requests. **`usage` was wrong**; see below |
+| The machine of two pilots destroyed with its disk | Their task calls waited 12 s. No grant over 0.7 s |
+| With `archive_directory`: power loss of the only service host, for 4 s | Task calls waited 5.7 s |
+| The same together with all members and schedulers, for 7 s | 1 request unavailable, the next granted in 4.1 s. Task calls waited 12 s |
+
+The gate passed on 20,477 tasks, of which 2,795 ran again after a kill, and on 285 requests (282 granted, 3
+unavailable, the slowest answer after 4.75 s). No listed result changed or vanished, 2,303 outputs matched their
+last attempts, and of 1,321 sampled pairs of consecutive attempts on different machines none overlapped.
+
+The driver's own timeout ended its last step early, while it read outputs one by one. So the smallest pilot has no
+final listing, and the answers to requests were not queried again. That pilot was checked against its periodic
+listings, which lack 1 further task; its final counts (3,480 succeeded, 72 failed) equal those of the probes for all
+of its 3,552 accepted tasks.
+
+### The bug: a step of the wall clock counted as usage
+
+Four minutes after its history began, a pilot of 3 nodes had 3.18 node-hours. Events are stored in cluster time and
+converted with the leader's present wall clock, but the checkpoint before them held Unix times of an earlier one.
+A failover to a replica with another wall clock would have had the same effect.
+
+| Option | Verdict |
+| --- | --- |
+| One fixed offset for the whole log | Durations are exact, but the times drift from every wall clock, and stay wrong if the first one was |
+| **The checkpoint records its offset, and is restated when that changes** | Chosen. Each archived segment is consistent in itself, and a usage query replays only one |
+
+After a step back, a time has occurred twice. A query takes the newer occurrence unless it lies in the first
+segment after the step. The fix has a test on virtual time, and was not rerun on these machines.
 
 ## Not covered
 
