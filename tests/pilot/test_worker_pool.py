@@ -5,6 +5,7 @@ import itertools
 import msgspec
 import pytest
 
+from nodelease.pilot.queue.records import Withdrawn
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec
@@ -130,6 +131,18 @@ def test_failover_adopts_the_workers(step_count):
     harness.workload.pool.end("it was stopped")
     harness.run_for(1)
     assert harness.count_processes() == [0, 0, 0] and not harness.queue.unfinished_tasks
+
+
+def test_worker_that_may_have_started_is_replaced_under_a_new_id(monkeypatch):
+    # Task 1 gets the record that a failover writes for an attempt that it could not locate.
+    monkeypatch.setattr(
+        "nodelease.pilot.workers.pool.Withdrawn", lambda id: Withdrawn(id, may_have_started=id == 1)
+    )
+    harness = PoolHarness(1)
+    harness.grant()
+    harness.start_pool()
+    assert [worker.id for worker in harness.get_workers().values()] == [2]
+    assert len(harness.starts) == 1
 
 
 def test_lease_expires_only_without_reports():

@@ -36,7 +36,8 @@ class _WorkerTask:
 
     @property
     def has_ended_attempt(self) -> bool:
-        return bool(self.status.history or self.status.unlocated_attempt_count)
+        """An attempt that may have started under an earlier incarnation leaves only its number."""
+        return bool(self.status.history or self.status.unlocated_attempt_count or self.status.attempt > 1)
 
 
 class WorkerPool:
