@@ -39,11 +39,11 @@ def _get_state(seen):
     return "cancelled" if seen.result is None else seen.result.task.state
 
 
-def _has_node_fault(record, node, start_time, end_time):
+def _has_node_fault(record, node, start_time, end_time, kinds=None):
     return any(
         node in fault.names and fault.start_time <= end_time and start_time <= fault.end_time
         for fault in record.faults
-        if fault.kind != "drain"
+        if fault.kind != "drain" and (kinds is None or (fault.target, fault.kind) in kinds)
     )
 
 
@@ -221,6 +221,8 @@ def check_commands(record):
         for node, execution in executions.items():
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
+            # An init that is stopped between its check of the deadline and the spawn continues afterwards.
+            is_late &= not _has_node_fault(record, node, deadline_time, deadline_time, {("inits", "stop")})
             if node not in ranks or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
         for node, rank in ranks.items():

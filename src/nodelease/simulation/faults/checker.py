@@ -74,7 +74,9 @@ class Checker:
         return_time_s = self.ledger.return_times_s.get((execution.node, execution.epoch))
         if return_time_s is not None and self._loop.now_s > return_time_s:
             raise ViolationError("loan_return", f"{execution} ran after {return_time_s=}")
-        if execution.signal_kind == "lost" and not self._allows_lost_attempts:
+        # After a committed revocation the kill is due, and the lease carries it out if no Revoke arrives.
+        is_due = self.ledger.is_revoked(execution.node, execution.epoch)
+        if execution.signal_kind == "lost" and not (self._allows_lost_attempts or is_due):
             raise ViolationError(
                 "outage_kills_nothing", f"{execution} was killed without a fault of its node"
             )

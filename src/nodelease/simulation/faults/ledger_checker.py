@@ -36,6 +36,9 @@ class LedgerChecker:
             elif isinstance(record, OfferRecord):
                 self._record_confirmation(record)
 
+    def is_revoked(self, node: str, epoch: int) -> bool:
+        return node in self._nodes and self._nodes[node].epoch > epoch
+
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):
             self.abandoned_grants.update(message.nodes.items())
