@@ -1,0 +1,71 @@
+# The promise check
+
+The gate and the fault harness were written beside the system, and much was added after they last changed:
+snapshots, purges, the spool, reused keepers, allocation deltas, hooks, worker pools, result directories and
+the event log. No test on real processes combined those with faults, and the harness injected one fault at a
+time. All figures are from real processes on one 32-core machine at a load average of 30 to 350.
+
+## Method
+
+| Option | Verdict |
+| --- | --- |
+| More variants of the gate's probe and checker | Rejected: a blind spot of the lock method or of the checker would be inherited |
+| Heartbeats: each process appends a line every 30 ms, and intervals must not overlap | Chosen. It misses an overlap below 30 ms and a stopped process, which the locks see. It shows when a process was last alive, which they do not, so it can check "nothing runs after the result" and `on_exit` |
+| A smaller snapshot threshold, by patching the pilot | Not needed: 3.9 kB of inline output in 45% of the tasks fills 2 MiB in seconds, and each purge takes a snapshot |
+
+A loan is judged only if a listing succeeded in the last 1.5 s before its return time. Otherwise an extension
+may have gone unseen.
+
+Two expectations of the checker were wrong. Event sequence numbers have gaps, because submissions draw from
+the same counter; it now compares the events that it followed with those that it reads from the archive.
+And SIGKILL can cut an append short, so a line has an end marker. The harness found pilots by the prefix of
+their name, and could not select nodes while every store member was down.
+
+## Findings
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| Seed 107: a task exited with code 0, was recorded as reclaimed 4 s later, and ran again | The sync of its result directory takes the place of its process, and the disk was stalled. The reclaim's SIGTERM killed the sync. A cancellation or the time limit would have replaced the result too | The sync blocks every signal, and only the close of the containment kills it. That SIGKILL still repeats the task, because its data may not be durable |
+| Seed 107: a command's first line came 0.3 s after its deadline | A cluster of 1,000 nodes was starting its tasks on the same machine, and almost no process wrote a line for 1.4 s. The agents had reported the start 0.8 s before the deadline | None in the system. The check now reads the kernel's creation time of the process, with a tolerance of 0.05 s instead of 0.25 s |
+| Seed 112: a command started 0.4 s after its deadline | The test stopped that node's init as the grant arrived. The init checks the deadline and then spawns, so it was presumably stopped between the two | None: no check in user space is atomic with the spawn. It is now a stated assumption, and the check exempts an init that is stopped at the deadline |
+| Seed 112: two `unavailable` answers were 0.02 and 0.11 s late | The timing included creating and closing an `AsyncClient`, at a load average of 230 | The test keeps its client |
+| Simulator seed 7301629 at `f4bffe9`: a worker started twice under one id | After several failovers, its first attempt was withdrawn as "may have started", which the pool did not count as an attempt | The pool cancels a worker whose attempt number is above 1 |
+| Simulator seed 7300377 at `f4bffe9`: a task was `lost` in an outage of the scheduler | A user had stopped its pilot, and the Revoke could not be delivered, so the node lease ended the task | The check was wrong, and now allows a loss after a committed revocation. Renewing such a lease was rejected: a node that only the pilot reaches would never be emptied |
+
+## Results
+
+A run takes 4 to 6 minutes. It has 20,000 to 34,000 tasks, of which about three quarters are purged, 190 to 290
+urgent requests, and 74 to 92 faults.
+
+| Seeds | Result |
+| --- | --- |
+| 101, 102 | No violation but the wrong expectation of sequence numbers |
+| 107, 112 | The findings above |
+| 108 to 111, 113 | Passed. 108 and 111 first ended in an error of the harness |
+
+The simulator passed 3,000 new seeds at `84f0da9`, and 2,998 of another 3,000 at `f4bffe9`.
+
+## Known leftovers
+
+| Leftover | Decision |
+| --- | --- |
+| Every replica down, and a wall clock that steps forward | Fixed for commands, whose loss cannot be repaired: a new leader killed them at a walltime that had not passed. Their agents now decide. Trusting only the lower bound was rejected, because it would shift every stored time after each ordinary outage. Using agents' clocks as witnesses would be complete, but the first step of a term would have to wait for their reports |
+| A job larger than the cluster minus the headroom | Worse than known: it reserved every node, so no later job started. It now gets a `reason` and no reservation |
+| A quorum lost between the confirming commit and the intent | Left. The quorum can as well be lost between the kill and the grant, so no order of commits removes it. The tasks are queued again |
+| A stream of urgent requests starves a job | Left: it is the required order. Both harness tests check that the job ends once the stream does |
+| The gate does not know of reclaims for jobs | Left. It can only raise a false alarm, and a further exemption would hide real repeats. The promise check uses the recorded outcomes and needs none |
+
+## Review of changed fault tests
+
+| Change | As strict? |
+| --- | --- |
+| The random-fault test stopped waiting for its jobs | No: a job that never started passed. Restored, after the requests end |
+| The floods on 1,000 nodes start after the raced offer is open | No: they also ended before the paused pilot woke. Restored. The lease of 30 s is still below the pause of 40 s |
+| `urgent_estimate_s=10_000` in the offer tests | No: the state machine no longer ran with the default. It now runs with both |
+| The admission test lost its abandoned call | No. Restored at the route, where that logic moved |
+| The probe in Perl | Stricter: times in microseconds instead of 10 ms, and any failure of a lock is a violation |
+| The storm waits for 99.7% of the slots before each request | Yes: a stronger precondition, and the same assertions |
+| `return_margin_s=1.0` in the simulator and two unit tests | Yes: it is the value that they had, and less slack than the default |
+| `is_drained=True` in `reclaimed_node_is_released_when_it_has_drained` | Yes: other reclaimed nodes now refill by design, and `empty_node_takes_new_tasks` checks their release |
+| New draws in the simulator | Yes: 14 of the 15 planted bugs are caught by seed 9. The rarest fails 44 of the 300 seeds that its test tries |
+| Loans instead of reclaimable offers in the race; waits for a rank's lock and the backlog; distinct job ids and no redirects in the floods | Yes, or stricter |
