@@ -201,7 +201,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
 
 def _find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     if unknown_names := [name for name in selection.nodes if name not in ledger.nodes]:
-        raise NotFoundError(f"nodes={unknown_names[:10]} are not in the cluster")
+        raise NotFoundError(f"the cluster has no node named {unknown_names[:10]}; `node list` has the names")
     return [ledger.nodes[name] for name in dict.fromkeys(selection.nodes)]
 
 
