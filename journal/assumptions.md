@@ -3,8 +3,9 @@
 **Problem.** The tests show that nodelease works with one etcd, one Python and one local file system. They do not
 show that it follows the documented behaviour of each. A model that had not written the code read it against the
 source and changelogs of etcd (3.4.16 to 3.7.5), Slurm 26.11, Parsl 2026.12 and Snakemake's executor interface 9.4,
-and ran it on other builds. Statements about Linux, NFS, Lustre and Dask come from their known behaviour; no NFS or
-Lustre mount was available.
+and ran it on other builds. A second model read the agent and the publisher, with parts of the Linux manual pages 6.03,
+and the Dask adapters against `distributed` 2027.1.0. Statements about NFS and Lustre come from their known behaviour;
+no such mount was available.
 
 ## Faults
 
@@ -23,6 +24,12 @@ Lustre mount was available.
 | The default quota is within etcd's limits | It gave 10,304 MiB, above the recommended 8 GiB | etcd's warning | `store_quota_mb = 6400` gives 8,064 MiB |
 | `sbatch --exclusive` gives a whole node | `OverSubscribe=FORCE:N` with N above 1 overrides it (`_resolve_shared_status`) | The source | The bridge refuses such a partition, and warns of a low `MaxTime` |
 | Commands inherit suitable limits | systemd's `RLIMIT_MEMLOCK` is too low for RDMA | None | `LimitMEMLOCK=infinity` |
+| A directory's owner can rename it | rename(2) needs write permission on a directory that changes its parent. Root does not, and every test ran as root | Under a second account, a task that ended with `chmod -R a-w .` succeeded without `DIR/ID` | The publisher adds the permission for the rename, and restores the mode |
+| Dask's local scheduler passes all data through its executor | Its default shuffle appends to files in a local temporary directory | With each partition call repeated, a bag's `groupby` counted 800 of 400 words. With a tmpfs for each node, it raised `FileNotFoundError` | An open `Executor` selects the `tasks` shuffle, and refuses a call that creates a disk shuffle. The same experiment counts 400 |
+| A retiring Dask worker reports only real outcomes | The signal of a reclaim reaches a task's subprocess, and the worker reports tasks until its data is copied | With scattered data on the worker, the client got `CalledProcessError`, or an empty output as the result | The worker reschedules each task that ends after the signal |
+| A Dask worker needs no nanny | The nanny sets `PYTHONHASHSEED`, and one thread for OpenMP and BLAS | Four workers gave four values of `hash("word")`. Dask's own bag shuffles use `tokenize`, so they were right | Workers get the nanny's variables |
+| `dashboard=False` serves nothing | The scheduler and each worker always start an HTTP server, without TLS or a key | `/info/main/exceptions.html` returned 200 | Both have no routes |
+| The logs of a failed `demo` start remain | The clean-up deleted them | The test | They move to a directory that the error names |
 
 ## Options
 
@@ -43,6 +50,11 @@ of the attempt, which a reclaim can kill. Its cost was not measured.
 The first guess about the hang on Python 3.14 was the TLS layer. `python -m asyncio pstree` showed the agent
 waiting for a containment whose task had died.
 
+For the signal in a Dask worker, blocking it in every thread would also protect the subprocesses, but a task could
+then not terminate its own. The first test of that fault passed without the fix: a worker without data closes before
+it reports the error. A suspected race between two calls of `scale` did not reproduce, because both select the same
+worker, so its lock was not kept.
+
 ## Checked without a finding
 
 - **etcd.** Each flag and the log's record format exist in 3.6.18 and 3.7.5, neither of which was run. Every revision
@@ -54,6 +66,10 @@ waiting for a containment whose task had died.
   after the agent has seen its exit. Commands have no terminal, and signals cannot leave the PID namespace.
 - **Files.** Segments of queues and events have the writer's term in their names, and are synced with their directory
   before the store refers to them. The state directory of a Slurm job does not rely on `flock` between nodes.
+- **Backups.** Only the snapshot after a purge deletes archive files, and nothing but a user purges. A file's name has
+  its writer's term, which includes the generation, so a restored cluster overwrites none. With the in-memory storage,
+  12 backups from before and after a restore open whole with the final archive.
+- **The publisher.** It publishes for two accounts on a root cluster, into directories of mode 0700.
 - **Slurm.** The options, job states and `squeue` formats exist in 26.11. Its new state `EXPEDITING` needs a requeue,
   which the bridge's jobs forbid.
 - **Parsl and Snakemake.** The private `_hold_manager` takes the command client's lock, and the retry handler is read
@@ -66,3 +82,7 @@ waiting for a containment whose task had died.
   `lookupcache=positive`.
 - A backup needs the archive files of its time, which a later purge deletes.
 - Clearing a space alarm defragments every member, also one that lags.
+- A job or an urgent command writes directly to its log file, so `echo text > /dev/stderr` reopens and truncates it;
+  `>&2` and `>>` do not. Tasks write to pipes. A pipe for ranks would put the copy of their output into the init.
+- Commands inherit the daemon's raised soft `RLIMIT_NOFILE`.
+- The read-only directory of an earlier attempt is not deleted.

@@ -1,14 +1,17 @@
+import http.client
+import os
 import signal
 import subprocess
 
 import dask.array
+import dask.bag
 import dask.dataframe
 import distributed
 import numpy
 import pandas
 import pytest
 
-from nodelease import Executor
+from nodelease import Executor, InvalidInputError
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -38,6 +41,71 @@ def test_dataframe(client):
         result = dask.dataframe.from_pandas(FRAME, npartitions=12).groupby("sample").mean().compute()
     pandas.testing.assert_frame_equal(result.sort_index(), FRAME.groupby("sample").mean())
     assert client.get_task_summary("peers").counts["succeeded"] > 1
+
+
+def count_words():
+    words = dask.bag.from_sequence([f"word{index % 20}" for index in range(400)], npartitions=8)
+    return words.groupby(lambda word: word).starmap(lambda word, group: (word, len(group)))
+
+
+def test_executor_never_shuffles_on_the_disk_of_a_node(client):
+    earlier_counts = count_words()  # A bag selects its shuffle when it is built.
+    with Executor("peers") as executor:
+        counts = count_words().compute(scheduler=executor, chunksize=1)
+        assert sorted(counts) == sorted((f"word{index}", 20) for index in range(20))
+        frame = dask.dataframe.from_pandas(FRAME, npartitions=4)
+        assert len(frame.shuffle("sample").compute(scheduler=executor)) == len(FRAME)
+        for graph in (earlier_counts, frame.shuffle("sample", shuffle_method="disk")):
+            with pytest.raises(InvalidInputError, match="shuffles on disk"):
+                graph.compute(scheduler=executor)
+    assert dask.config.get("dataframe.shuffle.method", None) is None
+
+
+def test_workers_have_the_environment_of_a_nanny(client):
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.wait_for_workers(4, timeout=TIMEOUT_S)
+        assert len(set(dask_client.run(hash, "word").values())) == 1
+        assert set(dask_client.run(lambda: os.environ.get("OMP_NUM_THREADS")).values()) == {"1"}
+
+
+def test_no_task_data_is_served_without_the_key(client):
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.wait_for_workers(1, timeout=TIMEOUT_S)
+        worker_port = dask_client.run(lambda dask_worker: dask_worker.http_server.port).popitem()[1]
+        scheduler_port = cluster.scheduler.http_server.port
+        for port, path in [
+            (scheduler_port, "/info/main/exceptions.html"),
+            (scheduler_port, "/json/identity.json"),
+            (worker_port, "/metrics"),
+        ]:
+            connection = http.client.HTTPConnection("127.0.0.1", port, timeout=TIMEOUT_S)
+            connection.request("GET", path)
+            assert connection.getresponse().status == 404, path
+            connection.close()
+
+
+@pytest.mark.parametrize("checks_exit_code", [True, False])
+def test_task_whose_subprocess_gets_the_signal_runs_again(idle_client, tmp_path, checks_exit_code):
+    def run_script(index):
+        script = f"test -e reclaimed || {{ touch started{index}; exec sleep 1000; }}; echo complete"
+        return subprocess.run(["sh", "-c", script], check=checks_exit_code, capture_output=True).stdout
+
+    client = idle_client
+    client.start_pilot("peers", 4, notice_s=20)
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.wait_for_workers(4, timeout=TIMEOUT_S)
+        blocks = dask_client.scatter(list(range(400)))  # A worker stays until it has copied these.
+        futures = [
+            dask_client.submit(run_script, index, workers=[address], allow_other_workers=True)
+            for index, address in enumerate(cluster.scheduler.workers)
+        ]
+        wait_until(lambda: len(list(tmp_path.glob("started*"))) == 4, TIMEOUT_S, "each subprocess")
+        (tmp_path / "reclaimed").touch()
+        request = client.request_urgent(["true"], nodes=2, deadline_s=60, grace_s=20, walltime_s=30)
+        assert request.status == "granted"
+        completed = distributed.as_completed(futures, with_results=True, timeout=TIMEOUT_S)
+        assert next(completed)[1] == b"complete\n"
+        assert dask_client.gather(blocks) == list(range(400))
 
 
 def test_cluster_survives_reclaims(client, reclaimer):

@@ -21,6 +21,7 @@ from nodelease.client.config import load_client_config
 from nodelease.client.specs import PathLike, create_spec, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
+from nodelease.functions.dask_shuffles import select_task_shuffle
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import TaskResult, TaskSpec
@@ -85,6 +86,7 @@ class Executor(concurrent.futures.Executor):
         # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
         slots = max((node.slots for node in self._client.list_nodes()), default=1)
         self._max_workers = 2 * max(slots, 1) * self._client.get_pilot(pilot).spec.node_limit
+        self._dask_settings = select_task_shuffle()
 
         self._condition = threading.Condition()  # Guards the attributes below.
         self._unsent_calls: deque[_Call] = deque()
@@ -132,6 +134,7 @@ class Executor(concurrent.futures.Executor):
         """`cancel_futures` also kills running calls. Their futures raise `CancelledError`."""
         with self._condition:
             self._is_shut_down = True
+            self._dask_settings.close()
             self._is_cancel_requested |= cancel_futures
             unsent_calls = list(self._unsent_calls) if cancel_futures else []
             self._condition.notify_all()

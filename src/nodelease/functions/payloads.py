@@ -9,6 +9,8 @@ from typing import Any
 
 import cloudpickle
 
+from nodelease.functions.dask_shuffles import refuse_disk_shuffle
+
 MAX_INLINE_CALL_BYTES = 16 * 2**10  # A larger call is a file, and the queue stores only its path.
 
 _INLINE_CALL, _FILE_CALL, _VALUE, _EXCEPTION = b"c", b"f", b"v", b"e"
@@ -21,6 +23,7 @@ class RemoteTraceback(Exception):
 def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path]) -> tuple[bytes, Path | None]:
     """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
     data: bytes = cloudpickle.dumps(call)
+    refuse_disk_shuffle(call[0], data)
     if len(data) <= MAX_INLINE_CALL_BYTES:
         return _INLINE_CALL + data, None
     path = write_file(data)

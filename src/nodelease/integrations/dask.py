@@ -6,6 +6,7 @@ import sys
 from collections.abc import Mapping
 from typing import Any
 
+import dask
 import distributed
 
 from nodelease import Allocation, Client, Work, Worker
@@ -16,6 +17,7 @@ from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABL
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
 ALLOWED_WORKER_LOSSES = 20
 SCHEDULER_TIMEOUT_S = 30.0
+HASH_SEED = "6640"  # That of Dask's nanny. Workers that partition by `hash` must agree.
 
 
 class NodeleaseCluster(distributed.LocalCluster):
@@ -39,15 +41,17 @@ class NodeleaseCluster(distributed.LocalCluster):
     ) -> None:
         with Client(config_path) as client:
             signal_number = client.get_pilot(pilot).spec.signal_number
-        super().__init__(
-            n_workers=0,
-            host=host,
-            scheduler_port=0,
-            protocol="tls://",
-            security=distributed.Security.temporary(),
-            dashboard_address=f"{host}:0",
-            scheduler_kwargs={"allowed_failures": ALLOWED_WORKER_LOSSES, "dashboard": False},
-        )
+        # Even without a dashboard, the default routes serve exceptions and logs to anyone, without TLS.
+        with dask.config.set({"distributed.scheduler.http.routes": []}):
+            super().__init__(
+                n_workers=0,
+                host=host,
+                scheduler_port=0,
+                protocol="tls://",
+                security=distributed.Security.temporary(),
+                dashboard_address=f"{host}:0",
+                scheduler_kwargs={"allowed_failures": ALLOWED_WORKER_LOSSES, "dashboard": False},
+            )
         module = "nodelease.integrations.dask_worker"
         keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
@@ -58,7 +62,7 @@ class NodeleaseCluster(distributed.LocalCluster):
                 pilot,
                 [sys.executable, "-P", "-m", module, self.scheduler_address, str(signal_number)],
                 config_path,
-                environment=add_module_path(environment) | keys,
+                environment=_get_nanny_environment() | add_module_path(environment) | keys,
                 on_reclaim=self._retire_worker,
                 on_poll=lambda allocation: self._start_coroutine(self._publish_load(allocation)).result(
                     SCHEDULER_TIMEOUT_S
@@ -110,3 +114,13 @@ class NodeleaseCluster(distributed.LocalCluster):
         if self._adaptive_bounds is not None:
             minimum, maximum = self._adaptive_bounds
             allocation.set_worker_count(int(min(max(scheduler.adaptive_target(), minimum), maximum)))
+
+
+def _get_nanny_environment() -> dict[str, str]:
+    """Return the variables that Dask's nanny would set. The workers run without one."""
+    variables = {
+        "PYTHONHASHSEED": HASH_SEED,
+        **dask.config.get("distributed.nanny.pre-spawn-environ"),
+        **dask.config.get("distributed.nanny.environ"),
+    }
+    return {name: str(value) for name, value in variables.items() if value is not None}

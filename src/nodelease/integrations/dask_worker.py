@@ -4,12 +4,28 @@ import asyncio
 import os
 import signal
 import sys
+from typing import Any
 
+import dask
 import distributed
+from distributed.worker_state_machine import RescheduleEvent
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
 CONNECT_TIMEOUT_S = 60
+
+
+class ReclaimableWorker(distributed.Worker):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        self.is_signalled = asyncio.Event()
+        super().__init__(*arguments, **options)
+
+    async def execute(self, key: Any, *, stimulus_id: str) -> Any:
+        """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
+        event = await super().execute(key, stimulus_id=stimulus_id)
+        if self.is_signalled.is_set():
+            return RescheduleEvent(key=key, stimulus_id=event.stimulus_id)
+        return event
 
 
 def format_worker_name(node: str, worker_id: int) -> str:
@@ -26,14 +42,15 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
         tls_client_cert=certificate,
         tls_client_key=key,
     )
-    async with distributed.Worker(
+    dask.config.set({"distributed.worker.http.routes": []})  # They need no key.
+    async with ReclaimableWorker(
         address,
         security=security,
         nthreads=int(os.environ["NODELEASE_SLOTS"]),
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),
         death_timeout=CONNECT_TIMEOUT_S,
     ) as worker:
-        is_signalled = asyncio.Event()
+        is_signalled = worker.is_signalled
         if signal_number not in (signal.SIGKILL, signal.SIGSTOP):
             asyncio.get_running_loop().add_signal_handler(signal_number, is_signalled.set)
         waits = [asyncio.create_task(is_signalled.wait()), asyncio.create_task(worker.finished())]
