@@ -82,7 +82,11 @@ worker, so its lock was not kept.
   `lookupcache=positive`.
 - A backup needs the archive files of its time, which a later purge deletes.
 - Clearing a space alarm defragments every member, also one that lags.
-- A job or an urgent command writes directly to its log file, so `echo text > /dev/stderr` reopens and truncates it;
-  `>&2` and `>>` do not. Tasks write to pipes. A pipe for ranks would put the copy of their output into the init.
 - Commands inherit the daemon's raised soft `RLIMIT_NOFILE`.
 - The read-only directory of an earlier attempt is not deleted.
+
+## Reopened streams
+
+A job or an urgent command wrote directly to its log file, so `echo text > /dev/stderr` reopened and truncated it.
+`O_APPEND` does not survive a reopen, and root ignores the file's mode. A rank now writes to a pipe, as tasks do, and
+the init copies it. The cost is one pipe for each start, and that a full disk no longer fails the command's write.

@@ -433,6 +433,16 @@ async def test_rank_command_starts_once_and_reports_its_exit_code(site):
 
 
 @with_agent
+async def test_reopening_a_stream_does_not_truncate_the_log_of_a_rank(site):
+    output_path = site.directory / "output" / "urgent" / "u1" / "0.log"
+    script = "seq 100000; echo second > /dev/stderr; echo third > /dev/stdout"
+    rank = RankCommand(Command(("sh", "-c", script)), read_clock_s() + 60, str(output_path), 0, 1, "n1")
+    site.send_grant(1, user="nobody", queue_id="", rank_command=rank)
+    await site.scheduler.receive(NodeReport, is_started=True, exit_code=0)
+    assert output_path.read_text().split() == [*map(str, range(1, 100_001)), "second", "third"]
+
+
+@with_agent
 async def test_handoffs_leak_no_process_or_descriptor(site):
     async def count_resources_after_handoffs(epochs):
         for epoch in epochs:

@@ -20,7 +20,13 @@ from nodelease.agent.containment.channel import (
     RankStarted,
     ReadAttemptOutput,
 )
-from nodelease.agent.containment.output import OutputCapture, OutputDirectory, create_log_file
+from nodelease.agent.containment.output import (
+    OutputCapture,
+    OutputDirectory,
+    RankLog,
+    copy_from_pipe,
+    create_log_file,
+)
 from nodelease.agent.containment.process_table import ProcessTable, send_signal
 from nodelease.agent.containment.workers import Worker, WorkerPool
 from nodelease.agent.effects import (
@@ -124,7 +130,7 @@ class _Init:
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
         self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
         self._ending: list[_Attempt] = []  # The main process is reaped; descendants may remain.
-        self._captures: dict[int, OutputCapture] = {}  # By pipe.
+        self._captures: dict[int, OutputCapture | RankLog] = {}  # By pipe.
         self._workers = WorkerPool(self._account)
         self._worker_attempts: dict[int, _Attempt] = {}  # By the descriptor of the worker's socket.
         self._closed_at_s: float | None = None
@@ -160,7 +166,7 @@ class _Init:
                 elif descriptor not in self._captures:
                     commands = self._channel.receive()
                 else:
-                    self._captures[descriptor].read_pipe(descriptor)
+                    copy_from_pipe(descriptor, self._captures[descriptor])
             for attempt in answered_attempts:
                 self._receive_answer(attempt)
             if has_child_signal:
@@ -292,21 +298,21 @@ class _Init:
         return worker
 
     def _open_stream(self, attempt: _Attempt, stream: str) -> int:
-        """Return the descriptor to which the attempt writes `stream`."""
-        if not self._grant.queue_id:
-            if self._rank_output_descriptor is None:
-                try:  # Root may have no access to a shared file system to which the owner has.
-                    self._rank_output_descriptor = create_log_file(self._grant.rank_output_path)
-                except OSError:
-                    self._rank_output_descriptor = os.open(os.devnull, os.O_WRONLY)
-            return self._rank_output_descriptor
+        """Return the descriptor to which the attempt writes `stream`. A rank has one for both streams."""
+        if self._grant.queue_id:
+            file_name = f"{attempt.attempt_id.task_id}.{attempt.attempt_id.attempt}.{stream}"
+            attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
+            self._open_pipe(attempt, attempt.captures[stream])
+        elif not attempt.pipes:
+            self._open_pipe(attempt, RankLog(self._grant.rank_output_path, self._rank_output_descriptor))
+        return attempt.pipes[-1][1]
+
+    def _open_pipe(self, attempt: _Attempt, target: OutputCapture | RankLog) -> None:
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
-        file_name = f"{attempt.attempt_id.task_id}.{attempt.attempt_id.attempt}.{stream}"
-        self._captures[reader] = attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
+        self._captures[reader] = target
         attempt.pipes.append((reader, writer))
         self._poller.register(reader, select.POLLIN)
-        return writer
 
     def _read_output(self, request: ReadAttemptOutput) -> bytes | None:
         for attempt in (*self._running.values(), *self._ending):
@@ -360,8 +366,8 @@ class _Init:
     def _publish_outcome(self, attempt: _Attempt) -> None:
         for reader, writer in attempt.pipes:
             os.close(writer)
-            capture = self._captures.pop(reader)
-            while capture.read_pipe(reader):
+            target = self._captures.pop(reader)
+            while copy_from_pipe(reader, target):
                 pass
             self._poller.unregister(reader)
             os.close(reader)

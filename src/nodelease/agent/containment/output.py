@@ -1,6 +1,7 @@
-"""Capture of one output stream of an attempt: in memory while it is small, then in a file."""
+"""Where the output that the init reads from a command's pipes goes."""
 
 import contextlib
+import logging
 import os
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ MAX_CHUNK_BYTES = 2**20
 MAX_STREAM_BYTES = 4 * 2**30  # The rest is discarded, so that one task cannot fill the shared file system.
 _PIPE_READ_BYTES = 2**16
 
+_logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True, slots=True)
 class OutputDirectory:
@@ -19,12 +22,36 @@ class OutputDirectory:
 
 
 def create_log_file(path: str) -> int:
-    """Return a descriptor of the file to which a Grant's command writes both streams directly."""
+    """Return a descriptor of the file for both streams of a Grant's command."""
     os.makedirs(os.path.dirname(path), exist_ok=True)
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_NOFOLLOW, 0o600)
 
 
+class RankLog:
+    """The log of a Grant's command, which a pipe feeds: `> /dev/stderr` would truncate the file itself."""
+
+    def __init__(self, path: str, descriptor: int | None) -> None:
+        self._path = path
+        self._descriptor = descriptor
+        self._has_failed = False
+
+    def append(self, data: bytes) -> None:
+        """A failure discards `data`, because a full disk must not stop an urgent command."""
+        try:
+            if (
+                self._descriptor is None
+            ):  # Root may have no access to a shared file system to which the owner has.
+                self._descriptor = create_log_file(self._path)
+            _write_all(self._descriptor, data)
+        except OSError as error:
+            if not self._has_failed:
+                _logger.warning("cannot write %s, so output is discarded: %s", self._path, error)
+            self._has_failed = True
+
+
 class OutputCapture:
+    """One stream of an attempt: in memory while it is small, then in a file."""
+
     def __init__(self, directory: OutputDirectory, file_name: str) -> None:
         self._directory = directory
         self._file_name = file_name
@@ -32,16 +59,6 @@ class OutputCapture:
         self._file_descriptor: int | None = None
         self._error: OSError | None = None
         self._byte_count = 0
-
-    def read_pipe(self, pipe_descriptor: int) -> bool:
-        """Capture one read from a non-blocking pipe, and return whether it had data."""
-        try:
-            data = os.read(pipe_descriptor, _PIPE_READ_BYTES)
-        except BlockingIOError:
-            return False
-        if data:
-            self.append(data)
-        return bool(data)
 
     def append(self, data: bytes) -> None:
         remaining_byte_count = MAX_STREAM_BYTES - self._byte_count
@@ -58,8 +75,7 @@ class OutputCapture:
                 if len(data) <= MAX_INLINE_BYTES:
                     return
                 self._file_descriptor = self._create_file()
-            while data:
-                data = data[os.write(self._file_descriptor, data) :]
+            _write_all(self._file_descriptor, data)
         except OSError as error:
             self._error = error
 
@@ -94,3 +110,19 @@ class OutputCapture:
         # Root may have no access to a shared file system to which the owner has.
         os.makedirs(self._directory.path, mode=0o700, exist_ok=True)
         return os.open(os.path.join(self._directory.path, self._file_name), flags, 0o600)
+
+
+def copy_from_pipe(pipe_descriptor: int, target: OutputCapture | RankLog) -> bool:
+    """Copy one read from a non-blocking pipe, and return whether it had data."""
+    try:
+        data = os.read(pipe_descriptor, _PIPE_READ_BYTES)
+    except BlockingIOError:
+        return False
+    if data:
+        target.append(data)
+    return bool(data)
+
+
+def _write_all(descriptor: int, data: bytes) -> None:
+    while data:
+        data = data[os.write(descriptor, data) :]
