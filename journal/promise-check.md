@@ -34,16 +34,17 @@ their name, and could not select nodes while every store member was down.
 
 ## Results
 
-A run takes 4 to 6 minutes. It has 20,000 to 34,000 tasks, of which about three quarters are purged, 190 to 290
+A run takes 4 to 6 minutes. It has 20,000 to 42,000 tasks, of which about three quarters are purged, 190 to 290
 urgent requests, and 74 to 92 faults.
 
 | Seeds | Result |
 | --- | --- |
 | 101, 102 | No violation but the wrong expectation of sequence numbers |
 | 107, 112 | The findings above |
-| 108 to 111, 113 | Passed. 108 and 111 first ended in an error of the harness |
+| 108 to 115 | Passed. 108 and 111 first ended in an error of the harness, and 112 passed after the corrections above |
 
-The simulator passed 3,000 new seeds at `84f0da9`, and 2,998 of another 3,000 at `f4bffe9`.
+The simulator passed 3,000 new seeds at `84f0da9`, and 2,998 of another 3,000 at `f4bffe9`. After the
+two corrections it passed 1,500 more at `f8b7a1f`.
 
 ## Known leftovers
 
