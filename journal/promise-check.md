@@ -31,6 +31,8 @@ their name, and could not select nodes while every store member was down.
 | Seed 112: two `unavailable` answers were 0.02 and 0.11 s late | The timing included creating and closing an `AsyncClient`, at a load average of 230 | The test keeps its client |
 | Simulator seed 7301629 at `f4bffe9`: a worker started twice under one id | After several failovers, its first attempt was withdrawn as "may have started", which the pool did not count as an attempt | The pool cancels a worker whose attempt number is above 1 |
 | Simulator seed 7300377 at `f4bffe9`: a task was `lost` in an outage of the scheduler | A user had stopped its pilot, and the Revoke could not be delivered, so the node lease ended the task | The check was wrong, and now allows a loss after a committed revocation. Renewing such a lease was rejected: a node that only the pilot reaches would never be emptied |
+| Simulator seeds 7003309, 7006529 and 7008233 at `4b62022`, of 10,000: an idle worker was `lost` in an outage of the store | The pilot had released its node and stopped renewing the lease, and neither the release nor the worker's cancellation could commit | The pilot renews a released node that still runs something, until the ledger has revoked it |
+| Simulator seed 7000943 at `4b62022`: a job for every node never started | A retry of a drain arrived after the resumption, and the simulated operator resumed again only after all jobs had ended | The simulated operator resumes again 10 s after healing. The check is unchanged |
 
 ## Results
 

@@ -9,7 +9,7 @@ from nodelease.pilot.queue.records import Withdrawn
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec
-from tests.pilot.harness import STEP_S, Harness, create_task
+from tests.pilot.harness import STEP_S, TIMEOUTS, Harness, create_task
 
 NEVER_EXITS = ("sleep", "1e9", "0")
 
@@ -241,13 +241,17 @@ def test_node_of_an_idle_surplus_worker_is_released_to_others():
     assert [(list(m.nodes), m.reason) for m in harness.list_messages(Release)] == [(["n1"], "idle")]
 
 
-def test_worker_on_a_released_node_is_cancelled_without_the_scheduler():
+@pytest.mark.parametrize("store_outage_s", [0, 2 * TIMEOUTS.node_lease_s])
+def test_worker_on_a_released_node_is_cancelled_without_the_scheduler(store_outage_s):
     harness = PoolHarness(1)
     harness.is_contended = True
     harness.grant()
     harness.start_pool(lease_s=60)
     harness.is_scheduler_available = False
     harness.report_fields = {"worker_count": 0, "costs": [WorkerCost(worker_id=1)]}
+    harness.is_store_available = False
+    harness.run_for(store_outage_s)
+    harness.is_store_available = True
     harness.run_until(lambda: not harness.queue.unfinished_tasks)
     assert harness.queue.tasks[1].history[-1].outcome.kind == "cancelled"
 

@@ -303,8 +303,9 @@ class Dispatcher:
         session.is_accepting = message.state == "active"
         if session.is_accepting and session.grant is not None:
             self._probe_agent(session, now_s)  # The node lease may be about to expire, so renew it first.
-        elif message.state == "draining" and message.running:
-            # A notice period can outlast the node lease. `pilot_stop_active_s` covers this one renewal.
+        elif message.running and (message.state == "draining" or session.scheduler_stop_active_s == math.inf):
+            # A notice period, or a release that an outage keeps from the ledger, can outlast the node lease.
+            # `pilot_stop_active_s` covers this one renewal.
             self._renew_lease(session, now_s)
         missing_ids = set(session.attempts)
         for attempt_id, started_at_s in message.running:

@@ -17,6 +17,7 @@ from nodelease.simulation.faults.worker_user import WorkerUser
 
 UserFunction = Callable[[], Coroutine[Any, None, None]]
 
+LATE_REQUEST_TIMEOUT_S = 10.0  # After healing, every request that was sent before has arrived by then.
 MIN_FEASIBLE_DEADLINE_S = 2.0
 
 
@@ -138,6 +139,9 @@ class Workload:
         await self._client.call_scheduler(lambda scheduler, now_s: scheduler.drain_nodes(selection, now_s))
         await self._client.sleep(self._random.uniform(0, 10))
         await self._resume_nodes()
+        # A delayed retry of the drain may arrive after that, and a job may need the node.
+        await self._client.sleep(max(0.0, self._end_time_s - self._loop.now_s) + LATE_REQUEST_TIMEOUT_S)
+        await self._resume_nodes()
 
     async def _resume_nodes(self) -> None:
         await self._client.call_scheduler(
@@ -150,7 +154,6 @@ class Workload:
         """Read every answer once more, and run a command on every node."""
         for user in self._run_users:
             await user.resubmit_run()
-        await self._resume_nodes()  # A delayed retry of the drain may have arrived after its resumption.
         command = Command(Program("urgent:final", 0.1).format_argv())
         spec = UrgentSpec(id="final", nodes=self._node_count, deadline_s=10, walltime_s=10, command=command)
         user = RunUser(self._client, spec, 0.0)
