@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
-TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 22 ? n / 2 + 5 : 16)))
+TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 26 ? n / 2 + 3 : 16)))
 
 .PHONY: install demo test test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
 
