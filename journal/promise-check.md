@@ -46,7 +46,8 @@ urgent requests, and 74 to 92 faults.
 | 108 to 115 | Passed. 108 and 111 first ended in an error of the harness, and 112 passed after the corrections above |
 
 The simulator passed 3,000 new seeds at `84f0da9`, and 2,998 of another 3,000 at `f4bffe9`. After the
-two corrections it passed 1,500 more at `f8b7a1f`.
+two corrections it passed 1,500 more at `f8b7a1f`. Of 10,000 seeds at `4b62022`, 4 failed, so a few thousand
+seeds are too few. At `b0fc1ac` those 10,000 passed, and so did 10,000 new ones.
 
 ## Known leftovers
 
