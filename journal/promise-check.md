@@ -44,6 +44,8 @@ urgent requests, and 74 to 92 faults.
 | 101, 102 | No violation but the wrong expectation of sequence numbers |
 | 107, 112 | The findings above |
 | 108 to 115 | Passed. 108 and 111 first ended in an error of the harness, and 112 passed after the corrections above |
+| 41776, 41777 | Passed at `4b62022`, as did the other small fault tests: all 2,783 feasible requests were granted |
+| 58214, 58337 | Passed at `b0fc1ac`, with 91,578 tasks, 513 urgent requests and 175 faults |
 
 The simulator passed 3,000 new seeds at `84f0da9`, and 2,998 of another 3,000 at `f4bffe9`. After the
 two corrections it passed 1,500 more at `f8b7a1f`. Of 10,000 seeds at `4b62022`, 4 failed, so a few thousand
@@ -73,3 +75,6 @@ seeds are too few. At `b0fc1ac` those 10,000 passed, and so did 10,000 new ones.
 | `is_drained=True` in `reclaimed_node_is_released_when_it_has_drained` | Yes: other reclaimed nodes now refill by design, and `empty_node_takes_new_tasks` checks their release |
 | New draws in the simulator | Yes: 14 of the 15 planted bugs are caught by seed 9. The rarest fails 44 of the 300 seeds that its test tries |
 | Loans instead of reclaimable offers in the race; waits for a rank's lock and the backlog; distinct job ids and no redirects in the floods | Yes, or stricter |
+| The simulated operator resumes its node again after healing | Yes: the checks are unchanged |
+| `outage_kills_nothing` allows a loss after a committed revocation | Wider than needed: a notice period that is cut short would pass. Without the renewal during a notice, neither form failed in 400 seeds; `notice_period_outlasts_the_node_lease` covers that case |
+| The promise check exempts an init that is stopped at the deadline | Narrower than before: it also exempts an init that was stopped before its own check of the deadline |
