@@ -112,9 +112,31 @@ itself moves with the host: the same `sleep` floor took 0.057 and 0.081 s on the
 0.151 s once on the 32 cores. It therefore runs just before each storm, and with the storm's probes, because
 `sleep` is not what the storm kills.
 
+## The final runs
+
+Alternating on the baseline's machine. All six passed the gate, with every request granted.
+
+| | `bf90cf1`, 3 requests a run | `b0fc1ac`, 100 requests a run |
+| --- | --- | --- |
+| Start latency, p50 | 2.05, 1.19, 1.09 s | 0.305, 0.274, 0.273 s |
+| Start latency, max | 5.75, 1.23, 1.12 s | 1.023, 0.304, 0.306 s |
+| Regrowth, p50 | 2.16, 1.28, 1.10 s | 0.461, 0.397, 0.398 s |
+| Floor, p50 of 4 | | 0.156, 0.124, 0.126 s |
+| Time that the vCPUs waited for the host | 46, 2, 1 s | 36, 3, 2 s |
+
+The pooled p50 and p99 are 0.280 and 0.345 s, against 0.283 and 0.348 s at `02b4926`. The ratio to the floor fell
+from 2.9 to 2.6 because the floor was slower (0.130 s against 0.120 s), not because the storm was faster.
+
+- With tasks of 3.4 s, 30 requests had a p50 of 0.341 s and a maximum of 0.494 s; regrowth took 0.548 and 0.854 s.
+  The kill step grew by 51 ms and the starts by 18 ms. The achieved task rate was not measured.
+- Under floods, at `c88a672`, 300 requests had a p50 of 0.324 s and a p99 of 0.429 s. The gate passed.
+- With frozen pilots, at `c88a672`, a run of 300 requests was ended by its timeout of 450 s, without output. The
+  vCPUs waited 419 s for the host, and 16 cores were busy on average, so it was probably slow and not hung. It was
+  not repeated, and the cause is unconfirmed.
+
 ## What remains
 
-The p99 is 2.9 times the floor, not 2, and the median is 9 times faster than Slurm's, not 10. The later exit,
+The p99 is 2.6 to 2.9 times the floor, not 2, and the median is 9 times faster than Slurm's, not 10. The later exit,
 the delayed report and the shared session each gained too little to close these gaps.
 
 Shares of the busy samples of a request at 1,000 nodes, at `3979852`:
