@@ -131,8 +131,10 @@ from 2.9 to 2.6 because the floor was slower (0.130 s against 0.120 s), not beca
   The kill step grew by 51 ms and the starts by 18 ms. The achieved task rate was not measured.
 - Under floods, at `c88a672`, 300 requests had a p50 of 0.324 s and a p99 of 0.429 s. The gate passed.
 - With frozen pilots, at `c88a672`, a run of 300 requests was ended by its timeout of 450 s, without output. The
-  vCPUs waited 419 s for the host, and 16 cores were busy on average, so it was probably slow and not hung. It was
-  not repeated, and the cause is unconfirmed.
+  vCPUs waited 419 s for the host, and 16 cores were busy on average, so it was probably slow and not hung. A second
+  run, at `b0fc1ac` on another 32-core machine, exceeded 520 s too. There, 40 requests took 96 s with the cluster's start
+  and passed the gate (p50 0.39 s, max 0.48 s). That rate may explain both timeouts, but `tail.py` prints no
+  progress, so a slowdown in long runs is not ruled out.
 
 ## What remains
 
