@@ -10,6 +10,7 @@ from nodelease.agent.fence import Fence
 from nodelease.agent.ownership import Ownership
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.driver import PilotDriver
 from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.node import RenewNode
 from nodelease.scheduler import handoff
@@ -17,7 +18,6 @@ from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.simulation.faults import runner
 from nodelease.simulation.faults.agent import AgentProcess
-from nodelease.simulation.faults.pilot import PilotProcess
 from nodelease.simulation.faults.scheduler import SimulatedLeader
 from nodelease.simulation.faults.store import Writer
 
@@ -28,6 +28,10 @@ def wrap_function(monkeypatch, target, name, wrapper):
     """Replace `target.name` by `wrapper`, whose first argument is the original function."""
     original = getattr(target, name)
     monkeypatch.setattr(target, name, lambda *args, **kwargs: wrapper(original, *args, **kwargs))
+
+
+async def return_at_once(process):
+    pass
 
 
 def grant_before_clean(monkeypatch):
@@ -46,9 +50,6 @@ def grant_before_clean(monkeypatch):
 
 
 def ignore_processes_of_previous_agent(monkeypatch):
-    async def return_at_once(agent):
-        pass
-
     monkeypatch.setattr(AgentProcess, "wait_for_predecessor", return_at_once)
 
 
@@ -75,7 +76,7 @@ def write_without_guard(monkeypatch):
 
 
 def acknowledge_tasks_before_commit(monkeypatch):
-    monkeypatch.setattr(PilotProcess, "call_after_commit", lambda pilot, dispatcher, callback: callback())
+    monkeypatch.setattr(PilotDriver, "wait_for_commit", return_at_once)
 
 
 def requeue_attempts_on_disconnect(monkeypatch):

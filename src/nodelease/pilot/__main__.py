@@ -11,6 +11,7 @@ from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_routes import TaskRoutes
+from nodelease.pilot.task_service import TaskService
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.store.client import StoreClient
 from nodelease.transport.tls import Identity
@@ -26,7 +27,7 @@ async def serve_pilot(config: SiteConfig, service_host: str, host: str, name: st
         service = PilotService(config, identity, name, incarnation, store_client)
         url_host = f"[{host}]" if ":" in host else host
         runner = await start_api(
-            TaskRoutes(service).list_routes(),
+            TaskRoutes(service, TaskService(config, service, store_client)).list_routes(),
             f"{url_host}:0",
             config.tls_directory,
             identity,

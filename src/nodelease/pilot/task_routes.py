@@ -11,6 +11,7 @@ from nodelease.api.endpoints import Endpoint, Index, Wait, get_body_bytes, get_p
 from nodelease.pilot import views
 from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
+from nodelease.pilot.task_service import TaskService
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (
@@ -42,8 +43,9 @@ MAX_OPEN_BODY_BYTES = 2 * MAX_SUBMISSION_BYTES  # Of all calls that the pilot ha
 
 
 class TaskRoutes:
-    def __init__(self, service: PilotService) -> None:
+    def __init__(self, service: PilotService, tasks: TaskService) -> None:
         self._service = service
+        self._tasks = tasks
         self._open_body_bytes = 0
 
     def list_routes(self) -> list[Endpoint]:
@@ -77,7 +79,7 @@ class TaskRoutes:
         name = request.match_info["name"]
         if name != self._service.name:  # The client remembers a port that another pilot now has.
             raise UnavailableError(f"this endpoint serves pilot {self._service.name}, not {name=}")
-        require_user(get_principal(request), await self._service.wait_for_user())
+        require_user(get_principal(request), await self._tasks.wait_for_user())
         body_bytes = get_body_bytes(endpoint, request)
         if self._open_body_bytes + body_bytes > MAX_OPEN_BODY_BYTES:
             raise UnavailableError(
@@ -91,7 +93,7 @@ class TaskRoutes:
             self._open_body_bytes -= body_bytes
 
     async def _submit_tasks(self, _: web.Request, body: Submission) -> Receipt:
-        return await self._service.submit_tasks(body)
+        return await self._tasks.submit_tasks(body)
 
     async def _list_tasks(
         self,
@@ -100,36 +102,36 @@ class TaskRoutes:
         limit: Annotated[int, Meta(ge=1)] = DEFAULT_PAGE_SIZE,
         state: TaskState | None = None,
     ) -> TaskPage:
-        async with self._service.read_queue() as dispatcher:
+        async with self._tasks.read_queue() as dispatcher:
             return await views.list_tasks(dispatcher.queue, after, min(limit, MAX_PAGE_SIZE), state)
 
     async def _summarize_tasks(self, _: web.Request, wait: Wait = 0.0) -> TaskSummary:
-        return await self._service.wait_for_tasks(wait)
+        return await self._tasks.wait_for_tasks(wait)
 
     async def _summarize_selection(
         self, _: web.Request, body: TaskSelection, wait: Wait = 0.0
     ) -> TaskSummary:
-        return await self._service.wait_for_selection(body, wait)
+        return await self._tasks.wait_for_selection(body, wait)
 
     async def _list_results(
         self, _: web.Request, cursor: Index | None = None, wait: Wait = 0.0
     ) -> ResultPage:
-        return await self._service.wait_for_results(cursor, wait)
+        return await self._tasks.wait_for_results(cursor, wait)
 
     async def _resubmit_tasks(self, _: web.Request, body: Resubmission) -> Receipt:
-        return await self._service.resubmit_tasks(body)
+        return await self._tasks.resubmit_tasks(body)
 
     async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._service.cancel_tasks(body)
+        return await self._tasks.cancel_tasks(body)
 
     async def _purge_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._service.purge_tasks(body)
+        return await self._tasks.purge_tasks(body)
 
     async def _delete_stdout_files(self, _: web.Request, body: StdoutDeletion) -> TaskSummary:
-        return await self._service.delete_stdout_files(body.task_ids)
+        return await self._tasks.delete_stdout_files(body.task_ids)
 
     async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
-        return await self._service.start_workers(body)
+        return await self._tasks.start_workers(body)
 
     async def _get_workers(
         self, _: web.Request, id: PoolId, incarnation: Index = 0, counter: Index = 0, wait: Wait = 0.0
@@ -145,7 +147,7 @@ class TaskRoutes:
         return await self._service.workers.stop_pool(body.id, wait)
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
-        async with self._service.read_queue() as dispatcher:
+        async with self._tasks.read_queue() as dispatcher:
             return await views.explain_task(dispatcher, id)
 
     async def _read_logs(
@@ -156,4 +158,4 @@ class TaskRoutes:
         attempt: Index | None = None,
         offset: Index = 0,
     ) -> bytes:
-        return await self._service.read_logs(id, stream, attempt, offset)
+        return await self._tasks.read_logs(id, stream, attempt, offset)

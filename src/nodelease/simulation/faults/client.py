@@ -1,7 +1,7 @@
 """Clients' calls. A call may be lost, delayed or served by a deposed process, and is then sent again."""
 
+import contextlib
 from collections.abc import Awaitable, Callable
-from functools import partial
 from typing import TypeVar
 
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
@@ -55,16 +55,16 @@ class Client(Process):
                 pilot.call_later(self._draw_latency_s(), lambda: pilot.start_task(serve_request(pilot)))
 
         async def serve_request(pilot: PilotProcess) -> None:
-            if (dispatcher := pilot.core.dispatcher) is None:
-                return
-            try:
-                value = await operation(dispatcher)
-            except UnavailableError:
-                return
-            except NodeleaseError as error:  # Only a replaced incarnation may fail, and it cannot respond.
-                pilot.call_after_commit(dispatcher, partial(_report_error, pilot, error))
-                return
-            pilot.call_after_commit(dispatcher, lambda: self._respond(response, value))
+            with contextlib.suppress(UnavailableError):
+                try:
+                    value = await operation(pilot.get_dispatcher())
+                except UnavailableError:
+                    return
+                except NodeleaseError as error:
+                    await pilot.wait_for_commit()  # Only a replaced incarnation may fail; it cannot commit.
+                    raise ViolationError("accepted_task", f"{pilot.name} responded with {error=}") from error
+                await pilot.wait_for_commit()
+                self._respond(response, value)
 
         self._repeat_until_done(response, send_request)
         return response
@@ -79,7 +79,3 @@ class Client(Process):
         if not response.is_done:
             send_request()
             self.call_later(RETRY_INTERVAL_S, lambda: self._repeat_until_done(response, send_request))
-
-
-def _report_error(pilot: PilotProcess, error: NodeleaseError) -> None:
-    raise ViolationError("accepted_task", f"{pilot.name} responded with the error: {error}")

@@ -21,9 +21,8 @@ class SimulatedStorage:
         self.on_batch_applied: Callable[[], None] = lambda: None
         self._site, self._store, self._process, self._writer = site, site.store, process, writer
         self._prefix = f"queues/{queue_id}/"
-        self._pending_commits: deque[Future[None]] = (
-            deque()
-        )  # Like `FencedWriter`, it commits one change at a time.
+        # Like `FencedWriter`, it commits one change at a time.
+        self._pending_commits: deque[Future[None]] = deque()
 
     async def read_value(self, name: str) -> bytes | None:
         return (await self.read_keys([self._prefix + name]))[0]
@@ -40,6 +39,7 @@ class SimulatedStorage:
 
     async def commit(self, puts: Mapping[str, bytes], delete_ranges: Sequence[KeyRange] = ()) -> None:
         is_batch = not delete_ranges and all("/log/" in key for key in puts)
+        self._site.checker.counts["snapshots"] += bool(delete_ranges) and any("/log/" in key for key in puts)
         self._pending_commits.append(Future())
         if len(self._pending_commits) > 1:
             await self._pending_commits[-1]

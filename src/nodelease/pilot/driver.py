@@ -1,0 +1,137 @@
+"""The order of an incarnation's steps around `PilotCore`, on any event loop.
+
+`PilotService` runs it on asyncio, and the fault simulator on virtual time.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
+
+from nodelease.config import SiteConfig
+from nodelease.pilot.core import PilotCore
+from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
+from nodelease.pilot.log.queue_log import QueueLog
+from nodelease.pilot.log.values import ValueStorage
+from nodelease.pilot.queue.records import Record
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.workers.service import WorkerService, read_pool_spec
+from nodelease.protocol.allocation import Allocation, PilotToScheduler, SchedulerToPilot
+from nodelease.protocol.attempts import AgentToPilot
+from nodelease.protocol.errors import UnavailableError
+
+COMMIT_TIMEOUT_S = 10.0
+
+
+class PilotDriver(ABC):
+    """A subclass passes on its connections' events, and calls `_advance` every `TICK_INTERVAL_S`."""
+
+    def __init__(
+        self, config: SiteConfig, name: str, incarnation: int, read_clock_s: Callable[[], float]
+    ) -> None:
+        self.name = name
+        self.core = PilotCore(incarnation, config.timeouts, config.policy)
+        self.workers = WorkerService(self.core, incarnation, self.wait_until, self.wait_for_commit)
+        self.snapshot_position = 0  # The log position that the latest stored snapshot covers.
+        self._read_clock_s = read_clock_s
+        self._is_advance_scheduled = False
+        self._has_exited = False
+
+    @abstractmethod
+    async def wait_until(self, condition: Callable[[], bool], timeout_s: float | None = None) -> bool:
+        """Return whether `condition` holds. It is checked by each `_evaluate_waiters`."""
+
+    @abstractmethod
+    def _evaluate_waiters(self) -> None: ...
+
+    @abstractmethod
+    def _call_soon(self, callback: Callable[[], None]) -> None: ...
+
+    @abstractmethod
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine`, whose exception ends the incarnation."""
+
+    @abstractmethod
+    def _send_to_scheduler(self, message: PilotToScheduler) -> None: ...
+
+    @abstractmethod
+    def _apply_effect(self, effect: Send | Connect) -> None: ...
+
+    def get_dispatcher(self) -> Dispatcher:
+        if self.core.dispatcher is None or self._has_exited:
+            raise UnavailableError(f"pilot {self.name} is recovering its queue or is being replaced")
+        return self.core.dispatcher
+
+    def get_allocation(self) -> Allocation:
+        if self.core.negotiator.allocation is None:
+            raise UnavailableError(f"pilot {self.name} has not reached the scheduler")
+        return self.core.negotiator.allocation
+
+    async def wait_for_commit(self) -> None:
+        """Return once the queue's present state is durable, which proves that no successor has fenced it."""
+        queue = self.get_dispatcher().queue
+        position = self.core.request_commit(queue)
+        self._schedule_advance()
+        if not await self.wait_until(lambda: queue.committed_position >= position, COMMIT_TIMEOUT_S):
+            raise UnavailableError(f"pilot {self.name}: the store has not committed in {COMMIT_TIMEOUT_S} s")
+
+    def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
+        self.core.negotiator.handle_message(message, self._read_clock_s())
+        self._schedule_advance()
+
+    def _handle_agent_connection(self, node: str, is_open: bool) -> None:
+        if self.core.dispatcher is not None:
+            self.core.dispatcher.handle_connection(node, is_open=is_open)
+            self._schedule_advance()
+
+    def _handle_agent_message(self, node: str, message: AgentToPilot) -> None:
+        if self.core.dispatcher is not None:
+            self.core.dispatcher.handle_message(node, message, self._read_clock_s())
+            self._schedule_advance()
+
+    def _schedule_advance(self) -> None:
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self._call_soon(self._advance)
+
+    def _advance(self) -> None:
+        self._is_advance_scheduled = False
+        if self._has_exited:
+            return
+        messages, effects = self.core.advance(self._read_clock_s())
+        for message in messages:
+            self._send_to_scheduler(message)
+        for effect in effects:
+            self._apply_effect(effect)
+        self._evaluate_waiters()
+        if self.core.dispatcher is not None and self.core.dispatcher.queue.jobs:
+            self._schedule_advance()
+
+    async def _wait_for_allocation(self) -> Allocation:
+        await self.wait_until(lambda: self.core.negotiator.allocation is not None)
+        return self.get_allocation()
+
+    async def _serve_queue(
+        self,
+        queue: TaskQueue,
+        log: QueueLog,
+        storage: ValueStorage,
+        write_batch: Callable[[list[Record]], Awaitable[None]],
+    ) -> None:
+        """Dispatch from the recovered `queue`, and commit its records in batches, one at a time."""
+        pool_spec = await read_pool_spec(storage)
+        dispatcher = self.core.adopt_queue(queue, self.get_allocation(), self._read_clock_s(), pool_spec)
+        self._start_task(self.workers.store_specs(storage))
+        self._start_task(self._save_snapshots(log, queue))
+        while True:
+            self._advance()
+            await self.wait_until(lambda: self.core.is_commit_due(dispatcher))
+            records, position = self.core.start_commit(queue)
+            log.capture_if_due(queue, is_pilot_ended=not dispatcher.is_active and not queue.sessions)
+            await write_batch(records)
+            dispatcher.handle_commit(position)
+
+    async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
+        while True:
+            await self.wait_until(lambda: log.has_capture)
+            self.snapshot_position = await log.save_snapshot()
+            queue.append_barrier()  # The next snapshot may be due already.

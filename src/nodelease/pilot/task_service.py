@@ -1,0 +1,152 @@
+"""Clients' calls on a pilot's queue. An answer reveals only what the store has committed."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from typing import Literal
+
+from nodelease.config import SiteConfig
+from nodelease.pilot import views
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.output import delete_outputs, read_output
+from nodelease.pilot.queue import resubmissions, selections, submissions
+from nodelease.pilot.queue.entries import Shape
+from nodelease.pilot.queue.node_sizes import find_oversized_task
+from nodelease.pilot.queue.validation import validate_submission
+from nodelease.pilot.service import PilotService
+from nodelease.protocol.attempts import AttemptId
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
+from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
+from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
+from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
+from nodelease.store.client import StoreClient
+
+RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
+
+
+class TaskService:
+    def __init__(self, config: SiteConfig, service: PilotService, store_client: StoreClient) -> None:
+        self._config = config
+        self._service = service
+        self._store_client = store_client
+        self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
+
+    async def wait_for_user(self) -> str:
+        """Return the user who owns the queue, once it is recovered."""
+        await self._service.wait_until(lambda: self._service.core.dispatcher is not None, RECOVERY_WAIT_S)
+        self._service.get_dispatcher()
+        return self._service.get_allocation().user
+
+    @contextlib.asynccontextmanager
+    async def read_queue(self) -> AsyncIterator[Dispatcher]:
+        """Leave the block, also with its error, only once a commit proves what it has seen."""
+        dispatcher = self._service.get_dispatcher()
+        try:
+            yield dispatcher
+        finally:
+            await self._service.wait_for_commit()
+
+    async def summarize_tasks(self) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            return views.summarize_tasks(dispatcher)
+
+    async def submit_tasks(self, submission: Submission) -> Receipt:
+        validated = await validate_submission(submission, self._service.get_dispatcher().queue.source)
+        conditions = await self._read_conditions(validated.shapes)
+        lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
+        async with self.read_queue() as dispatcher, lock:
+            return await submissions.submit_tasks(dispatcher.queue, validated, conditions)
+
+    async def resubmit_tasks(self, request: Resubmission) -> Receipt:
+        conditions = await self._read_conditions({})
+        async with self.read_queue() as dispatcher, self._reference_lock:
+            return await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
+
+    async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            for record in selections.plan_cancellation(dispatcher.queue, selection):
+                dispatcher.cancel_tasks(record)
+                await dispatcher.queue.source.yield_control()
+            await dispatcher.queue.finish_jobs()  # They cancel the dependents.
+            return views.summarize_tasks(dispatcher)
+
+    async def purge_tasks(self, selection: TaskSelection) -> TaskSummary:
+        """Return once a snapshot has deleted the tasks' pages."""
+        async with self.read_queue() as dispatcher:
+            await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs)
+            position = self._service.core.request_commit(dispatcher.queue)
+        await self._service.wait_until(lambda: self._service.snapshot_position >= position)
+        return await self.summarize_tasks()
+
+    async def delete_stdout_files(self, task_ids: list[int]) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            await self._delete_outputs(await views.list_stdout_files(dispatcher.queue, task_ids))
+            return views.summarize_tasks(dispatcher)
+
+    async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
+        counts = self._service.get_dispatcher().queue.counts
+        await self._service.wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
+        return await self.summarize_tasks()
+
+    async def wait_for_selection(self, selection: TaskSelection, timeout_s: float) -> TaskSummary:
+        async with self.read_queue() as dispatcher:
+            await self._service.wait_until(
+                selections.create_finish_check(dispatcher.queue, selection), timeout_s
+            )
+            return TaskSummary(selections.count_states(dispatcher.queue, selection), dispatcher.is_active)
+
+    async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
+        shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}
+        if message := find_oversized_task(shapes, (await self._read_conditions(shapes)).node_sizes):
+            raise InvalidInputError(message.removeprefix("tasks[0]").lstrip(".: "))
+        return await self._service.workers.start_pool(spec)
+
+    async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
+        finished_ids = self._service.get_dispatcher().queue.finished_ids
+        await self._service.wait_until(lambda: len(finished_ids) != cursor, timeout_s)
+        async with self.read_queue() as dispatcher:
+            return await views.list_results(dispatcher.queue, cursor)
+
+    async def read_logs(
+        self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int
+    ) -> bytes:
+        """Return a chunk of the output of `attempt`, which defaults to the latest."""
+        async with self.read_queue() as dispatcher:
+            task = await views.load_status(dispatcher.queue, task_id)
+        if (placement := task.placement) is not None and attempt in (None, task.attempt):
+            attempt_id = AttemptId(task_id, task.attempt)
+            data = await self._service.read_running_output(placement[0], attempt_id, stream, offset)
+            if data is not None:
+                return data
+            if not await self._service.wait_until(lambda: task.placement is not placement, RECOVERY_WAIT_S):
+                return b""
+        async with self.read_queue():
+            history = task.history
+        outcomes = [r.outcome for r in history if attempt in (None, r.outcome.attempt_id.attempt)]
+        if not outcomes:
+            if attempt is None:
+                return b""
+            attempts = [record.outcome.attempt_id.attempt for record in history]
+            raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
+        output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
+        return await read_output(output, offset, self._config.output_directory)
+
+    async def _delete_outputs(self, paths: list[str]) -> None:
+        await self._service.wait_for_commit()  # Of the results that name the files.
+        await delete_outputs(paths, self._config.output_directory)
+
+    async def _read_conditions(self, shapes: dict[Shape, int]) -> submissions.Conditions:
+        """A task is too large only by sizes from after this call began: a node may just have registered."""
+        called_at_s, timeout_s = read_clock_s(), 2 * self._config.timeouts.pilot_renewal_interval_s
+
+        def is_decided() -> bool:
+            renewal = self._service.renewal
+            return renewal is not None and (
+                renewal.clock_s >= called_at_s or not find_oversized_task(shapes, renewal.node_sizes)
+            )
+
+        await self._service.wait_until(is_decided, timeout_s)
+        renewal = self._service.renewal if is_decided() else None
+        usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
+        return submissions.Conditions(usage_fraction, renewal.node_sizes if renewal else ())
