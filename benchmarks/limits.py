@@ -1,6 +1,5 @@
 """Input past the stated limits: the time and memory of each refusal, and one user beside a flood."""
 
-import argparse
 import asyncio
 import contextlib
 import io
@@ -12,7 +11,7 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
-from command_line import run_main
+from command_line import create_parser, run_main
 from deep_queues import read_usage
 
 from nodelease import Client
@@ -96,7 +95,7 @@ def measure_calls(client: Client, description: str, duration_s: float) -> None:
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("--duration", type=float, default=8.0, help="seconds of calls beside the flood")
     options = parser.parse_args()
     with (

@@ -1,12 +1,11 @@
 """Races a loan's acceptance against an urgent request with random delays, on several local clusters."""
 
-import argparse
 import os
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from command_line import parse_count
+from command_line import create_parser, parse_count
 
 from nodelease.verify.offer_race import NODE_COUNT, POLICY, run_races
 from nodelease.verify.temporary_cluster import start_temporary_cluster
@@ -18,7 +17,7 @@ def run_cluster(race_count: int) -> Counter:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("--count", type=parse_count, default=10_000, help="races")
     parser.add_argument("--clusters", type=parse_count, default=max(1, len(os.sched_getaffinity(0)) // 4))
     options = parser.parse_args()

@@ -1,16 +1,17 @@
 """The storm on stock Slurm: an urgent job preempts whole pilots. Needs root; see docs/performance.md.
 
-The set-up favours Slurm: each pilot has one sleeping process for each node and no step, nothing is encrypted
-or replicated, and `srun` starts the urgent command without a batch job.
+The set-up favours Slurm: each pilot has one sleeping process on each node (in one step if it has several
+nodes), nothing is encrypted or replicated, and `srun` starts the urgent command without a batch job.
 """
 
-import argparse
 import itertools
 import json
 import random
 import statistics
 import time
 from collections.abc import Sequence
+
+from command_line import create_parser, parse_count, run_main
 
 from nodelease.verify.private_slurm import (
     PrivateSlurm,
@@ -65,11 +66,9 @@ def fill_cluster(slurm: PrivateSlurm, pilot_count: int | None, generator: random
         states = run_slurm_command(
             "sinfo", "--noheader", "--Node", "--partition=pilot", "--format=%t"
         ).split()
-        if drained := [
-            name for name, state in zip(slurm.node_names, states, strict=False) if "drain" in state
-        ]:
+        if any("drain" in state for state in states):
             run_slurm_command("scontrol", "update", "NodeName=ALL", "State=RESUME")
-        return not drained and set(states) <= {"idle", "alloc"}
+        return set(states) <= {"idle", "alloc"}
 
     wait_until(is_settled, TIMEOUT_S, "the end of the preempted pilots")
     running = list_pilot_nodes()
@@ -115,12 +114,12 @@ def measure_preemption(
     }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=1000)
-    parser.add_argument("--request-nodes", type=int, default=300)
-    parser.add_argument("--pilots", type=int, default=25, help="the number of multi-node pilots")
-    parser.add_argument("--count", type=int, default=5, help="requests for each kind of pilot")
+def main() -> bool:
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=1000, help="nodes in the cluster")
+    parser.add_argument("--request-nodes", type=parse_count, default=300, help="nodes in each request")
+    parser.add_argument("--pilots", type=parse_count, default=25, help="the number of multi-node pilots")
+    parser.add_argument("--count", type=parse_count, default=5, help="requests for each kind of pilot")
     parser.add_argument("--kind", choices=("multi_node", "single_node"), action="append")
     parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")
     options = parser.parse_args()
@@ -136,7 +135,8 @@ def main() -> None:
         for kind in options.kind or ("multi_node", "single_node")
     }
     print(json.dumps(results))
+    return True
 
 
 if __name__ == "__main__":
-    main()
+    run_main(main)

@@ -3,7 +3,6 @@
 Each case fills a fresh private Slurm with sleeping holders. journal/slurm-congestion.md has the results.
 """
 
-import argparse
 import os
 import re
 import signal
@@ -11,6 +10,8 @@ import subprocess
 import time
 from pathlib import Path
 from typing import NamedTuple
+
+from command_line import create_parser, parse_count
 
 from nodelease.verify.private_slurm import enter_namespaces, run_slurm_command, start_private_slurm
 from nodelease.verify.waiting import wait_until
@@ -108,9 +109,9 @@ def run_case(case: Case, node_count: int, request_node_count: int) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=1000)
-    parser.add_argument("--request-nodes", type=int, default=300)
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=1000)
+    parser.add_argument("--request-nodes", type=parse_count, default=300)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     options = parser.parse_args()
     enter_namespaces()

@@ -9,6 +9,7 @@ import json
 import sys
 import time
 
+from command_line import create_parser, parse_count
 from slurm_preemption import CONFIG_LINES, SLOTS, measure_preemption
 
 from nodelease.verify.metrics import measure_start_latency
@@ -71,14 +72,12 @@ def measure_transfers(options: argparse.Namespace) -> bool:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--nodes", type=int, default=1000, help="slurmd processes")
-    parser.add_argument("--slots", type=int, default=SLOTS, help="tasks on each node")
-    parser.add_argument("--request-nodes", type=int, default=300, help="nodes of each request")
-    parser.add_argument("--pilots", type=int, default=25, help="pilots, of uneven size")
-    parser.add_argument("--count", type=int, default=3, help="requests")
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=1000, help="slurmd processes")
+    parser.add_argument("--slots", type=parse_count, default=SLOTS, help="tasks on each node")
+    parser.add_argument("--request-nodes", type=parse_count, default=300, help="nodes of each request")
+    parser.add_argument("--pilots", type=parse_count, default=25, help="pilots, of uneven size")
+    parser.add_argument("--count", type=parse_count, default=3, help="requests")
     parser.add_argument("--pause", type=float, default=3.0, help="seconds before each request")
     parser.add_argument("--partition", choices=("pool", "loan"), default="pool", help="`pool` is preemptible")
     parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")

@@ -1,6 +1,5 @@
 """The limits of the task path on this machine: process starts, messages and commits, each alone."""
 
-import argparse
 import asyncio
 import os
 import tempfile
@@ -9,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import uvloop
+from command_line import create_parser
 from throughput import create_command
 
 from nodelease.config import SiteConfig, load_site_config
@@ -79,7 +79,7 @@ async def measure_commit_times(config: SiteConfig, duration_s: float) -> list[fl
 
 
 def print_roofline() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("--duration", type=float, default=3.0, help="seconds of each measurement")
     duration_s = parser.parse_args().duration
     core_count = len(os.sched_getaffinity(0))

@@ -34,10 +34,14 @@ select undef, undef, undef, 0.01 until -e "{0}/synced";
 """
 
 
+def install_fake_sync(script, directory, monkeypatch):
+    (directory / "sync").write_text(script.format(directory))
+    (directory / "sync").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{directory}:{os.environ['PATH']}")
+
+
 def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
-    (tmp_path / "sync").write_text(SYNC_SCRIPT.format(tmp_path))
-    (tmp_path / "sync").chmod(0o755)
-    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    install_fake_sync(SYNC_SCRIPT, tmp_path, monkeypatch)
 
     async def run_tasks():
         async with open_site() as site:
@@ -67,9 +71,7 @@ def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
 
 
 def test_sync_of_a_finished_task_outlasts_a_cancellation_and_the_signal_of_a_reclaim(tmp_path, monkeypatch):
-    (tmp_path / "sync").write_text(SLOW_SYNC_SCRIPT.format(tmp_path))
-    (tmp_path / "sync").chmod(0o755)
-    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    install_fake_sync(SLOW_SYNC_SCRIPT, tmp_path, monkeypatch)
 
     async def run_tasks():
         async with open_site() as site:

@@ -45,8 +45,6 @@ class _Call:
     wait_s: float
     response_timeout_s: float
     deadline_s: float
-    is_for_pilot: bool
-    started_at_s: float
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
@@ -90,18 +88,24 @@ class Session:
             wait_s,
             response_timeout_s + transfer_s,
             started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
-            pilot is not None,
-            started_at_s,
         )
-        connect_deadline_s = started_at_s + NO_SERVER_TIMEOUT_S if deadline_s is None else math.inf
+
+        def is_server_absent(time_s: float) -> bool:
+            has_timed_out = deadline_s is None and time_s >= started_at_s + NO_SERVER_TIMEOUT_S
+            return has_timed_out and not self._has_reached_server
+
+        def is_cluster_stopped(time_s: float) -> bool:
+            """In a failover, the pilot or a replica accepts connections."""
+            return time_s >= max(self._refused_since_s, started_at_s) + self.timeout_s
+
         if pilot is None:
             first_address = self._leader
             self._leader, response = await self._retry(
-                call, lambda index: self._get_replica(first_address, index), connect_deadline_s
+                call, lambda index: self._get_replica(first_address, index), is_server_absent
             )
         else:
             _, response = await self._retry(
-                call, lambda index: self._locate_pilot(pilot, index, deadline_s), math.inf
+                call, lambda index: self._locate_pilot(pilot, index, deadline_s), is_cluster_stopped
             )
         return _decode_response(response, result_type)
 
@@ -136,19 +140,18 @@ class Session:
         return address
 
     async def _retry(
-        self, call: _Call, select_address: Callable[[int], Awaitable[str]], connect_deadline_s: float
+        self,
+        call: _Call,
+        select_address: Callable[[int], Awaitable[str]],
+        should_abort: Callable[[float], bool],
     ) -> tuple[str, Response]:
-        """Return the first final response, and the address that sent it."""
+        """Return the first final response, and its address. `should_abort` gets the next attempt's time."""
         attempt_index = 0
         while (answer := await self._follow_redirects(call, await select_address(attempt_index))) is None:
             attempt_index += 1
             backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
             resume_at_s = read_clock_s() + backoff_s
-            # With the pilot and every replica refusing connections, the cluster is stopped, not failing over.
-            refused_since_s = max(self._refused_since_s, call.started_at_s)
-            is_stopped = call.is_for_pilot and resume_at_s >= refused_since_s + self.timeout_s
-            is_absent = resume_at_s >= connect_deadline_s and not self._has_reached_server
-            if resume_at_s >= call.deadline_s or is_stopped or is_absent:
+            if resume_at_s >= call.deadline_s or should_abort(resume_at_s):
                 failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())
                 raise UnavailableError(
                     f"no answer to {call.method} {call.target.partition('?')[0]} ({failures})"

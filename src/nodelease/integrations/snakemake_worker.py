@@ -25,9 +25,8 @@ def fork_for_each_request() -> list[str]:
         for descriptor in (0, 1, 2):
             os.dup2(null_file.fileno(), descriptor)
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
-    signal.signal(
-        signal.SIGTERM, signal.SIG_IGN
-    )  # The exit of this process would end the job's notice period.
+    # The exit of this process would end the job's notice period.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     gc.freeze()
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)

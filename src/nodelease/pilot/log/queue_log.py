@@ -24,9 +24,8 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import NodeleaseError
 
 MAX_PART_BYTES = 512 * 2**10  # Well below the store's request limit, and short for the ledger to wait behind.
-SNAPSHOT_LOG_BYTES = (
-    2 * 2**20
-)  # A snapshot is due when the encoded records, or the log's keys, reach a limit.
+# A snapshot is due when the encoded records, or the log's keys, reach a limit.
+SNAPSHOT_LOG_BYTES = 2 * 2**20
 SNAPSHOT_KEY_COUNT = 4096
 ENDED_SNAPSHOT_DIVISOR = 128  # So the queue of an ended pilot leaves little in the store.
 MAX_INLINE_COMPRESSION_BYTES = 256 * 2**10

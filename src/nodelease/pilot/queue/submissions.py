@@ -133,10 +133,8 @@ class SubmissionPlan:
         if (new := self._new_keys.get(key)) is not None:
             is_same, ids = new[2] == encoded, range(new[0], new[1] + 1)
         elif entry := await find_entry(self._queue, key):
-            commands = (
-                create_command(spec, context) for context in (entry.submission, self.validated.context)
-            )
-            is_same, ids = entry.spec == spec and next(commands) == next(commands), entry.ids
+            command, ids = create_command(spec, self.validated.context), entry.ids
+            is_same = entry.spec == spec and create_command(spec, entry.submission) == command
         else:
             return False
         if not is_same:

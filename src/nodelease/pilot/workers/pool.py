@@ -175,9 +175,8 @@ class WorkerPool:
             elif task.session is None and task.has_ended_attempt:
                 cancelled_ids.append(task_id)
             elif task.session is not None and self._is_released(task.session):
-                cancelled_ids.append(
-                    task_id
-                )  # Or it would run until the scheduler or the node lease ends it.
+                # Otherwise it would run until the scheduler or the node lease ends it.
+                cancelled_ids.append(task_id)
         self._cancel_tasks(cancelled_ids)
 
     def _delay_restart(self, node: str, run_time_s: float) -> None:
