@@ -108,6 +108,19 @@ def test_task_whose_subprocess_gets_the_signal_runs_again(idle_client, tmp_path,
         assert dask_client.gather(blocks) == list(range(400))
 
 
+def test_outcome_is_discarded_before_the_event_loop_has_seen_the_signal(client, tmp_path):
+    async def signal_first_worker():  # It runs in the worker's event loop, and never yields to it.
+        if (tmp_path / "signalled").exists():
+            return "complete"
+        (tmp_path / "signalled").touch()
+        signal.raise_signal(signal.SIGTERM)
+        return "interrupted"
+
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.wait_for_workers(2, timeout=TIMEOUT_S)
+        assert dask_client.submit(signal_first_worker).result(TIMEOUT_S) == "complete"
+
+
 def test_cluster_survives_reclaims(client, reclaimer):
     sums = create_column_sums(reclaimer.create_step_command(is_task=False))
     with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster):

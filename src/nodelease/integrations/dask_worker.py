@@ -17,13 +17,19 @@ CONNECT_TIMEOUT_S = 60
 
 class ReclaimableWorker(distributed.Worker):
     def __init__(self, *arguments: Any, **options: Any) -> None:
-        self.is_signalled = asyncio.Event()
+        self.is_signalled = False
+        self.must_retire = asyncio.Event()
         super().__init__(*arguments, **options)
+
+    def handle_signal(self, *_: object) -> None:
+        """For `signal.signal`. A handler of the event loop can run after `execute` has seen a task's end."""
+        self.is_signalled = True
+        self.loop.asyncio_loop.call_soon_threadsafe(self.must_retire.set)
 
     async def execute(self, key: Any, *, stimulus_id: str) -> Any:
         """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
         event = await super().execute(key, stimulus_id=stimulus_id)
-        if self.is_signalled.is_set():
+        if self.is_signalled:
             return RescheduleEvent(key=key, stimulus_id=event.stimulus_id)
         return event
 
@@ -50,12 +56,11 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),
         death_timeout=CONNECT_TIMEOUT_S,
     ) as worker:
-        is_signalled = worker.is_signalled
         if signal_number not in (signal.SIGKILL, signal.SIGSTOP):
-            asyncio.get_running_loop().add_signal_handler(signal_number, is_signalled.set)
-        waits = [asyncio.create_task(is_signalled.wait()), asyncio.create_task(worker.finished())]
+            signal.signal(signal_number, worker.handle_signal)
+        waits = [asyncio.create_task(worker.must_retire.wait()), asyncio.create_task(worker.finished())]
         await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
-        if is_signalled.is_set():
+        if worker.is_signalled:
             await worker.close_gracefully()  # Copies its results to the other workers.
 
 
