@@ -1,5 +1,20 @@
-"""`python -m nodelease` is the `nodelease` command."""
+"""The entry point of the `nodelease` command and of `python -m nodelease`."""
 
-from nodelease.cli.main import main
+import gc
+import sys
 
-main()
+
+def start_command() -> None:
+    """Keep the garbage collector from scanning the imported modules, during their import and at the exit."""
+    gc.disable()
+    from nodelease.cli.main import NOUNS, import_application, main
+
+    if len(sys.argv) > 1 and sys.argv[1] in NOUNS:
+        import_application(sys.argv[1])
+    gc.freeze()
+    gc.enable()
+    main()
+
+
+if __name__ == "__main__":
+    start_command()

@@ -1,4 +1,6 @@
 import shlex
+import subprocess
+import sys
 
 import pytest
 from aiohttp import web
@@ -92,3 +94,13 @@ def test_wrong_token_has_exit_code_3(mock_api, run_json):
 @pytest.mark.parametrize("noun", NOUNS)
 def test_every_noun_has_help(run_text, noun):
     assert f"nodelease {noun}" in run_text(noun, "--help")
+
+
+def test_garbage_collector_is_enabled_while_a_command_runs():
+    """The daemons start through the same entry point, and would leak without it."""
+    program = (
+        "import atexit, gc, runpy; atexit.register(lambda: print(gc.isenabled(), gc.get_freeze_count() > 0));"
+        "runpy.run_module('nodelease', run_name='__main__')"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program, "urgent", "list", "--help"], text=True)
+    assert output.splitlines()[-1] == "True True"

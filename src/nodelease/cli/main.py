@@ -1,5 +1,6 @@
 """The `nodelease` command. It imports only the module of the noun that is called."""
 
+import copy
 import importlib
 import io
 import sys
@@ -59,6 +60,11 @@ def run_command(arguments: list[str]) -> int:
         return _report_error(error)
 
 
+def import_application(noun: str) -> typer.Typer:
+    app: typer.Typer = importlib.import_module(f"nodelease.cli.{noun}").app
+    return app
+
+
 def _move_config_option(options: list[str]) -> list[str]:
     """Move `--config FILE` from before the noun or the verb to the end, where the command declares it."""
     for index, option in enumerate(options[:2]):
@@ -84,11 +90,10 @@ def _dispatch_command(arguments: list[str]) -> int:
         return 0
     noun = arguments[0] if arguments else ""
     if noun in NOUNS:
-        app, name, arguments = (
-            importlib.import_module(f"nodelease.cli.{noun}").app,
-            f"nodelease {noun}",
-            arguments[1:],
-        )
+        app, name, arguments = import_application(noun), f"nodelease {noun}", arguments[1:]
+        if verbs := [verb for verb in app.registered_commands if [verb.name] == arguments[:1]]:
+            app = copy.copy(app)  # Typer would inspect the signatures of the other verbs too.
+            app.registered_commands = verbs
     else:
         app, name = _create_overview(), "nodelease"
     has_verbs = noun not in _NOUNS_WITHOUT_VERBS
