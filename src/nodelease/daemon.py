@@ -34,11 +34,12 @@ def configure_logging() -> None:
     logging.basicConfig(level=logging.INFO, handlers=[log_handler], force=True)
 
 
-def run_daemon(serve: Callable[[], Awaitable[None]]) -> None:
+def run_daemon(serve: Callable[[], Awaitable[None]], *, raises_descriptor_limit: bool = True) -> None:
     """Run `serve` until it returns, or until SIGTERM or SIGINT cancels it."""
     configure_logging()
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    if raises_descriptor_limit:
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
     async def serve_until_signal() -> None:
         task = asyncio.ensure_future(serve())

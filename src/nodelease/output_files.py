@@ -14,14 +14,22 @@ from nodelease.protocol.errors import NodeleaseError
 _OPEN_FLAGS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
-def read_output_file(path: Path, offset: int, max_bytes: int) -> bytes:
+def format_loss_notice(error: str) -> bytes:
+    """Return what follows the output that `error` has made incomplete."""
+    return f"\nnodelease: the output is incomplete; {error}\n".encode() if error else b""
+
+
+def read_output_file(path: Path, offset: int, max_bytes: int, suffix: bytes = b"") -> bytes:
+    """Read as if the file ended with `suffix`."""
     with _open_directory(path.parent) as directory_descriptor:
         descriptor = os.open(path.name, _OPEN_FLAGS, dir_fd=directory_descriptor)
     try:
         file_status = os.fstat(descriptor)
         if not stat.S_ISREG(file_status.st_mode):
             raise NodeleaseError(f"the output file {path} is not a regular file")
-        return os.pread(descriptor, max_bytes, min(offset, file_status.st_size))
+        if offset >= file_status.st_size:
+            return suffix[offset - file_status.st_size :]
+        return os.pread(descriptor, max_bytes, offset)
     finally:
         os.close(descriptor)
 

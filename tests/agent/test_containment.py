@@ -167,13 +167,14 @@ async def test_large_output_is_a_file_and_readable_while_running(site):
 
 
 @with_agent
-async def test_unwritable_output_directory_truncates_with_a_notice(site):
-    (site.directory / "output").touch()
+async def test_outcome_has_the_cause_of_incomplete_output(site):
+    (site.directory / "output/tasks").touch()
     pilot = await site.grant_to_pilot(1)
     pilot.launch(1, "seq 100000")
     outcome = await pilot.receive_outcome(1)
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
-    assert b"output truncated" in outcome.stdout.inline[MAX_INLINE_BYTES:]
+    assert len(outcome.stdout.inline) == MAX_INLINE_BYTES
+    assert "Not a directory" in outcome.output_error
 
 
 @with_agent

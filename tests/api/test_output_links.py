@@ -26,7 +26,7 @@ def test_logs_are_read_only_from_regular_files_in_their_own_directory(start_clus
                 client.read_job_logs("job")
 
         shutil.rmtree(path.parent)
-        assert client.read_job_logs("job") == b""
+        assert_read_fails()
         path.parent.symlink_to(other_path.parent)
         assert_read_fails()
         path.parent.unlink()

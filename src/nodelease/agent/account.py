@@ -6,6 +6,7 @@ import pwd
 import shutil
 import signal
 
+from nodelease.agent.descriptor_limit import DescriptorLimit
 from nodelease.linux import PR_SET_DUMPABLE, set_process_option
 from nodelease.protocol.message import Command
 
@@ -34,6 +35,7 @@ class Account:
             if self._is_root:
                 self.error = f"{user=} has no account on this node"
         self._base_environment = create_base_environment(self._entry)
+        self._descriptor_limit = DescriptorLimit()
 
     def take_ownership(self, descriptor: int) -> int:
         """Make the account the owner of an open file or directory, and return `descriptor`."""
@@ -79,18 +81,18 @@ class Account:
             path = program if "/" in program else shutil.which(program, path=environment["PATH"])
             if path is None:
                 raise FileNotFoundError(errno.ENOENT, f"Not found in PATH={environment['PATH']}", program)
-            return os.posix_spawn(
-                path,
-                command.argv,
-                environment,
-                file_actions=[
-                    *([] if stdin_descriptor is None else [(os.POSIX_SPAWN_DUP2, stdin_descriptor, 0)]),
-                    (os.POSIX_SPAWN_DUP2, stdout_descriptor, 1),
-                    (os.POSIX_SPAWN_DUP2, stderr_descriptor, 2),
-                ],
-                setpgroup=0,  # With autogroup scheduling, a session would cost a run queue on every CPU.
-                setsigmask=signal.valid_signals() if blocks_signals else (),
-                setsigdef=_DEFAULT_SIGNALS,
+            descriptors = {} if stdin_descriptor is None else {0: stdin_descriptor}
+            return self._descriptor_limit.spawn_process(
+                descriptors | {1: stdout_descriptor, 2: stderr_descriptor},
+                lambda sources: os.posix_spawn(
+                    path,
+                    command.argv,
+                    environment,
+                    file_actions=[(os.POSIX_SPAWN_DUP2, sources[target], target) for target in sources],
+                    setpgroup=0,  # With autogroup scheduling, a session would cost a run queue on every CPU.
+                    setsigmask=signal.valid_signals() if blocks_signals else (),
+                    setsigdef=_DEFAULT_SIGNALS,
+                ),
             )
         finally:
             os.chdir("/")

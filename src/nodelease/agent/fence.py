@@ -180,6 +180,12 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
+    def handle_rank_output_error(self, error: str, now_s: float) -> list[Effect]:
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.output_error = error
+            self._request_report()
+        return self._finish_step(now_s)
+
     def handle_outcomes(self, outcomes: Iterable[Outcome], now_s: float) -> list[Effect]:
         """The containment has spooled `outcomes`, and all processes of those attempts are dead."""
         if (ownership := self._get_live_ownership()) is not None:
@@ -424,6 +430,7 @@ class Fence:
         if (ownership := self._ownership) is not None:
             # The result of the Grant's command stays in the report until the next Grant.
             report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
+            report.output_error = ownership.output_error
             if not ownership.is_revoked:
                 report.version, report.end_reason = ownership.version, ownership.end_reason
             if report.state != "clean":

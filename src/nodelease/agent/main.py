@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from nodelease import linux
 from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.output import require_writable_directory
 from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
@@ -72,9 +73,15 @@ def run_agent(config: SiteConfig, options: AgentOptions) -> int:
     """Serve the node until SIGTERM, SIGINT or its departure, kill its processes, and return an exit code."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
     gc.freeze()  # A full collection would copy the modules' pages, which the keepers share.
+    require_writable_directory(config.output_directory)
+
+    def serve_node(witness: Witness | None) -> None:
+        # Commands and hooks inherit the agent's descriptor limit.
+        run_daemon(lambda: _serve_node(config, options, witness), raises_descriptor_limit=False)
+
     if options.is_in_batch_job:
-        return run_with_witness(lambda witness: run_daemon(lambda: _serve_node(config, options, witness)))
-    run_daemon(lambda: _serve_node(config, options, None))
+        return run_with_witness(serve_node)
+    serve_node(None)
     return 0
 
 

@@ -36,6 +36,7 @@ class Ownership:
         self.running: dict[AttemptId, RunningAttempt] = {}
         self.is_started = False
         self.exit_code: int | None = None
+        self.output_error = ""
         self.end_reason: EndReason | None = None
         self.detail = ""
         self.is_revoked = False

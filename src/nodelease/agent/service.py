@@ -11,7 +11,13 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from nodelease.agent.containment.channel import AttemptEnded, InitToAgent, RankStarted, ReadAttemptOutput
+from nodelease.agent.containment.channel import (
+    AttemptEnded,
+    InitToAgent,
+    RankOutputFailed,
+    RankStarted,
+    ReadAttemptOutput,
+)
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
@@ -148,6 +154,8 @@ class AgentService:
                 outcomes.append(message.outcome)
             elif isinstance(message, RankStarted):
                 self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
+            elif isinstance(message, RankOutputFailed):
+                self._apply_effects(self._fence.handle_rank_output_error(message.error, read_clock_s()))
             else:
                 self._answer_output_request(message.request_id, message.data)
         self._apply_outcomes(outcomes)

@@ -136,5 +136,7 @@ def _describe_ranks(run: Run) -> str:
     nodes_by_outcome = defaultdict(list)
     for rank in run.ranks:
         outcome = f"exit code {rank.exit_code}" if rank.state == "exited" else rank.state
+        if rank.output_error:
+            outcome += f" with incomplete output ({rank.output_error})"
         nodes_by_outcome[outcome].append(rank.node)
     return ", ".join(f"{outcome} on {format_nodes(nodes)}" for outcome, nodes in nodes_by_outcome.items())

@@ -36,6 +36,10 @@ def describe_summary(pilot: str, summary: TaskSummary) -> str:
     text = format_counts(summary.counts) or "no tasks"
     if count_unfinished_tasks(summary) and not summary.is_pilot_active:
         text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
+    if summary.incomplete_output_count:
+        text += (
+            f"; the output of {summary.incomplete_output_count} is incomplete, and `task list` has the cause"
+        )
     return text
 
 

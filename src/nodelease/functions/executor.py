@@ -309,6 +309,8 @@ class Executor(concurrent.futures.Executor):
                 raise self._create_error(result)
             value = payloads.decode_value(output)
         except BaseException as error:
+            if task.state == "succeeded" and task.reason:
+                error.add_note(f"task {task.id} of pilot {self.pilot}: {task.reason}")
             self._fail_call(call, error)
         else:
             self._payload_files.delete_file(call.payload_path)

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from nodelease.output_files import delete_output_file, read_output_file
+from nodelease.output_files import delete_output_file, format_loss_notice, read_output_file
 from nodelease.protocol.attempts import Output
 from nodelease.protocol.errors import NodeleaseError
 
@@ -17,11 +17,12 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
     """Return the next chunk of `output` from `offset`, or no bytes at its end."""
     if output is None:
         return b""
+    notice = format_loss_notice(output.error)
     if not output.path:
-        return output.inline[offset:]
+        return (output.inline + notice)[offset:]
     path = _locate_file(output.path, output_directory)
     try:
-        return await asyncio.to_thread(read_output_file, path, offset, MAX_CHUNK_BYTES)
+        return await asyncio.to_thread(read_output_file, path, offset, MAX_CHUNK_BYTES, notice)
     except OSError as error:
         raise NodeleaseError(f"cannot read the output file {output.path}: {error.strerror}") from None
 

@@ -94,7 +94,9 @@ class TaskService:
             await self._service.wait_until(
                 selections.create_finish_check(dispatcher.queue, selection), timeout_s
             )
-            return TaskSummary(selections.count_states(dispatcher.queue, selection), dispatcher.is_active)
+            return selections.summarize_selection(
+                dispatcher.queue, selection, is_pilot_active=dispatcher.is_active
+            )
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}

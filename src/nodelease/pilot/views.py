@@ -33,7 +33,8 @@ _MASKS: dict[TaskState | None, bytes] = {
 
 
 def summarize_tasks(dispatcher: Dispatcher) -> TaskSummary:
-    return TaskSummary(dict(dispatcher.queue.counts), dispatcher.is_active)
+    queue = dispatcher.queue
+    return TaskSummary(dict(queue.counts), dispatcher.is_active, len(queue.incomplete_output_ids))
 
 
 async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState | None) -> TaskPage:
@@ -141,6 +142,8 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
             task.reason = f"killed at time_limit_s={entry.spec.time_limit_s}"
         else:
             task.reason = f"lost with its node {MAX_LOST_ATTEMPTS} times"
+        if error := outcome.output_error:
+            task.reason = "; ".join(filter(None, (task.reason, f"its output is incomplete: {error}")))
     return task
 
 

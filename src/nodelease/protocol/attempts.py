@@ -85,6 +85,7 @@ class Output(Part, frozen=True):
 
     inline: bytes = b""
     path: str = ""
+    error: str = ""  # Why the rest of the stream is missing.
 
 
 class Outcome(Part, frozen=True):
@@ -97,6 +98,10 @@ class Outcome(Part, frozen=True):
     duration_s: float
     stdout: Output | None = None
     stderr: Output | None = None
+
+    @property
+    def output_error(self) -> str:
+        return (self.stdout and self.stdout.error) or (self.stderr and self.stderr.error) or ""
 
 
 class Attached(Message):

@@ -57,6 +57,7 @@ class NodeReport(Message):
     end_reason: EndReason | None = None
     detail: str = ""
     leave_at_s: float | None = None  # A holder's agent kills every process then. It only moves earlier.
+    output_error: str = ""  # Why a part of the output of the Grant's command is missing.
 
 
 class RankCommand(Part, frozen=True):

@@ -97,6 +97,7 @@ class Rank(Struct):
     node: str
     state: RankState
     exit_code: int | None
+    output_error: str | None = None  # Why a part of its output is missing.
 
 
 class Run(Struct, kw_only=True):

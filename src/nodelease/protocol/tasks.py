@@ -74,7 +74,7 @@ class Task(Struct):
     node: str | None
     array_index: int | None = None
     duration_s: float | None = None
-    reason: str | None = None
+    reason: str | None = None  # A succeeded task has one only if its output is incomplete.
 
 
 class TaskPage(Struct):
@@ -115,3 +115,4 @@ class TaskDetail(Task, kw_only=True):
 class TaskSummary(Struct):
     counts: dict[TaskState, int]
     is_pilot_active: bool  # False: queued tasks wait until a pilot of this name is started.
+    incomplete_output_count: int = 0  # Finished tasks whose output file could not be written.

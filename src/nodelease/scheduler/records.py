@@ -126,6 +126,7 @@ class RunRecord(StoredRecord):
     nodes: list[str] = []  # By rank, as are the next two.
     rank_states: list[RankState] = []
     exit_codes: list[int | None] = []
+    output_errors: dict[int, str] = {}  # By rank.
 
     @property
     def owner(self) -> str:

@@ -222,6 +222,8 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         return
     if report.is_started:
         _set_rank_state(ledger, run, rank, "running")
+    if report.output_error:  # Agents repeat it to a new leader, so it is stored with the run's next change.
+        run.record.output_errors[rank] = report.output_error
     if report.exit_code is not None:
         run.record.exit_codes[rank] = report.exit_code
         end_rank(ledger, run, node, "exited")

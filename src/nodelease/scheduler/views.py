@@ -115,7 +115,8 @@ class LedgerView:
 
     def build_run(self, run: Run, *, with_ranks: bool = True) -> resources.UrgentRequest | resources.Job:
         record, spec = run.record, run.record.spec
-        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes)
+        output_errors = map(record.output_errors.get, itertools.count())
+        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes, output_errors)
         common = resources.Run(
             id=spec.id,
             user=record.user,

@@ -25,12 +25,16 @@ class RankStarted(Message):
     is_started: bool  # False if `start_by_s` had passed.
 
 
+class RankOutputFailed(Message):
+    error: str
+
+
 class AttemptEnded(Message):
     outcome: Outcome
 
 
 AgentToInit = ContainmentEffect | ReadAttemptOutput
-InitToAgent = RankStarted | AttemptEnded | OutputChunk
+InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent)
 

@@ -17,6 +17,7 @@ from nodelease.agent.containment.channel import (
     AgentToInit,
     AttemptEnded,
     Channel,
+    RankOutputFailed,
     RankStarted,
     ReadAttemptOutput,
 )
@@ -304,7 +305,12 @@ class _Init:
             attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
             self._open_pipe(attempt, attempt.captures[stream])
         elif not attempt.pipes:
-            self._open_pipe(attempt, RankLog(self._grant.rank_output_path, self._rank_output_descriptor))
+            log = RankLog(
+                self._grant.rank_output_path,
+                self._rank_output_descriptor,
+                lambda error: self._channel.enqueue(RankOutputFailed(error)),
+            )
+            self._open_pipe(attempt, log)
         return attempt.pipes[-1][1]
 
     def _open_pipe(self, attempt: _Attempt, target: OutputCapture | RankLog) -> None:
@@ -369,6 +375,8 @@ class _Init:
             target = self._captures.pop(reader)
             while copy_from_pipe(reader, target):
                 pass
+            if isinstance(target, RankLog) and attempt.get_kind() == "exited":
+                target.sync()
             self._poller.unregister(reader)
             os.close(reader)
         outputs = {stream: capture.finish() for stream, capture in attempt.captures.items()}

@@ -44,6 +44,7 @@ class _State(Struct):
     tasks: list[_TaskRow]
     durations: DurationState
     array_durations: list[tuple[int, int, DurationState]]  # With the start and the stop of the array's ids.
+    incomplete_output_ids: set[int] = set()
 
 
 class _SavedList(Struct, array_like=True):
@@ -101,6 +102,7 @@ class SnapshotWriter:
             ],
             queue.durations.export_state(),
             [(ids.start, ids.stop, model.export_state()) for ids, model in queue.array_durations.items()],
+            queue.incomplete_output_ids,
         )
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
@@ -199,6 +201,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.next_id, queue.counts = state.next_id, state.counts
     queue.killed_slot_s, queue.completed_slot_s = state.killed_slot_s, state.completed_slot_s
     queue.sessions = {(record.node, record.epoch): record for record in state.sessions}
+    queue.incomplete_output_ids = state.incomplete_output_ids
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

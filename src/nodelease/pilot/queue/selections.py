@@ -10,7 +10,7 @@ from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
 from nodelease.pilot.queue.task_queue import FINISHED_MASKS, TaskQueue
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
-from nodelease.protocol.tasks import TaskSelection, TaskState
+from nodelease.protocol.tasks import TaskSelection, TaskState, TaskSummary
 
 CANCELLATION_BLOCK_COUNT = 8  # For one record.
 PURGE_ID_COUNT = 4 * states.CHUNK_SIZE  # For one record.
@@ -87,20 +87,20 @@ def create_finish_check(queue: TaskQueue, selection: TaskSelection) -> Callable[
     return is_finished
 
 
-def count_states(queue: TaskQueue, selection: TaskSelection) -> dict[TaskState, int]:
+def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_active: bool) -> TaskSummary:
     id_ranges = _merge_ranges(queue, selection)
     counts = {
         state: sum(queue.states.count_ids(range(first, last + 1), mask) for first, last in id_ranges)
         for state, mask in _SUMMARY_MASKS.items()
     }
     first_ids = [first for first, _ in id_ranges]
-    running_count = sum(
-        task.phase == "running"
-        and (index := bisect_right(first_ids, task.id)) > 0
-        and task.id <= id_ranges[index - 1][1]
-        for task in queue.unfinished_tasks.values()
-    )
-    return counts | {"queued": counts["queued"] - running_count, "running": running_count}
+
+    def is_selected(task_id: int) -> bool:
+        return (index := bisect_right(first_ids, task_id)) > 0 and task_id <= id_ranges[index - 1][1]
+
+    running_count = sum(t.phase == "running" and is_selected(t.id) for t in queue.unfinished_tasks.values())
+    counts |= {"queued": counts["queued"] - running_count, "running": running_count}
+    return TaskSummary(counts, is_pilot_active, sum(map(is_selected, queue.incomplete_output_ids)))
 
 
 def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:

@@ -68,6 +68,7 @@ class TaskQueue:
         self.tasks: dict[int, TaskStatus] = {}  # The admitted ones that are unfinished or not in `results`.
         self.unfinished_tasks: dict[int, TaskStatus] = {}
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
+        self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
         # In log order. An `IdRange` holds cancelled tasks.
@@ -293,6 +294,8 @@ class TaskQueue:
             phase = "queued" if has_retry else "failed"
         else:
             phase = "failed" if task.count_outcomes("lost") >= MAX_LOST_ATTEMPTS else "queued"
+        if phase != "queued" and outcome.output_error:
+            self.incomplete_output_ids.add(task.id)
         self._release_task(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
 
     def _record_duration(self, entry: Entry, outcome: Outcome) -> None:
@@ -370,6 +373,7 @@ class TaskQueue:
             for state, mask in FINISHED_MASKS.items():
                 self.counts[state] -= self.states.count_ids(range(first, last + 1), mask)
             self.states.translate_range(range(first, last + 1), _PURGE_TABLE)
+        self.incomplete_output_ids = set(filter(self.get_state, self.incomplete_output_ids))
 
 
 def _run_slice(jobs: deque[Job]) -> None:

@@ -9,7 +9,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
-from nodelease.output_files import read_output_file
+from nodelease.output_files import format_loss_notice, read_output_file
 from nodelease.protocol import resources
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.identifiers import format_owner
@@ -31,6 +31,7 @@ from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
+from nodelease.scheduler.runs import OPEN_RANK_STATES
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 
@@ -300,9 +301,15 @@ async def _read_run_log(call: Call, rank: Index = 0, offset: Index = 0) -> bytes
     if rank >= len(run.record.nodes):
         raise NotFoundError(f"{rank=} does not exist: {run.owner} has {len(run.record.nodes)} ranks")
     path = call.scheduler.ledger.get_output_path(run, rank)
+    rank_state = None if run.transfer else run.record.rank_states[rank]
+    # The file of an open rank can still grow, which would move the notice.
+    notice = (
+        b"" if rank_state in OPEN_RANK_STATES else format_loss_notice(run.record.output_errors.get(rank, ""))
+    )
     try:
-        return await asyncio.to_thread(read_output_file, path, offset, MAX_LOG_CHUNK_BYTES)
-    except FileNotFoundError:  # The rank has not started.
-        return b""
+        return await asyncio.to_thread(read_output_file, path, offset, MAX_LOG_CHUNK_BYTES, notice)
     except OSError as error:
+        is_missing = isinstance(error, FileNotFoundError | NotADirectoryError)
+        if is_missing and (notice or rank_state != "exited"):
+            return notice[offset:]
         raise NodeleaseError(f"cannot read the output file {path}: {error.strerror}") from None
