@@ -44,6 +44,7 @@ def test_callbacks_follow_a_reclaim(cluster):
         events.put(("reclaim", worker))
         raise RuntimeError("a failed callback does not end the allocation")
 
+    callbacks["on_offer"] = lambda offer: map(int, offer.nodes)  # It raises only when it is iterated.
     with Client() as client:
         client.start_pilot("p", 2, notice_s=60)
         # The worker outlives its signal until the test has seen the reclaim.

@@ -1,3 +1,5 @@
+import contextlib
+import itertools
 import re
 import tracemalloc
 
@@ -76,6 +78,8 @@ def test_entry_key_is_idempotent_across_submissions():
         ({"array": ((5, 1, 1),)}, "array contains (first=5, last=1, step=1)"),
         ({"array": ((1, 5, 0),)}, "array contains (first=1, last=5, step=0)"),
         ({"array": ((1, 5, 1), (5, 9, 1))}, "array contains the index 5 twice"),
+        ({"array": ((0, 100, 10), (1, 1, 1), (20, 20, 1))}, "array contains the index 20 twice"),
+        ({"array": ((0, 10, 2), (1, 10, 3))}, "array contains the index 4 twice"),
         ({"environment": {"A=B": "c"}}, "environment has the invalid variable 'A=B'"),
         ({"after": (1,)}, "after contains 1"),
         ({"key": "self", "after": ("self",)}, "after contains 'self'"),
@@ -86,6 +90,21 @@ def test_invalid_entry_rejects_the_whole_submission(fields, expected_message):
     with pytest.raises(InvalidInputError, match=re.escape(f"tasks[1].{expected_message}")):
         submit_tasks(queue, create_task(1), TaskSpec(**{"command": ("true",)} | fields))
     assert (queue.position, queue.next_id) == (0, 1)
+
+
+def test_array_is_accepted_exactly_if_its_ranges_are_disjoint():
+    ranges = [(first, last, step) for first in range(3) for last in (2, 5, 13) for step in (1, 2, 3, 4, 6)]
+    for array in itertools.product(ranges, repeat=2):
+        is_disjoint = set.isdisjoint(*(set(range(first, last + 1, step)) for first, last, step in array))
+        with contextlib.nullcontext() if is_disjoint else pytest.raises(InvalidInputError, match="twice"):
+            submit_tasks(TaskQueue(), TaskSpec(command=("true",), array=array))
+
+
+def test_too_many_interleaved_ranges_are_refused():
+    array = tuple((first, 10_000, 1000) for first in range(1000))
+    assert submit_tasks(TaskQueue(), TaskSpec(command=("true",), array=array[:100])).id_ranges == [(1, 1001)]
+    with pytest.raises(RefusedError, match="split it into several entries"):
+        submit_tasks(TaskQueue(), TaskSpec(command=("true",), array=array))
 
 
 def test_too_many_distinct_resource_requests_are_refused():

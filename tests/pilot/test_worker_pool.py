@@ -5,10 +5,15 @@ import itertools
 import msgspec
 import pytest
 
+from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Withdrawn
+from nodelease.pilot.queue.resubmissions import resubmit_tasks
+from nodelease.pilot.queue.submissions import Conditions
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.tasks import Resubmission
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec
+from tests.pilot.calls import list_tasks
 from tests.pilot.harness import STEP_S, TIMEOUTS, Harness, create_task
 
 NEVER_EXITS = ("sleep", "1e9", "0")
@@ -97,6 +102,20 @@ def test_reclaimed_worker_is_replaced_under_a_new_id():
     harness.run_for(1)
     assert harness.get_workers()["n0"].id > worker.id and harness.count_processes() == [1, 1]
     assert harness.queue.killed_slot_s == 0
+
+
+def test_resubmission_copies_no_failed_worker():
+    harness = PoolHarness(1)
+    harness.grant()
+    harness.submit(create_task(0.1, exit_code=1))
+    harness.run_until_finished()
+    harness.start_pool(command=("sleep", "0.1", "1"))
+    harness.workload.pool.end("it was stopped")
+    failed_ids = [task.id for task in list_tasks(harness.queue, state="failed").tasks]
+    assert failed_ids == [1, 2]
+    request = Resubmission(key="copies", task_ids=failed_ids)
+    receipt = run_synchronously(resubmit_tasks(harness.queue, request, Conditions()))
+    assert len(receipt.id_ranges) == 1
 
 
 def test_stopped_worker_releases_its_reclaimed_node():

@@ -57,7 +57,7 @@ class Allocation:
         on_reclaim: WorkerCallback | None = None,
         on_resume: WorkerCallback | None = None,
         on_exit: WorkerCallback | None = None,
-        on_offer: Callable[[NodeOffer], Iterable[str]] | None = None,
+        on_offer: Callable[[NodeOffer], Iterable[str] | None] | None = None,
         on_poll: Callable[["Allocation"], object] | None = None,
     ) -> None:
         self.pilot = pilot
@@ -236,12 +236,17 @@ class Allocation:
         answers = {}
         for offer in offers:
             if (nodes := self._accepted_nodes.get(offer.id)) is None:
-                nodes = self._call(self._on_offer, offer)
-            answers[offer.id] = offer.default_nodes if nodes is None else list(nodes)
+                nodes = self._call(self._review_offer, offer)
+            answers[offer.id] = offer.default_nodes if nodes is None else nodes
         with self._condition:
             self._is_report_due |= not answers.keys() <= self._accepted_nodes.keys()
             self._accepted_nodes = answers
             self._condition.notify_all()
+
+    def _review_offer(self, offer: NodeOffer) -> list[str] | None:
+        """A lazy result of `on_offer` runs the program's code only in `list`, so that is part of the call."""
+        nodes = None if self._on_offer is None else self._on_offer(offer)
+        return None if nodes is None else list(nodes)
 
     def _call(self, callback: Callable[[Any], Any] | None, argument: object) -> Any:
         """Return None if `callback` raises. The lease and the other callbacks do not depend on it."""

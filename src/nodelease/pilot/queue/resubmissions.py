@@ -6,7 +6,7 @@ A failed task is copied alone, and an abandoned entry as a whole. A copy's key n
 import msgspec
 
 from nodelease.pilot.queue import states
-from nodelease.pilot.queue.entries import Entry, create_command, list_index_ranges
+from nodelease.pilot.queue.entries import POOL_VARIABLE, Entry, create_command, list_index_ranges
 from nodelease.pilot.queue.submissions import (
     Conditions,
     expand_receipt,
@@ -53,6 +53,8 @@ class _CopyPlan:
             raise InvalidInputError(
                 f"task_ids contains {task_id}, which is not the id of a failed or cancelled task"
             )
+        if POOL_VARIABLE in entry.spec.environment:
+            return  # The pool replaces its workers. A copy would run outside it, and outlive its lease.
         code = queue.states.get_code(task_id)
         key = _format_key(task_id if code == states.FAILED else entry.ids.start)
         if code == states.CANCELLED or key in self.specs:

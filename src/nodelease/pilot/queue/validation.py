@@ -1,9 +1,9 @@
 """The checks of a submission that do not depend on a queue, and its conversion to blocks."""
 
 import hashlib
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -33,6 +33,7 @@ MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SUBMISSION_ENTRIES = 1_000_000
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
 MAX_ARRAY_RANGES = 10_000
+MAX_INTERLEAVED_PAIRS = 10_000  # Of the ranges of one array. Each pair is searched for a common index.
 MAX_KEY_LENGTH = 1024
 MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
@@ -174,9 +175,28 @@ def _validate_array(parameter: str, spec: TaskSpec) -> None:
             raise InvalidInputError(
                 f"{parameter} contains ({first=}, {last=}, {step=}); expected first <= last and step >= 1"
             )
-    for earlier, later in pairwise(sorted(list_index_ranges(spec), key=lambda indexes: indexes.start)):
-        if later.start in earlier:
-            raise InvalidInputError(f"{parameter} contains the index {later.start} twice")
+    open_ranges: list[range] = []  # The earlier ones that do not end before `later` starts.
+    pair_count = 0
+    for later in sorted(list_index_ranges(spec), key=lambda indexes: indexes.start):
+        open_ranges = [earlier for earlier in open_ranges if earlier[-1] >= later.start]
+        if (pair_count := pair_count + len(open_ranges)) > MAX_INTERLEAVED_PAIRS:
+            raise RefusedError(
+                f"{parameter} has more than {MAX_INTERLEAVED_PAIRS=} pairs of interleaved ranges; "
+                "split it into several entries"
+            )
+        for earlier in open_ranges:
+            if (index := _find_common_index(earlier, later)) is not None:
+                raise InvalidInputError(f"{parameter} contains the index {index} twice")
+        open_ranges.append(later)
+
+
+def _find_common_index(earlier: range, later: range) -> int | None:
+    """Solve `later[k] = earlier.start (mod earlier.step)` for the lowest k. `earlier` starts no later."""
+    divisor = math.gcd(earlier.step, later.step)
+    modulus = earlier.step // divisor
+    step_count = (earlier.start - later.start) // divisor * pow(later.step // divisor, -1, modulus) % modulus
+    index = later.start + step_count * later.step
+    return index if index in earlier and index in later else None
 
 
 def _validate_key(parameter: str, key: str) -> None:
