@@ -6,12 +6,14 @@ requests. A request that is not granted has an infinite latency. A run that fail
 
 import argparse
 import contextlib
+import math
 import random
 import signal
 import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from busy_cluster import (
     COMMAND_DURATION_S,
@@ -22,9 +24,12 @@ from busy_cluster import (
     wait_for_regrowth,
 )
 from command_line import parse_count
-from figures import MIN_P99_SAMPLE_COUNT, publish_samples
+from figures import MIN_P99_SAMPLE_COUNT, Samples, format_distribution, publish_samples
+from storm import STEP_NAMES, measure_steps
 
 from nodelease.local.cluster import LocalCluster, LocalProcess
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import measure_start_latency
@@ -37,22 +42,50 @@ sys.path.append(str(REPOSITORY_DIRECTORY))  # The faults and the floods are thos
 from tests.cluster.support import inject_fault  # noqa: E402
 from tests.fault_harness.floods import FLOOD_KINDS, run_floods  # noqa: E402
 
-# The floods come last, because their jobs stay in the queue.
-SCENARIOS = ("frozen-pilots", "concurrent", "silent-nodes", "scheduler-death", "store-death", "floods")
 CONCURRENT_REQUEST_COUNT = 3
 FLOODING_NODE_COUNT = 8
-SILENT_NODE_FRACTION = 0.05
-RECOVERY_TIME_S = 3.0  # After a restart, so that the replica has rejoined before the next fault.
+FAILED_NODE_FRACTION = 0.05
+RECOVERY_TIME_S = 3.0  # After a fault of a daemon, so that it has rejoined before the next fault.
+PROGRESS_LINE_COUNT = 10  # For each scenario.
 
 
-def select_processes(cluster: LocalCluster, scenario: str) -> list[LocalProcess]:
+class Fault(NamedTuple):
+    """SIGKILL resets the connections. SIGSTOP is silent, like a machine that loses power or is cut off."""
+
+    target: str
+    signal_number: signal.Signals
+    recovery_time_s: float = RECOVERY_TIME_S
+
+
+FAULTS = {
+    "frozen-pilots": Fault("pilots", signal.SIGSTOP, 0.0),
+    "silent-nodes": Fault("nodes", signal.SIGSTOP, 0.0),
+    "node-death": Fault("nodes", signal.SIGKILL),
+    "silent-scheduler": Fault("scheduler", signal.SIGSTOP),
+    "scheduler-death": Fault("scheduler", signal.SIGKILL),
+    "silent-store": Fault("store", signal.SIGSTOP),
+    "store-death": Fault("store", signal.SIGKILL),
+    "pilot-death": Fault("largest pilot", signal.SIGKILL),
+    "service-host-death": Fault("service host", signal.SIGKILL),
+}
+SCENARIOS = ("no-fault", "concurrent", *FAULTS, "floods")  # The floods' jobs stay in the queue.
+
+
+def select_processes(cluster: LocalCluster, target: str) -> list[LocalProcess]:
     processes = cluster.list_processes()
-    if scenario == "frozen-pilots":
-        return [process for process in processes if process.role == "pilot"]
-    if scenario == "silent-nodes":
-        nodes = [process for process in processes if process.name.startswith("node")]
-        return random.sample(nodes, max(int(SILENT_NODE_FRACTION * len(nodes)), 1))
-    return [process for process in processes if process.is_leader and scenario.startswith(process.role)]
+    pilots = [process for process in processes if process.role == "pilot"]
+    match target:
+        case "pilots":
+            return pilots
+        case "largest pilot":
+            return [pilot for pilot in pilots if pilot.name == "pilot01"]
+        case "service host":
+            directories = {pilot.data_directory for pilot in pilots if pilot.name == "pilot01"}
+            return [p for p in processes if p.role == "agent" and p.data_directory in directories]
+        case "nodes":
+            nodes = [process for process in processes if process.name.startswith("node")]
+            return random.sample(nodes, max(int(FAILED_NODE_FRACTION * len(nodes)), 1))
+    return [process for process in processes if process.is_leader and process.role == target]
 
 
 def run_scenario(
@@ -67,22 +100,36 @@ def run_scenario(
         return [thread.result() for thread in threads]
 
     def send_request_with_fault() -> list[UrgentCall]:
-        processes = wait_until(lambda: select_processes(cluster, scenario), DEADLINE_S, "a leader")
-        is_fatal = scenario.endswith("death")
-        with inject_fault(cluster, processes, signal.SIGKILL if is_fatal else signal.SIGSTOP):
+        target, signal_number, recovery_time_s = FAULTS[scenario]
+        processes = wait_until(lambda: select_processes(cluster, target), DEADLINE_S, f"{target=}")
+        killed_names = [process.name for process in processes if signal_number == signal.SIGKILL]
+        with workload.record_interruption(killed_names), inject_fault(cluster, processes, signal_number):
             call = send_request()
-        time.sleep(RECOVERY_TIME_S if is_fatal else 0.0)
+        time.sleep(recovery_time_s)
         return [call]
 
     def run_rounds(send: Callable[[], list[UrgentCall]], busy_count: int | None = None) -> list[UrgentCall]:
-        calls = []
-        for _ in range(round_count):
-            workload.wait_until_busy(node_count=busy_count)
-            round_calls = send()
-            wait_for_regrowth(workload, round_calls, busy_count)
-            calls += round_calls
+        calls: list[UrgentCall] = []
+        batch_size = math.ceil(round_count / PROGRESS_LINE_COUNT)
+        for first_index in range(0, round_count, batch_size):
+            started_at_s, batch_calls = read_clock_s(), []
+            end_index = min(first_index + batch_size, round_count)
+            for _ in range(first_index, end_index):
+                workload.wait_until_busy(node_count=busy_count)
+                round_calls = send()
+                wait_for_regrowth(workload, round_calls, busy_count)
+                batch_calls += round_calls
+            latencies_s = [measure_start_latency(workload.evidence, call) for call in batch_calls]
+            print(
+                f"{scenario}: rounds {first_index + 1} to {end_index} of {round_count} took "
+                f"{read_clock_s() - started_at_s:.1f} s; {format_distribution(latencies_s)}",
+                file=sys.stderr,
+            )
+            calls += batch_calls
         return calls
 
+    if scenario == "no-fault":
+        return run_rounds(lambda: [send_request()])
     if scenario != "floods":
         return run_rounds(send_concurrent_requests if scenario == "concurrent" else send_request_with_fault)
     nodes = list(workload.evidence.executions_by_node)
@@ -101,9 +148,20 @@ def measure_refusal(workload: Workload, node_count: int) -> float:
     return call.answered_at_s - call.sent_at_s
 
 
+def collect_steps(workload: Workload, scenario: str, calls: list[UrgentCall]) -> Samples:
+    samples: Samples = {}
+    for call in calls:
+        if call.status == "granted":
+            steps_s = measure_steps(workload.evidence, call, workload.client.get_urgent(call.id).timeline)
+            for name, duration_s in zip(STEP_NAMES, steps_s, strict=True):
+                samples.setdefault(f"{scenario}, {name}", []).append(duration_s)
+    return samples
+
+
 def measure_tail(options: argparse.Namespace) -> bool:
     """Print the figures, and return whether every feasible request was granted."""
-    with start_busy_cluster(options) as (cluster, workload):
+    task_duration_s = parse_duration("--task-duration", options.task_duration)
+    with start_busy_cluster(options, task_duration_s) as (cluster, workload):
         samples = {
             "refusal": [measure_refusal(workload, options.nodes + 1) for _ in range(options.refusal_count)]
         }
@@ -112,8 +170,11 @@ def measure_tail(options: argparse.Namespace) -> bool:
             for scenario in SCENARIOS
             if scenario in (options.scenario or SCENARIOS)
         }
-    for scenario, calls in calls_by_scenario.items():
-        samples[scenario] = [measure_start_latency(workload.evidence, call) for call in calls]
+        for scenario, calls in calls_by_scenario.items():
+            samples[scenario] = [measure_start_latency(workload.evidence, call) for call in calls]
+            if options.steps:
+                samples |= collect_steps(workload, scenario, calls)
+        print("waiting for the last tasks, and checking the gate", file=sys.stderr)
     publish_samples(samples, options.samples)
     return all(call.status == "granted" for calls in calls_by_scenario.values() for call in calls)
 
@@ -125,4 +186,6 @@ if __name__ == "__main__":
     parser.add_argument(
         "--refusal-count", type=parse_count, default=MIN_P99_SAMPLE_COUNT, help="requests that cannot fit"
     )
+    parser.add_argument("--task-duration", default="30", help="3.4 gives 2,000 tasks a second")
+    parser.add_argument("--steps", action="store_true", help="also print the duration of each step")
     run_benchmark(measure_tail, parser)
