@@ -1,9 +1,10 @@
 """`nodelease task export`."""
 
 import csv
+import io
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -34,9 +35,8 @@ def export_tasks(
         if is_json_output():
             print_result(list(rows), "")
         elif output_format == "csv":
-            writer = csv.writer(sys.stdout, lineterminator="\n")
-            writer.writerow([*Task.__struct_fields__, *["stdout"] * with_stdout])
-            writer.writerows(map(_format_cell, row.values()) for row in rows)
+            sys.stdout.write(_format_line([*Task.__struct_fields__, *["stdout"] * with_stdout]))
+            sys.stdout.writelines(_format_line(row.values()) for row in rows)
         else:
             sys.stdout.writelines(f"{msgspec.json.encode(row).decode()}\n" for row in rows)
 
@@ -48,6 +48,13 @@ def _iterate_rows(client: Client, pilot: str, with_stdout: bool) -> Iterator[dic
         msgspec.structs.asdict(result.task) | {"stdout": (result.stdout or b"").decode(errors="replace")}
         for result in client.iterate_task_results(pilot)
     )
+
+
+def _format_line(values: Iterable[object]) -> str:
+    """`csv` quotes a carriage return only if `lineterminator` has one, so the terminator is replaced here."""
+    line = io.StringIO()
+    csv.writer(line, lineterminator="\r\n").writerow(map(_format_cell, values))
+    return line.getvalue().removesuffix("\r\n") + "\n"
 
 
 def _format_cell(value: object) -> object:
