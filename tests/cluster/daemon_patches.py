@@ -87,3 +87,15 @@ def ignore_return_times():
             self._end_margin_s = -600.0
 
     Ownership.__init__ = initialize_with_late_end
+
+
+def reboot_schedulers_with_wall_clock_error(error_s):
+    """A scheduler has a new kernel boot id, and a wall clock that is wrong by `error_s`."""
+    import time
+
+    from nodelease.scheduler.service.cluster_time import ClusterClock
+
+    initialize = ClusterClock.__init__
+    ClusterClock.__init__ = lambda self: initialize(
+        self, f"boot-{os.getpid()}", read_unix_time_s=lambda: time.time() + error_s
+    )

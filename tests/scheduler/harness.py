@@ -83,9 +83,11 @@ class Cluster:
     def view(self):
         return LedgerView(self.scheduler.ledger, 0.0)
 
-    def elect_leader(self):
+    def elect_leader(self, clock_id=0):
         """Start a new term from the stored records alone."""
-        self.scheduler = Scheduler(self.config, next(self._terms), decode_records(self.store), self.now_s)
+        self.scheduler = Scheduler(
+            self.config, next(self._terms), decode_records(self.store), self.now_s, clock_id
+        )
         for name in self.agents:
             self.connect_agent(name)
         self.scheduler.handle_service_message("host", ServiceHello("boot"), self.now_s)

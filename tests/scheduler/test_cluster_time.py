@@ -1,7 +1,13 @@
+from types import SimpleNamespace
+
 import pytest
 
+from nodelease.protocol.message import ClockWitness
+from nodelease.protocol.node import AgentHello, NodeDescription
+from nodelease.protocol.service_host import ServiceHello
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.store.election import Leadership
+from nodelease.transport.endpoints import MAX_BACKOFF_S
 
 START_UNIX_TIME_S = 10_000.0
 
@@ -19,7 +25,7 @@ def measure_failover_error_s(change_count, commit_latency_s, wall_clock_step_s):
     for index, payload in enumerate(payloads):
         now_s = index * TRACKING_INTERVAL_S + commit_latency_s
         follower.track_heartbeat(payload)
-    leadership = Leadership(None, payloads[-1], 500 + now_s, change_count > 0)
+    leadership = Leadership(SimpleNamespace(term=2), payloads[-1], 500 + now_s, change_count > 0)
     now_s += 2.0
     follower.start_term(leadership)
     return follower.read_time_s() - leader.read_time_s()
@@ -42,3 +48,72 @@ CASES = {  # Test ID: (change_count, commit_latency_s, wall_clock_step_s, expect
 def test_failover_keeps_cluster_time(change_count, commit_latency_s, wall_clock_step_s, expected_error_s):
     error_s = measure_failover_error_s(change_count, commit_latency_s, wall_clock_step_s)
     assert error_s == pytest.approx(expected_error_s, abs=0.002)
+
+
+class Outage:
+    """Term 3 wrote its last heartbeat 60 s ago, and `clock` is of a replica that has started since."""
+
+    def __init__(self, wall_clock_error_s=0.0):
+        self.now_s = 0.0
+        leader = self.create_clock("a", 0.0)
+        leader.start_term(Leadership(None, b"", 0.0, False))
+        self.payload = leader.encode_heartbeat()
+        self.now_s = 60.0
+        self.clock = self.create_clock("b", wall_clock_error_s)
+        self.clock.track_heartbeat(self.payload)
+
+    def create_clock(self, boot_id, error_s):
+        return ClusterClock(boot_id, lambda: self.now_s, lambda: START_UNIX_TIME_S + self.now_s + error_s)
+
+    def connect_witness(self, term, lag_s):
+        witness = ClockWitness(term, START_UNIX_TIME_S + self.now_s - lag_s)
+        self.clock.record_hello(ServiceHello("boot", witness))
+
+    def start_term(self, clock, term):
+        """Return the error of cluster time."""
+        clock.start_term(Leadership(SimpleNamespace(term=term), self.payload, self.now_s, False))
+        self.payload = clock.encode_heartbeat()
+        return clock.read_time_s() - START_UNIX_TIME_S - self.now_s
+
+
+OUTAGES = {  # Test ID: (wall_clock_error_s, witnesses as (term, lag_s), expected_error_s, expected_clock_id)
+    "clocks_agree": (0.0, [(3, 0.2)], 0.0, 0),
+    "wall_clock_ahead": (3600.0, [(3, 0.2)], -0.2, 4),
+    "wall_clock_behind": (-30.0, [(3, 0.2)], -0.2, 4),
+    "one_witness_was_paused": (0.0, [(3, 0.2), (3, 20.0)], 0.0, 0),
+    "witness_of_an_older_term": (0.0, [(2, -500.0), (3, 0.2), (1, -900.0)], 0.0, 0),
+    "no_witness": (0.0, [], 0.0, 4),
+    "no_witness_and_wall_clock_behind": (-3600.0, [], -60.0, 4),
+}
+
+
+@pytest.mark.parametrize(
+    ("wall_clock_error_s", "witnesses", "expected_error_s", "expected_clock_id"),
+    OUTAGES.values(),
+    ids=OUTAGES,
+)
+def test_witnesses_bound_the_downtime(wall_clock_error_s, witnesses, expected_error_s, expected_clock_id):
+    outage = Outage(wall_clock_error_s)
+    for term, lag_s in witnesses:
+        outage.connect_witness(term, lag_s)
+    assert outage.clock.needs_witness == (not witnesses)
+    assert outage.start_term(outage.clock, 4) == pytest.approx(expected_error_s, abs=0.002)
+    assert outage.clock.clock_id == expected_clock_id
+
+
+def test_clock_id_outlives_its_term():
+    outage = Outage()
+    outage.start_term(outage.clock, 4)
+    successor = outage.create_clock("b", 0.0)
+    outage.start_term(successor, 5)
+    assert successor.clock_id == 4
+
+
+def test_wait_for_a_witness_ends_one_backoff_after_the_first_agent():
+    outage = Outage()
+    outage.clock.record_hello(ServiceHello("restarted"))
+    outage.now_s += 10
+    outage.clock.record_hello(AgentHello("restarted", NodeDescription("", 1)))
+    assert outage.clock.needs_witness
+    outage.now_s += MAX_BACKOFF_S
+    assert not outage.clock.needs_witness

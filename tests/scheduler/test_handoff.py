@@ -143,6 +143,16 @@ def test_deadline_from_an_earlier_term_has_a_margin_for_lost_cluster_time(cluste
     assert cluster.get_run(request_id).status == "granted"
 
 
+def test_open_request_is_refused_after_an_outage_of_unverified_duration(cluster):
+    open_id = cluster.request_urgent(1, deadline_s=60, start_after_s=30)
+    for _ in range(2):
+        cluster.elect_leader(clock_id=2)
+        assert "no two clocks agree" in cluster.get_run(open_id).reason
+    assert cluster.get_run(open_id).status == "refused"
+    sent_during_outage = cluster.request_urgent(1, grace_s=0, sent_cluster_time_s=cluster.now_s - 1)
+    assert cluster.get_run(sent_during_outage).status == "granted"
+
+
 def test_request_that_arrives_after_its_deadline_kills_nothing(cluster):
     request_id = cluster.request_urgent(1, deadline_s=5, sent_cluster_time_s=cluster.now_s - 6)
     assert cluster.get_run(request_id).status == "refused"

@@ -16,6 +16,7 @@ from nodelease.protocol.node import RenewNode
 from nodelease.scheduler import handoff
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.simulation.faults import runner
 from nodelease.simulation.faults.agent import AgentProcess
 from nodelease.simulation.faults.scheduler import SimulatedLeader
@@ -147,6 +148,10 @@ def never_report_settled_queue(monkeypatch):
     )
 
 
+def ignore_clock_witnesses(monkeypatch):
+    monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello: None)
+
+
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
@@ -158,6 +163,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (requeue_attempts_on_disconnect, "mixed", {"one_attempt"}),
     (count_exit_after_sigterm_as_result, "none", {"true_result"}),
     (omit_start_deadline, "scheduler", {"start_deadline"}),
+    (ignore_clock_witnesses, "scheduler", {"cluster_time"}),
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from nodelease.protocol.clock import read_clock_s
-from nodelease.store.election import COLD_TIMEOUT_FACTOR, Election, FailureDetector
+from nodelease.store.election import Election, FailureDetector
 from nodelease.store.writer import FencedError
 from tests.store.harness import wait_until
 
@@ -77,5 +77,5 @@ async def test_a_cold_replica_waits_longer_but_still_replaces_a_silent_leader(st
     async with store.create_client() as client:
         await Election(client, "first", leader_timeout_s).campaign()
         started_at_s = read_clock_s()
-        await Election(client, "second", leader_timeout_s, is_cold=lambda: True).campaign()
-        assert read_clock_s() - started_at_s >= COLD_TIMEOUT_FACTOR * leader_timeout_s
+        await Election(client, "second", leader_timeout_s, get_min_silence_s=lambda: 1.5).campaign()
+        assert read_clock_s() - started_at_s >= 1.5

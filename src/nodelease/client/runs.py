@@ -189,7 +189,13 @@ class RunMethods:
         while True:
             polled_at_s = read_clock_s()
             answer = await self._session.request(
-                "POST", "/v1/urgent", UrgentRequest, spec, wait_s=URGENT_LONG_POLL_S, deadline_s=deadline_s
+                "POST",
+                "/v1/urgent",
+                UrgentRequest,
+                spec,
+                query={"clock_id": reading.clock_id},
+                wait_s=URGENT_LONG_POLL_S,
+                deadline_s=deadline_s,
             )
             if answer.status != "pending":
                 return answer

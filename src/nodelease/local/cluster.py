@@ -258,10 +258,12 @@ class LocalCluster:
 
         report_progress("locating etcd")
         find_etcd()
-        self._launch_daemons(control_daemons)
+        agents = topology.list_daemons("node")
+        early_agent_count = int(manifest.is_initialized)  # After a reboot, a scheduler waits for one agent.
+        self._launch_daemons([*control_daemons, *agents[:early_agent_count]])
         self._wait_until_ready(control_daemons, check_leader, report_progress)
         self._launch_daemons(topology.list_daemons("service"))
-        self._launch_daemons(topology.list_daemons("node"))
+        self._launch_daemons(agents[early_agent_count:])
         self._wait_until_ready(daemons, check_agents, report_progress)
         state.write_manifest(replace(manifest, is_initialized=True))
         client_config_path.replace(state.client_config_path)

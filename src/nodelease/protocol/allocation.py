@@ -9,7 +9,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from nodelease.protocol.message import LeaderAnnouncement, Message, Part
+from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
 from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
 
@@ -27,6 +27,7 @@ class PilotHello(Message):
     name: str
     incarnation: int
     endpoint: str  # "https://host:port" of the task API.
+    witness: ClockWitness | None = None
 
 
 class NodeCost(Part, frozen=True):

@@ -18,6 +18,14 @@ class LeaderAnnouncement(Message):
     """Leader to any peer: send all further messages here, starting with your complete state."""
 
     term: int
+    cluster_time_s: float | None = None  # When it was sent. It is repeated, to keep `ClockWitness` accurate.
+
+
+class ClockWitness(Part, frozen=True):
+    """In a hello: a lower bound of cluster time, from the announcement of `term` and the sender's clock."""
+
+    term: int
+    cluster_time_s: float
 
 
 class Command(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -8,7 +8,7 @@ state, so a duplicate or a late message is harmless. The agent answers each `Lea
 
 from typing import Literal
 
-from nodelease.protocol.message import Command, LeaderAnnouncement, Message, Part
+from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement, Message, Part
 
 # clean:    no owner, and the node is proven empty.
 # owned:    the grant of `epoch` is in force.
@@ -44,6 +44,7 @@ class AgentHello(Message):
 
     boot_id: str
     description: NodeDescription
+    witness: ClockWitness | None = None
 
 
 class NodeReport(Message):

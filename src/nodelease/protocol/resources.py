@@ -90,6 +90,7 @@ class NodeSelection(Spec, frozen=True, kw_only=True):
 
 class ClockReading(Struct):
     cluster_time_s: float
+    clock_id: int = 0  # Changes after an outage whose duration could not be verified.
 
 
 class Rank(Struct):

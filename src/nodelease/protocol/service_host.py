@@ -1,6 +1,6 @@
 """Messages between the scheduler and a service host, which runs pilot processes."""
 
-from nodelease.protocol.message import LeaderAnnouncement, Message, Part
+from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
 
 
 class PilotProcess(Part, frozen=True):
@@ -12,6 +12,7 @@ class ServiceHello(Message):
     """The first message to every replica. No pilot process outlives the `boot_id` that started it."""
 
     boot_id: str
+    witness: ClockWitness | None = None
 
 
 class RunPilots(Message):

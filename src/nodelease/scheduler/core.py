@@ -52,8 +52,10 @@ class Output:
 class Scheduler:
     """One leader's term. After any call, and at `get_next_step_time`, the caller runs `run_step`."""
 
-    def __init__(self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float) -> None:
-        self.ledger = ledger = Ledger(config, term, records, now_s)
+    def __init__(
+        self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float, clock_id: int = 0
+    ) -> None:
+        self.ledger = ledger = Ledger(config, term, records, now_s, clock_id)
         runs.recover_runs(ledger)
         handoff.recover_claims(ledger)
         pilots.recover_pilots(ledger)
@@ -206,9 +208,12 @@ class Scheduler:
             raise NotFoundError(f"{'urgent request' if kind == 'urgent' else kind} {run_id!r} does not exist")
         return run
 
-    def request_urgent(self, spec: UrgentSpec, principal: Principal, now_s: float) -> Run:
+    def request_urgent(
+        self, spec: UrgentSpec, principal: Principal, now_s: float, clock_id: int | None = None
+    ) -> Run:
+        """`clock_id` is that of `spec.sent_cluster_time_s`. The default is the present one."""
         ledger = self._set_time(now_s)
-        run = runs.create_urgent_run(ledger, spec, principal.user)
+        run = runs.create_urgent_run(ledger, spec, principal.user, clock_id)
         if duplicate := runs.find_duplicate(ledger, run):
             return duplicate
         runs.check_urgent_quota(ledger, spec, principal)

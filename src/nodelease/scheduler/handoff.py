@@ -367,7 +367,10 @@ def _abandon_claim(ledger: Ledger, claim: Claim, secured_count: int) -> None:
         recipient.record.urgent.secured_node_count = secured_count
         reason = _explain_shortage(ledger, claim, secured_count)
         if ledger.now_s >= ledger.get_start_by_time(recipient):
-            reason = f"deadline_s={recipient.record.urgent.spec.deadline_s} passed before the commit"
+            cause = "passed before the commit"
+            if ledger.is_deadline_unknown(recipient):
+                cause = "may have passed: all schedulers were down, and no two clocks agree on how long"
+            reason = f"deadline_s={recipient.record.urgent.spec.deadline_s} {cause}"
         end_run(ledger, recipient, "refused", reason)
     else:
         recipient.record.state = "queued"

@@ -54,11 +54,14 @@ class InvalidTransitionError(NodeleaseError):
 
 
 class Ledger:
-    def __init__(self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float) -> None:
+    def __init__(
+        self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float, clock_id: int
+    ) -> None:
         self.config, self.timeouts, self.policy = config, config.timeouts, config.policy
         self.term, self.generation_base = term, get_generation_base(term)
         self.offer_numbers = itertools.count(1)
         self.now_s = self.elected_time_s = now_s
+        self.clock_id = clock_id
         self.counters = CounterRecord()
         self.nodes: dict[str, Node] = {}
         self.pilots: dict[str, Pilot] = {}
@@ -216,12 +219,18 @@ class Ledger:
         holder = self.owners[node.record.owner] if node.record.owner else None
         return holder if isinstance(holder, Pilot) else None
 
+    def is_deadline_unknown(self, run: Run) -> bool:
+        """Return whether an outage of unverified duration followed the request's first send."""
+        return run.record.urgent is not None and run.record.urgent.clock_id != self.clock_id
+
     def get_start_by_time(self, run: Run) -> float:
         """Return the latest start of the run's command.
 
         A failover can set cluster time back by the age of the freshest heartbeat that the new leader has
         read. So a deadline from an earlier term loses half of `leader_timeout_s`: five heartbeats.
         """
+        if self.is_deadline_unknown(run):
+            return run.record.submit_time_s
         is_inherited = run.record.submit_time_s < self.elected_time_s
         return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
 

@@ -109,6 +109,7 @@ class UrgentRecord(Struct, omit_defaults=True):
     estimated_waste_slot_s: float = 0.0
     timeline: dict[str, float] = {}
     transfer: TransferRecord | None = None
+    clock_id: int = 0  # Of the cluster time from which the deadline counts.
 
 
 class RunRecord(StoredRecord):

@@ -49,7 +49,7 @@ def validate_urgent_spec(spec: UrgentSpec) -> None:
         )
 
 
-def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str) -> Run:
+def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str, clock_id: int | None = None) -> Run:
     """Return the run of `spec`, which is not yet in the ledger."""
     validate_urgent_spec(spec)
     sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
@@ -57,6 +57,7 @@ def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str) -> Run:
         id=spec.id, nodes=spec.nodes, walltime_s=spec.walltime_s, command=spec.command, labels=spec.labels
     )
     urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
+    urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
     if spec.is_batch_script:
         if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
             raise InvalidInputError("is_batch_script=True needs [pool] urgent_partition in site.toml")

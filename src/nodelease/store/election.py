@@ -16,7 +16,6 @@ from nodelease.store.writer import FencedError, FencedWriter, Guard, claim_guard
 LEADER_KEY = b"store/leader"
 POLLS_PER_TIMEOUT = 20
 CALL_TIMEOUT_S = 3.0
-COLD_TIMEOUT_FACTOR = 1.5
 
 _logger = logging.getLogger(__name__)
 
@@ -60,10 +59,10 @@ class Election:
         client: StoreClient,
         name: str,
         leader_timeout_s: float,
-        is_cold: Callable[[], bool] = lambda: False,
+        get_min_silence_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        """While `is_cold` returns True, this replica lets the others claim a silent leader's key first."""
-        self._is_cold = is_cold
+        """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first."""
+        self._get_min_silence_s = get_min_silence_s
         self.leader_name: str | None = None  # This replica's own name only after it has won.
         self._client = client
         self._name = name
@@ -90,7 +89,7 @@ class Election:
         entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
         revision, guard = (entry.mod_revision, decode_guard(entry.value)) if entry else (0, Guard(0))
         detector.record_read(revision, sent_at_s, read_clock_s())
-        is_deferring = detector.silence_s < COLD_TIMEOUT_FACTOR * self._leader_timeout_s and self._is_cold()
+        is_deferring = detector.silence_s < self._get_min_silence_s()
         if not detector.is_vacant or (is_deferring and revision != 0):
             self.leader_name = None if guard.holder_name == self._name else guard.holder_name
             return None

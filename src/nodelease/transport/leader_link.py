@@ -5,13 +5,19 @@ import ssl
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from nodelease.config import SchedulerReplica
-from nodelease.protocol.allocation import PilotFenced
-from nodelease.protocol.message import LeaderAnnouncement, Message
+from nodelease.protocol.allocation import PilotFenced, PilotHello
+from nodelease.protocol.clock import PeerClock, read_clock_s
+from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello
+from nodelease.protocol.service_host import ServiceHello
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
 from nodelease.transport.tls import Identity
+
+Hello = AgentHello | ServiceHello | PilotHello
 
 
 class LeaderLink:
@@ -20,12 +26,12 @@ class LeaderLink:
     `on_message` also receives each `LeaderAnnouncement`, after which the caller restates its state.
     """
 
-    def __init__(self, hello: Message, message_type: Any, on_message: Callable[[Any], None]) -> None:
-        self._on_message = on_message
+    def __init__(self, hello: Hello, message_type: Any, on_message: Callable[[Any], None]) -> None:
+        self._hello, self._on_message = hello, on_message
+        self._read_clock_s: Callable[[], float] = read_clock_s
+        self._cluster_clock: PeerClock | None = None
         self._server_name = None if isinstance(hello, AgentHello) else SERVICE_SERVER_NAME
-        self._handler = Handler(
-            message_type, lambda connection: connection.send(hello), self._handle_message, lambda _: None
-        )
+        self._handler = Handler(message_type, self._send_hello, self._handle_message, lambda _: None)
         self._term = 0
         self._leader: Connection | None = None
 
@@ -44,10 +50,20 @@ class LeaderLink:
         if self._leader is not None:
             self._leader.send(message, collapse_key)
 
+    def _send_hello(self, connection: Connection) -> None:
+        clock = self._cluster_clock
+        witness = ClockWitness(self._term, clock.convert_time(self._read_clock_s())) if clock else None
+        connection.send(replace(self._hello, witness=witness))
+
     def _handle_message(self, connection: Connection, message: Message) -> None:
         if isinstance(message, LeaderAnnouncement):
             if message.term < self._term:
                 return
+            if message.term > self._term:
+                self._cluster_clock = None
+            if message.cluster_time_s is not None:
+                self._cluster_clock = self._cluster_clock or PeerClock()
+                self._cluster_clock.record_reading(message.cluster_time_s, self._read_clock_s())
             self._term, self._leader = message.term, connection
         # A fenced pilot never gets an announcement, and its fencing is final whichever leader says so.
         if connection is self._leader or isinstance(message, PilotFenced):

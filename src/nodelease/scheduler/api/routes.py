@@ -123,7 +123,8 @@ class SchedulerRoutes:
             raise UnavailableError("the client disconnected while its call was waiting")
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
-        return ClockReading(self._get_leader(request).clock.read_time_s())
+        clock = self._get_leader(request).clock
+        return ClockReading(clock.read_time_s(), clock.clock_id)
 
     async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
         call = Call(request, self._replica, self._get_leader(request))
@@ -217,12 +218,14 @@ async def _open_pilot(call: Call) -> resources.Pilot:
     return call.view.build_pilot(pilot)
 
 
-async def _request_urgent(call: Call, body: UrgentSpec, wait: Wait = MAX_WAIT_S) -> resources.UrgentRequest:
+async def _request_urgent(
+    call: Call, body: UrgentSpec, wait: Wait = MAX_WAIT_S, clock_id: Index | None = None
+) -> resources.UrgentRequest:
     if body.sent_cluster_time_s is None:
         body = replace(body, sent_cluster_time_s=call.now_s)
     # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
     await call.leader.wait_for_commit()
-    run = call.scheduler.request_urgent(body, call.principal, call.now_s)
+    run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id)
     wait_end_time_s = call.now_s + wait
     await call.leader.wait_until(run.owner, lambda: run.record.state != "starting", wait)
     if run.record.state == "running":

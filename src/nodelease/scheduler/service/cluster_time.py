@@ -11,9 +11,12 @@ import msgspec
 
 from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.node import AgentHello
 from nodelease.store.client import StoreClient
 from nodelease.store.election import LEADER_KEY, Leadership
 from nodelease.store.writer import decode_guard
+from nodelease.transport.endpoints import MAX_BACKOFF_S
+from nodelease.transport.leader_link import Hello
 
 TRACKING_INTERVAL_S = 0.37  # Not a multiple of the commit interval, so that some readings are fresh.
 # How far the tracked estimate may be behind. A heartbeat is stamped before its commit, which may be slow, so
@@ -27,6 +30,7 @@ class Heartbeat(msgspec.Struct, array_like=True):
     unix_time_s: float
     kernel_boot_id: str
     clock_s: float
+    clock_id: int = 0
 
 
 class ClusterClock:
@@ -44,6 +48,25 @@ class ClusterClock:
         self._max_lag_s = math.inf  # Of `_estimate`.
         self._was_live = False
         self._offset_s = 0.0
+        # The latest term that began after an outage of unverified duration.
+        self.clock_id = 0
+        self._witness_term, self._witness_estimate = 0, PeerClock()
+        self._first_agent_hello_at_s = math.inf
+
+    @property
+    def needs_witness(self) -> bool:
+        """Whether only the wall clock tells the downtime, and a peer that knows better may still connect."""
+        is_unbounded = bool(self._tracked_payload) and self._max_lag_s == math.inf and not self._witness_term
+        return is_unbounded and self._read_clock_s() < self._first_agent_hello_at_s + MAX_BACKOFF_S
+
+    def record_hello(self, hello: Hello) -> None:
+        now_s, witness = self._read_clock_s(), hello.witness
+        if isinstance(hello, AgentHello):
+            self._first_agent_hello_at_s = min(self._first_agent_hello_at_s, now_s)
+        if witness is not None and witness.term >= self._witness_term:
+            if witness.term > self._witness_term:
+                self._witness_term, self._witness_estimate = witness.term, PeerClock()
+            self._witness_estimate.record_reading(witness.cluster_time_s, now_s)
 
     def read_time_s(self) -> float:
         """Return the cluster time. It is valid from `start_term` on."""
@@ -53,7 +76,9 @@ class ClusterClock:
         now_s = self._read_clock_s()
         self._estimate.record_reading(now_s + self._offset_s, now_s)
         return msgspec.msgpack.encode(
-            Heartbeat(now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
+            Heartbeat(
+                now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s, self.clock_id
+            )
         )
 
     async def track_leader(self, client: StoreClient) -> None:
@@ -68,11 +93,11 @@ class ClusterClock:
 
     def track_heartbeat(self, payload: bytes) -> None:
         """Apply the heartbeat that was just read from the store."""
-        now_s = self._read_clock_s()
+        now_s, clock_id = self._read_clock_s(), self.clock_id
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
         is_live &= bool(self._tracked_payload)
         self._record_heartbeat(payload, now_s, is_live=is_live)
-        if is_live and self._was_live:
+        if is_live and self._was_live and clock_id == self.clock_id:
             self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
         self._tracked_payload, self._tracked_at_s, self._was_live = payload, now_s, is_live
 
@@ -84,16 +109,32 @@ class ClusterClock:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
-            # The wall clock supplies the lag, which is the whole downtime if every replica was down.
-            # A step back counts as 0, and a value that the tracked heartbeats rule out is ignored.
             wall_estimate_s = heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
-            if wall_estimate_s - self._estimate.convert_time(now_s) <= self._max_lag_s:
-                self._estimate.record_reading(wall_estimate_s, now_s)
+            if not self._apply_downtime(wall_estimate_s, now_s):
+                self.clock_id = leadership.writer.term
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
+    def _apply_downtime(self, wall_estimate_s: float, now_s: float) -> bool:
+        """Move the estimate on by its lag, and return whether the result is verified.
+
+        The wall clock supplies the lag unless the heartbeats or the witnesses rule its value out. A witness
+        is only a lower bound, so it verifies the result only if the wall clock agrees with it.
+        """
+        is_warm = self._max_lag_s <= MAX_LAG_AFTER_TWO_CHANGES_S
+        has_witness = not is_warm and self._witness_term > 0
+        if has_witness:
+            self._estimate.record_reading(self._witness_estimate.convert_time(now_s), now_s)
+        max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
+        lag_s = wall_estimate_s - self._estimate.convert_time(now_s)
+        if lag_s <= max_lag_s:
+            self._estimate.record_reading(wall_estimate_s, now_s)
+        return is_warm or (has_witness and abs(lag_s) <= max_lag_s)
+
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = msgspec.msgpack.decode(payload, type=Heartbeat)
+        if heartbeat.clock_id != self.clock_id:  # Its writer's time may be behind the earlier heartbeats.
+            self.clock_id, self._estimate, self._max_lag_s = heartbeat.clock_id, PeerClock(), math.inf
         if heartbeat.kernel_boot_id == self._kernel_boot_id:
             received_at_s, self._max_lag_s = heartbeat.clock_s, 0.0  # The writer read our own clock.
         elif is_live:

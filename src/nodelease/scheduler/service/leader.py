@@ -54,7 +54,9 @@ class Leader:
         finally:
             loading.cancel()
         records = decode_records(loading.result())
-        self.scheduler = Scheduler(self._config, self._writer.term, records, self.clock.read_time_s())
+        self.scheduler = Scheduler(
+            self._config, self._writer.term, records, self.clock.read_time_s(), self.clock.clock_id
+        )
 
     async def run(self, deliver: Callable[[Output], None]) -> None:
         """Lead until a commit fails, which raises `UnavailableError`."""

@@ -1,14 +1,17 @@
 """A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
 
 import itertools
+from collections import OrderedDict
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
-from nodelease.protocol.message import Message
+from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
-from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
+from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
+from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.leader import Leader
 from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
 
 # Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
@@ -16,13 +19,17 @@ AGENT_READ_BUDGET = 30
 SERVICE_READ_BUDGET = 500
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
+# In this time a peer's estimate of cluster time drifts by at most 0.12 s.
+ANNOUNCEMENT_INTERVAL_S = 600.0
+REPEATED_ANNOUNCEMENT_BATCH_SIZE = 10
 
-Hello = AgentHello | ServiceHello | PilotHello
 PeerKey = tuple[str, str]  # (role, name)
 
 
 class Peers:
-    def __init__(self) -> None:
+    def __init__(self, clock: ClusterClock) -> None:
+        self._clock = clock
+        self._announced_times_s: OrderedDict[Connection, float] = OrderedDict()  # The oldest first.
         self._leader: Leader | None = None
         self._hellos: dict[Connection, Hello] = {}
         self._unannounced: dict[Connection, AgentHello] = {}  # The leader gets these next, the last first.
@@ -40,6 +47,7 @@ class Peers:
 
     def set_leader(self, leader: Leader | None) -> None:
         self._leader, self._unannounced = leader, {}
+        self._announced_times_s.clear()
         for connection, hello in self._hellos.items():
             if leader is not None and isinstance(hello, AgentHello):
                 self._unannounced[connection] = hello
@@ -64,17 +72,29 @@ class Peers:
     def deliver(self, output: Output) -> None:
         if self._leader is None:
             return
-        pilots = self._leader.scheduler.ledger.pilots
+        ledger = self._leader.scheduler.ledger
         for role, name, message in output.messages:
             key: PeerKey | PilotProcess = (role, name)
             if role == "pilot":
-                key = PilotProcess(name, pilots[name].record.incarnation_number)
-            if connection := self._connections.get(key):
+                key = PilotProcess(name, ledger.pilots[name].record.incarnation_number)
+            connection = self._connections.get(key)
+            if connection and isinstance(message, LeaderAnnouncement):
+                self._send_announcement(connection, ledger.term)
+            elif connection:
                 connection.send(message, "allocation" if isinstance(message, Allocation) else None)
         for process in output.fenced_pilots:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
         self._announce_leader()
+        oldest = list(itertools.islice(self._announced_times_s.items(), REPEATED_ANNOUNCEMENT_BATCH_SIZE))
+        for connection, announced_time_s in oldest:
+            if ledger.now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
+                self._send_announcement(connection, ledger.term)
+
+    def _send_announcement(self, connection: Connection, term: int) -> None:
+        self._announced_times_s[connection] = now_s = self._clock.read_time_s()
+        self._announced_times_s.move_to_end(connection)
+        connection.send(LeaderAnnouncement(term, now_s))
 
     def _handle_message(self, connection: Connection, message: Message) -> None:
         hello = self._hellos.get(connection)
@@ -82,6 +102,7 @@ class Peers:
             if previous := self._connections.get(_get_key(connection, message)):
                 self._handle_close(previous)
                 previous.close()
+            self._clock.record_hello(message)
             self._hellos[connection] = message
             self._connections[_get_key(connection, message)] = connection
             self._dispatch_message(connection, message, message)
@@ -92,6 +113,7 @@ class Peers:
 
     def _handle_close(self, connection: Connection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
+            self._announced_times_s.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
             if self._unannounced.pop(connection, None) is None:
                 self._dispatch_message(connection, hello, None)

@@ -16,6 +16,8 @@ from nodelease.store.maintenance import run_maintenance
 from nodelease.transport.endpoints import MAX_BACKOFF_S
 from nodelease.transport.tls_layer import HandshakePool
 
+COLD_TIMEOUT_FACTOR = 1.5
+
 _logger = logging.getLogger(__name__)
 
 
@@ -24,17 +26,20 @@ class Replica:
 
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
-        self.peers = Peers()
+        self._clock = ClusterClock()
+        self.peers = Peers(self._clock)
         self.handshakes = HandshakePool()
-        self.election = Election(client, name, config.timeouts.leader_timeout_s, self._is_cold)
+        self.election = Election(client, name, config.timeouts.leader_timeout_s, self._get_min_silence_s)
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
-        self._clock = ClusterClock()
         self._started_at_s = read_clock_s()
 
-    def _is_cold(self) -> bool:
-        """Return whether agents may still be connecting to this replica."""
-        return self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
+    def _get_min_silence_s(self) -> float:
+        """Defer the election while peers may still be connecting to this replica."""
+        if self._clock.needs_witness:  # By then a task has ended, unless its pilot is alive and a witness.
+            return self.config.timeouts.node_lease_s
+        is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
+        return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
 
     async def run(self) -> None:
         while True:

@@ -13,6 +13,8 @@ from nodelease.simulation.faults.event_loop import EventLoop, Machine
 from nodelease.simulation.faults.evidence import Execution, ViolationError
 from nodelease.simulation.faults.ledger_checker import GrantKey, LedgerChecker
 
+MAX_CLOCK_JUMP_S = 1.2
+
 TaskKey = tuple[str, int]  # (owner, task id)
 
 
@@ -29,6 +31,14 @@ class Checker:
         self._attempts: dict[TaskKey, list[Execution]] = defaultdict(list)
         self._declared_lost: set[Execution] = set()
         self._end_times_s: dict[GrantKey, float] = {}  # On the agent's clock, from the first Grant.
+        self._cluster_offset_s = math.inf  # Cluster time minus true time, in the latest term.
+
+    def record_term(self, cluster_time_s: float) -> None:
+        self.counts["terms"] += 1
+        previous_offset_s, self._cluster_offset_s = self._cluster_offset_s, cluster_time_s - self._loop.now_s
+        jump_s = self._cluster_offset_s - previous_offset_s
+        if jump_s > MAX_CLOCK_JUMP_S and not self._allows_lost_attempts:
+            raise ViolationError("cluster_time", f"a failover moved cluster time forward by {jump_s=}")
 
     def record_start(self, execution: Execution) -> None:
         self._loop.log(execution.node, "started", execution)

@@ -178,5 +178,6 @@ class Dialer:
 
 class SimulatedLeaderLink(LeaderLink):
     def connect(self, network: Network, process: Process, identity: Identity, names: Sequence[str]) -> None:
+        self._read_clock_s = process.machine.read_clock_s
         for name in names:
             Dialer(network, process, identity, Identity("scheduler", name), self._handler)

@@ -25,6 +25,7 @@ class RunUser:
         self.min_node_count = (spec.min_nodes if isinstance(spec, UrgentSpec) else None) or spec.nodes
         self.response: Run | None = None  # The latest.
         self.sent_time_s = self.ended_time_s = math.inf
+        self._clock_id = 0
         self._client, self._end_time_s = client, end_time_s
         self._loop, self._checker = client.loop, client.site.checker
 
@@ -36,7 +37,9 @@ class RunUser:
         if isinstance(self.spec, UrgentSpec):
             budget_s = self.spec.deadline_s * (1 + MAX_CLOCK_DRIFT)
             self._checker.deadlines_s[self.owner] = self.sent_time_s + budget_s
-            cluster_time_s = await self._client.call_scheduler(lambda _, now_s: now_s) or 0.0
+            cluster_time_s, self._clock_id = await self._client.call_scheduler(
+                lambda scheduler, now_s: (now_s, scheduler.ledger.clock_id)
+            ) or (0.0, 0)
             elapsed_s = (self._loop.now_s - self.sent_time_s) * (1 + MAX_CLOCK_DRIFT)
             self.spec = replace(self.spec, sent_cluster_time_s=cluster_time_s - elapsed_s)
         await self.resubmit_run()
@@ -54,7 +57,7 @@ class RunUser:
 
     def _serve_request(self, draw: float, scheduler: Scheduler, now_s: float) -> Run:
         if isinstance(self.spec, UrgentSpec):
-            run = scheduler.request_urgent(self.spec, Principal(USER, "urgent"), now_s)
+            run = scheduler.request_urgent(self.spec, Principal(USER, "urgent"), now_s, self._clock_id)
         else:  # An extended job has another specification.
             run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(self.spec, USER, now_s)
         if draw < CANCEL_PROBABILITY:

@@ -21,6 +21,7 @@ HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
 LIVENESS_TIMEOUT_S = 600.0
 PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
+WALL_CLOCK_ERRORS_S = (-3600.0, -100.0, 0.0, 100.0, 3600.0)
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
 HOOK = Hook(name="scratch", command=("true",), timeout_s=1.0, retry_interval_s=2.0)
 
@@ -72,16 +73,12 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     config, network = _create_config(loop, profile, seed), Network(loop)
     loop.log("faults", profile, config.timeouts, config.policy)
     checker = Checker(loop, config.timeouts, allows_lost_attempts=profile == "mixed")
+    site = Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S)
+    if seed % 3 == 2:
+        site.wall_clock_errors_s = WALL_CLOCK_ERRORS_S
     failed_check, detail = None, ""
     try:
-        _run_phases(
-            Cluster(
-                Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S),
-                loop.random.randint(4, 7),
-            ),
-            profile,
-            has_workers=seed % 4 == 1,
-        )
+        _run_phases(Cluster(site, loop.random.randint(4, 7)), profile, has_workers=seed % 4 == 1)
     except ViolationError as error:
         failed_check, detail = error.check, str(error)
     except Exception:

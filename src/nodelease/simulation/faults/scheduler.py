@@ -30,13 +30,14 @@ class ReplicaProcess(Process):
         self.site = site
         self.leader: SimulatedLeader | None = None
         self.suspects_leader = False  # Makes it claim the guard at its next poll.
-        self.peers = Peers()
         unix_offset_s = UNIX_TIME_OFFSET_S + MAX_WALL_CLOCK_ERROR_S * self.loop.random.uniform(-1, 1)
+        unix_offset_s += self.loop.random.choice(site.wall_clock_errors_s)
         self.clock = ClusterClock(
             f"{machine.name}-{machine.boot_count}",
             machine.read_clock_s,
             lambda: unix_offset_s + self.loop.now_s,
         )
+        self.peers = Peers(self.clock)
         site.network.listeners[Identity("scheduler", self.name)] = (self, self.peers.select_handler)
         self.start_task(self._run())
 
@@ -49,7 +50,8 @@ class ReplicaProcess(Process):
 
     async def _campaign(self) -> Writer:
         store, read_clock_s = self.site.store, self.machine.read_clock_s
-        detector = FailureDetector(self.site.config.timeouts.leader_timeout_s)
+        timeouts = self.site.config.timeouts
+        detector = FailureDetector(timeouts.leader_timeout_s)
         tracked_at_s = -TRACKING_INTERVAL_S
         while True:
             sent_at_s = read_clock_s()
@@ -58,7 +60,8 @@ class ReplicaProcess(Process):
             if guard.payload and sent_at_s >= tracked_at_s + TRACKING_INTERVAL_S:
                 tracked_at_s = read_clock_s()
                 self.clock.track_heartbeat(guard.payload)
-            if detector.is_vacant or self.suspects_leader:
+            is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
+            if (detector.is_vacant or self.suspects_leader) and not is_deferring:
                 break
             await self.sleep(POLL_INTERVAL_S)
         self.suspects_leader = False
@@ -108,9 +111,11 @@ class SimulatedLeader:
         await self._commit({}, [])
         values = await store.call(replica, lambda: store.get_prefix(LEDGER_PREFIX))
         now_s = self.clock.read_time_s()
-        self.scheduler = Scheduler(self._site.config, self._writer.term, decode_records(values), now_s)
+        self.scheduler = Scheduler(
+            self._site.config, self._writer.term, decode_records(values), now_s, self.clock.clock_id
+        )
         replica.loop.log(replica.name, "leads term", self._writer.term, "at cluster time", now_s)
-        self._site.checker.counts["terms"] += 1
+        self._site.checker.record_term(now_s)
         replica.leader = self
         replica.peers.set_leader(cast(Leader, self))
         interval_s = self._timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT

@@ -22,6 +22,7 @@ class Site:
     slow_exit_probability: float = 0.0  # Of a process that outlives SIGKILL by seconds.
     hook_failure_probability: float = 0.0
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
+    wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.
 
     @property
     def replica_names(self) -> list[str]:
