@@ -1,0 +1,52 @@
+# Cluster time across an outage of all replicas
+
+## Problem
+
+Stored deadlines are in cluster time. A follower carries it through a failover, but after an outage of every replica
+the next leader, on another machine or boot, had only its wall clock for the downtime. A machine that boots with a wrong
+clock is ordinary after a power cut. An error forward ended every pilot and loan that much early and killed their tasks.
+An error backward let an open request start after its deadline. Both were documented as limits; both are faults.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Count the downtime as 0 | Never ends anything early, but shifts all stored times by each outage, and starts requests late |
+| Ask the store | etcd has no clock that survives its own restart |
+| The heartbeat stores the clocks of a few agents | Those agents connect among 10,000, up to 17 s later |
+| Derive the offset from a grant's `end_by_s` | Needs the ledger before the first heartbeat, and its drift allowance is up to 17 s a day |
+| Start at the lower bound, and move forward when agents report | A jump inside a term invalidates each node's `PeerClock` and shortens what was granted meanwhile |
+| **Each peer keeps the announced cluster time, and states it in its hello** | Chosen. Any one surviving agent, pilot or service host is a witness, before the election. It is about 10 lines in `LeaderLink`, which all three share |
+
+None of the rejected options was built; they were ruled out by reading.
+
+## Details that mattered
+
+- A witness is only a lower bound: it may have been paused while the announcement was in its socket. That suffices against
+  an early end. Against a late start, the wall clock must agree within 1.1 s, or open requests are refused. Granting is the
+  last of the promises.
+- Refusing every request whose first send precedes the term would be wrong: a request that is sent *during* the outage
+  reads the new clock and has a right deadline. So the reading carries a `clock_id`. It is a query parameter, because an
+  older replica refuses unknown fields in a body.
+- The id is in the heartbeat, so that a leader that dies before it commits the refusals does not pass a wrong time on as
+  verified.
+- Witnesses are ranked by term, not filtered by `clock_id`. With a filter, a leader that died before its first announcement
+  left no valid witness.
+- At 200 ppm, a term of a month would make a witness 9 minutes low. The leader repeats the announcement every 10 minutes, to at
+  most 10 peers a step.
+- A replica without a witness defers its claim for up to `node_lease_s`. That would have added 30 s to `local up` after
+  a reboot, because agents started only after the election. The wait now ends one backoff (2 s) after any agent has
+  connected, and a stored local cluster starts one agent early. Opening the two format fixtures under another boot id took 5.8
+  and 6.5 s.
+
+## Evidence
+
+The simulator now gives replicas wall-clock errors of 100 s and 1 h in a third of its seeds, and checks that no failover
+moves cluster time forward. With witnesses disabled that check fails. Its first 240 seeds had one failure, of the
+model: its forced election bypassed the deferral. A real cluster whose scheduler restarts with an error of 2 h either way
+keeps its pilot and its task's first attempt, and refuses the open request.
+
+## What remains
+
+If no daemon outlives the outage, or none reaches the new leader for 30 s, nothing but the wall clock knows the downtime.
+A wrong one then ends walltimes early or late. Unless a pilot is cut off from every replica, no task is running by then.
