@@ -2,8 +2,8 @@
 
 from nodelease.pilot import views
 from nodelease.pilot.queue import submissions
-from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.validation import validate_submission
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.tasks import Submission
 
 

@@ -11,12 +11,12 @@ from nodelease.agent.fence import Fence
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatch.dispatcher import Send
-from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Record
 from nodelease.pilot.queue.selections import plan_cancellation
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, LeaseRenewed, NodeGrant, Release, Renew
 from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.node import Grant, NodeDescription, RenewNode, Revoke
 from nodelease.protocol.resources import PilotSpec
 from nodelease.protocol.tasks import TaskSelection, TaskSpec

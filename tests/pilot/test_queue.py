@@ -6,11 +6,11 @@ import tracemalloc
 import pytest
 
 from nodelease.pilot.queue.blocks import MAX_BLOCK_ENTRIES, MAX_BLOCK_PRIORITIES
-from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Admitted
 from nodelease.pilot.queue.selections import CANCELLATION_BLOCK_COUNT, plan_cancellation
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import MAX_SHAPE_COUNT
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, TaskSelection, TaskSpec
 from tests.pilot.calls import describe_task, list_tasks, submit_tasks

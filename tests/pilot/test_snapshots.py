@@ -13,11 +13,11 @@ from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.queue import blocks, pages, results, selections, states, validation
 from nodelease.pilot.queue import task_queue as queue_module
 from nodelease.pilot.queue.entries import TaskStatus
-from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Admitted, Ended, Placed, Withdrawn
 from nodelease.pilot.queue.submissions import Conditions, append_tasks, submit_tasks
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
 from tests.pilot import calls

@@ -5,11 +5,11 @@ import itertools
 import msgspec
 import pytest
 
-from nodelease.pilot.queue.pages import run_synchronously
 from nodelease.pilot.queue.records import Withdrawn
 from nodelease.pilot.queue.resubmissions import resubmit_tasks
 from nodelease.pilot.queue.submissions import Conditions
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.tasks import Resubmission
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec

@@ -18,18 +18,9 @@ from nodelease.protocol.resources import MAX_NODE_COUNT
 _OPTIONS_BY_FIELD = {
     field: "--" + field.removesuffix("_s").replace("_", "-")
     for field in (
-        *(
-            "nodes",
-            "min_nodes",
-            "max_nodes",
-            "walltime_s",
-            "deadline_s",
-            "grace_s",
-            "start_after_s",
-            "notice_s",
-        ),
+        *("nodes", "min_nodes", "max_nodes", "walltime_s", "deadline_s", "grace_s", "start_after_s"),
         *("priority", "pilot", "key", "estimate_s", "time_limit_s", "retries", "slots", "memory_mb", "gpus"),
-        *("array", "after", "rank", "attempt", "timeout_s", "reason"),
+        *("array", "after", "rank", "attempt", "timeout_s", "notice_s", "reason"),
     )
 } | {"labels": "--label", "signal_number": "--signal"}
 _FIELD_PATTERN = re.compile(rf"(?<![\w.'\"/-])({'|'.join(_OPTIONS_BY_FIELD)})(?==)")

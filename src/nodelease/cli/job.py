@@ -29,7 +29,6 @@ from nodelease.cli.runs import (
     print_runs,
     report_ended_run,
 )
-from nodelease.protocol.errors import RefusedError
 
 app = typer.Typer()
 
@@ -63,8 +62,6 @@ def submit_job(
             report_ended_run(client.wait_for_job(job.id))
             return
     print_run_state(job)
-    if job.state == "refused":
-        raise typer.Exit(RefusedError.exit_code)
 
 
 @app.command("list")

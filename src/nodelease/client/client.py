@@ -5,24 +5,17 @@ Over a `BlockingTransport` the SDK's coroutines never suspend, so they run to th
 
 import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from typing import Concatenate, ParamSpec, Self, TypeVar, cast
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from nodelease.client.blocking_transport import BlockingTransport
 from nodelease.client.config import load_client_config
 from nodelease.client.methods import Methods
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, PathLike
+from nodelease.protocol.coroutines import run_synchronously
 
 P = ParamSpec("P")
 ResultT = TypeVar("ResultT")
-
-
-def _run_to_end(awaitable: Awaitable[ResultT]) -> ResultT:
-    try:
-        next(awaitable.__await__())
-    except StopIteration as stop:
-        return cast(ResultT, stop.value)
-    raise RuntimeError(f"{awaitable!r} suspended; a method of the SDK may await only its session")
 
 
 def _create_method(
@@ -30,7 +23,7 @@ def _create_method(
 ) -> Callable[Concatenate["Client", P], ResultT]:
     @functools.wraps(method)
     def call_method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> ResultT:
-        return _run_to_end(method(client._methods, *args, **kwargs))
+        return run_synchronously(method(client._methods, *args, **kwargs))
 
     return call_method
 
@@ -43,7 +36,7 @@ def _create_iterator(
         items = method(client._methods, *args, **kwargs)
         while True:
             try:
-                yield _run_to_end(anext(items))
+                yield run_synchronously(anext(items))
             except StopAsyncIteration:
                 return
 

@@ -6,7 +6,7 @@ Coroutines of the queue await only a `PageSource`, so they also run without an e
 import zlib
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine, Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -55,16 +55,6 @@ class SegmentBuilder:
         address = PageAddress(self.number, len(self.data), len(page))
         self.data += page
         return address
-
-
-def run_synchronously(coroutine: Coroutine[Any, Any, ValueT]) -> ValueT:
-    """Return the result of a coroutine whose `PageSource` never suspends."""
-    try:
-        coroutine.send(None)
-    except StopIteration as stop:
-        result: ValueT = stop.value
-        return result
-    raise RuntimeError(f"{coroutine} has suspended")
 
 
 def pack_page(value: object) -> bytes:

@@ -11,7 +11,7 @@ from nodelease.pilot.queue.blocks import SPEC_DECODER, NewEntry, PackedBlock, St
 from nodelease.pilot.queue.entries import Entry, IdRange, create_command
 from nodelease.pilot.queue.keys import KeyIndex, create_item
 from nodelease.pilot.queue.node_sizes import find_oversized_task
-from nodelease.pilot.queue.pages import NoPages, run_synchronously
+from nodelease.pilot.queue.pages import NoPages
 from nodelease.pilot.queue.records import Accepted, StoredReceipt
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import (
@@ -20,6 +20,7 @@ from nodelease.pilot.queue.validation import (
     require_few_shapes,
     validate_submission,
 )
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import NodeSize
 from nodelease.protocol.quota import require_store_space

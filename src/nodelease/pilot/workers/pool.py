@@ -14,10 +14,11 @@ from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.queue.entries import POOL_VARIABLE, Capacity, Shape, TaskStatus, compute_shape
-from nodelease.pilot.queue.pages import NoPages, run_synchronously
+from nodelease.pilot.queue.pages import NoPages
 from nodelease.pilot.queue.records import Admitted, Cancelled, Withdrawn
 from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.pilot.queue.validation import validate_submission
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
