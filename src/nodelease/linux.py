@@ -5,16 +5,19 @@ import os
 import signal
 import time
 
+CAP_KILL = 5
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWPID = 0x20000000
 P_PIDFD = 3
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
+PR_SET_KEEPCAPS = 8
 PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
 
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
+_CAPABILITY_VERSION_3 = 0x20080522
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV_NOEXEC = 0xE
 _MS_REC_SLAVE = 0x4000 | 0x80000
@@ -72,6 +75,12 @@ def set_process_option(option: int, value: int | bytes) -> None:
     argument = value if isinstance(value, bytes) else ctypes.c_ulong(value)
     zero = ctypes.c_ulong(0)
     _check_result("prctl", _libc.prctl(option, argument, zero, zero, zero))
+
+
+def set_only_capability(capability: int) -> None:
+    """Make `capability`, which is below 32, effective and drop all others. No program inherits it."""
+    header = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0)
+    _check_result("capset", _libc.capset(header, (ctypes.c_uint32 * 6)(1 << capability, 1 << capability)))
 
 
 def bind_to_parent(parent_pid: int) -> None:

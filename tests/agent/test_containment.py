@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
@@ -143,7 +144,10 @@ async def test_command_that_cannot_start_exits_127_with_the_cause(site):
     pilot.launch(4, ())
     pilot.launch(5, ("true",), environment={"A=B": "c"})
     pilot.launch(6, ("true", "x" * 2**20))
-    causes = ["no-such-program", "/no/such/directory", "null byte", "argv", "environment", "too long"]
+    (site.work_directory / "script").write_bytes(b"#!/bin/sh\r\ntrue\r\n")
+    (site.work_directory / "script").chmod(0o755)
+    pilot.launch(7, ("./script",))
+    causes = ["no-such-program", "/no/such/directory", "null byte", "argv", "environment", "too long", "CRLF"]
     for task_id, cause in enumerate(causes, 1):
         outcome = await pilot.receive_outcome(task_id)
         assert (outcome.kind, outcome.exit_code) == ("exited", 127)
@@ -431,6 +435,11 @@ async def test_rank_command_starts_once_and_reports_its_exit_code(site):
         site.send_grant(1, user="nobody", queue_id="", rank_command=rank)
         await site.scheduler.receive(NodeReport, is_started=True, exit_code=5)
     assert output_path.read_text() == "2 3 n[1-3]\nerror\n"
+
+    await site.revoke(2)
+    site.send_grant(3, user="nobody", queue_id="", rank_command=replace(rank, node_list="n" * 2**17))
+    await site.scheduler.receive(NodeReport, epoch=3, exit_code=5)
+    assert output_path.read_text() == "2 3\nerror\n"
 
 
 @with_agent

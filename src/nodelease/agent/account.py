@@ -6,8 +6,8 @@ import pwd
 import shutil
 import signal
 
+from nodelease import linux
 from nodelease.agent.descriptor_limit import DescriptorLimit
-from nodelease.linux import PR_SET_DUMPABLE, set_process_option
 from nodelease.protocol.message import Command
 
 _DEFAULT_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}
@@ -43,19 +43,24 @@ class Account:
             os.fchown(descriptor, self._entry.pw_uid, self._entry.pw_gid)
         return descriptor
 
-    def drop_privileges(self) -> None:
-        """Become the account for good. This clears the parent-death signal."""
+    def drop_privileges(self, *, may_kill_any_process: bool = False) -> None:
+        """Become the account for good. This clears the parent-death signal.
+
+        Without CAP_KILL, no signal reaches a command that has changed its real user id, as `sudo` does.
+        """
         if not self._is_root or self._entry is None or self._entry.pw_uid == 0:
             return
         try:
             os.initgroups(self._entry.pw_name, self._entry.pw_gid)
             os.setgid(self._entry.pw_gid)
+            linux.set_process_option(linux.PR_SET_KEEPCAPS, may_kill_any_process)
             os.setuid(self._entry.pw_uid)
+            if may_kill_any_process:
+                linux.set_only_capability(linux.CAP_KILL)
         except OSError as error:
             self.error = f"cannot become user={self._entry.pw_name!r}: {error}"
-        set_process_option(
-            PR_SET_DUMPABLE, 0
-        )  # This process's memory is a copy of the agent's, with its key.
+        # This process's memory is a copy of the agent's, with its key.
+        linux.set_process_option(linux.PR_SET_DUMPABLE, 0)
 
     def spawn_command(
         self,
@@ -94,5 +99,11 @@ class Account:
                     setsigdef=_DEFAULT_SIGNALS,
                 ),
             )
+        except FileNotFoundError:
+            if path is not None and os.path.isfile(path):
+                raise ValueError(
+                    f"the interpreter of {path} does not exist; check its #! line, also for a CRLF line end"
+                ) from None
+            raise
         finally:
             os.chdir("/")

@@ -15,6 +15,7 @@ from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankComma
 ORDERLY_END_LEAD_S = 0.1
 # A containment that was asked to close is destroyed after this long.
 CLOSE_TIMEOUT_S = 2.0
+MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
 
 
 @dataclass(slots=True)
@@ -120,11 +121,9 @@ class Ownership:
     def start_rank(self, rank: RankCommand, now_s: float) -> StartProcess:
         attempt = RunningAttempt(now_s, self._node.slots, 0, tuple(range(self._node.gpus)))
         self.running[RANK_ATTEMPT_ID] = attempt
-        variables = {
-            "NODELEASE_RANK": str(rank.rank),
-            "NODELEASE_NODE_COUNT": str(rank.node_count),
-            "NODELEASE_NODELIST": rank.node_list,
-        }
+        variables = {"NODELEASE_RANK": str(rank.rank), "NODELEASE_NODE_COUNT": str(rank.node_count)}
+        if len(rank.node_list) <= MAX_NODE_LIST_LENGTH:
+            variables["NODELEASE_NODELIST"] = rank.node_list
         command = self._add_variables(rank.command, variables, attempt)
         return StartProcess(RANK_ATTEMPT_ID, command, rank.start_by_s)
 

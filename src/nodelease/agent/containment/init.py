@@ -143,7 +143,7 @@ class _Init:
             os.path.join(output_directory, "tasks", grant.queue_id), None
         )
         self._open_files(spool)
-        self._account.drop_privileges()
+        self._account.drop_privileges(may_kill_any_process=True)
 
     def run(self, commands: list[AgentToInit]) -> None:
         wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
