@@ -176,6 +176,10 @@ def measure_tail(options: argparse.Namespace) -> bool:
                 samples |= collect_steps(workload, scenario, calls)
         print("waiting for the last tasks, and checking the gate", file=sys.stderr)
     publish_samples(samples, options.samples)
+    for scenario, calls in calls_by_scenario.items():
+        counts = [max(sum(call.reclaimed_node_counts.values()) - call.node_count, 0) for call in calls]
+        if any(counts):
+            print(f"{scenario}: {sum(map(bool, counts))} requests took {sum(counts)} substitutes in all")
     return all(call.status == "granted" for calls in calls_by_scenario.values() for call in calls)
 
 

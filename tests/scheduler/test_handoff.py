@@ -88,6 +88,32 @@ def test_silent_substitute_costs_no_second_timeout():
     assert cluster.get_run(request_id).nodes == ["n03", "n04", "n05", "n07", "n08", "n09"]
 
 
+@pytest.mark.parametrize(
+    ("fault", "failed_count", "proof_delay_s", "expected_start_s"),
+    [
+        ("is_muted", 2, 0.0, 0.5),
+        ("is_muted", 2, 0.4, 0.65),  # The others are slow too.
+        ("is_muted", 3, 0.0, 0.75),  # The cause may be overload.
+        ("has_unkillable_process", 2, 0.0, 0.75),  # Its agent has answered.
+    ],
+)
+def test_only_a_small_silent_minority_gets_early_substitutes(
+    fault, failed_count, proof_delay_s, expected_start_s
+):
+    cluster = Cluster(15)
+    cluster.start_pilot("a", 15)
+    cluster.publish_costs("a", {name: index + 1 for index, name in enumerate(cluster.agents)})
+    for agent in list(cluster.agents.values())[:failed_count]:
+        setattr(agent, fault, True)
+    cluster.agents["n09"].has_unkillable_process = True
+    request_id = cluster.request_urgent(10)
+    cluster.advance_time(proof_delay_s)
+    cluster.agents["n09"].has_unkillable_process = False
+    cluster.send_report("n09")
+    cluster.advance_time(1)
+    assert cluster.get_run(request_id).timeline["started"] == pytest.approx(expected_start_s)
+
+
 def test_request_without_substitutes_is_refused_before_its_deadline(cluster):
     cluster.agents["n00"].is_muted = True
     request_id = cluster.request_urgent(6, deadline_s=20)

@@ -179,6 +179,7 @@ class Claim:
     failed: dict[str, Node] = field(default_factory=dict)  # It needs a substitute, but may still recover.
     progress_time_s: float = -math.inf
     report_request_step: int = -1  # The step whose output carries the latest `Ledger.request_report`.
+    report_request_time_s: float = -math.inf  # When that output was sent.
     next_selection_time_s: float = -math.inf
     is_reprobed: bool = False
     min_leave_time_s: float = -math.inf  # A command's nodes stay until its walltime ends.

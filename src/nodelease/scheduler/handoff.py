@@ -16,6 +16,10 @@ MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the dea
 SELECTION_INTERVAL_S = 0.25  # Between searches for nodes while a request is short of them.
 # Substitutes fail as often as the nodes that they replace, and each round costs `substitution_timeout_s`.
 FAILURES_PER_SPARE_NODE = 3
+# Silence is not overload if this many nodes are clean for each silent one. A live agent answers within a
+# third of the stall timeout, and a second third covers a retransmission.
+READY_NODES_PER_SILENT_NODE = 4
+ANSWER_TIMEOUT_FRACTION = 2 / 3
 MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
 REJOIN_WAIT_S = 60.0  # After its last report, an unreachable node can defer a refusal for this long.
 QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
@@ -237,8 +241,8 @@ def _advance_claim(ledger: Ledger, claim: Claim) -> None:
     now_s = ledger.now_s
     if claim.report_request_step >= ledger.step - 1:
         # The question was just sent, or is not sent yet: the time of a commit is not the node's delay.
-        claim.progress_time_s = now_s
-    elif now_s >= claim.progress_time_s + claim.stall_timeout_s:
+        claim.progress_time_s = claim.report_request_time_s = now_s
+    elif now_s >= _compute_stall_time(claim):
         _fail_overdue_nodes(ledger, claim)
 
     if now_s >= claim.cutoff_time_s:
@@ -263,11 +267,21 @@ def _advance_claim(ledger: Ledger, claim: Claim) -> None:
         return
 
     wake_times_s = [claim.cutoff_time_s, claim.start_time_s, claim.next_selection_time_s]
-    wake_times_s.append(claim.progress_time_s + claim.stall_timeout_s)
+    wake_times_s.append(_compute_stall_time(claim))
     wake_time_s = (
         now_s if claim.report_request_step == ledger.step else min(t for t in wake_times_s if t > now_s)
     )
     ledger.set_timer(f"claim/{claim.recipient.owner}", wake_time_s, lambda: None)
+
+
+def _compute_stall_time(claim: Claim) -> float:
+    """Return when the nodes that are late get substitutes."""
+    if 0 < READY_NODES_PER_SILENT_NODE * len(claim.awaited) <= len(claim.ready):
+        return max(
+            claim.report_request_time_s + ANSWER_TIMEOUT_FRACTION * claim.stall_timeout_s,
+            claim.progress_time_s + (1 - ANSWER_TIMEOUT_FRACTION) * claim.stall_timeout_s,
+        )
+    return claim.progress_time_s + claim.stall_timeout_s
 
 
 def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
