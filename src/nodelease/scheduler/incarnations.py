@@ -71,10 +71,20 @@ def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
         )
         if is_starting:
             set_lease_timer(ledger, pilot)
+        elif ledger.now_s < (reconnect_time_s := _compute_reconnect_deadline(ledger, pilot)):
+            ledger.set_timer(f"lease/{pilot.name}", reconnect_time_s, check_lease)
         else:
             end_incarnation(ledger, pilot, f"no renewal for pilot_lease_s={lease_s}", is_dead=False)
 
     ledger.set_timer(f"lease/{pilot.name}", ledger.now_s + lease_s, check_lease)
+
+
+def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:
+    """While agents still reach a new leader, a pilot that has not reached it may be queued behind them."""
+    if pilot.endpoint is not None or pilot.renewed_time_s >= ledger.elected_time_s:
+        return ledger.now_s
+    lease_s = ledger.timeouts.pilot_lease_s
+    return min(ledger.first_report_time_s + lease_s, ledger.elected_time_s + STARTUP_LEASE_COUNT * lease_s)
 
 
 def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceReport) -> None:

@@ -86,6 +86,7 @@ class Ledger:
         self.ended_runs: deque[Run] = deque()
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
+        self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
         self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         self.needs_plan = True
         self._timer_heap: list[tuple[float, int, str]] = []

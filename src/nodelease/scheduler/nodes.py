@@ -89,7 +89,9 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     record, was_available = node.record, node.problem is None and node.is_clean
     node.report, node.last_report_time_s = report, ledger.now_s
-    ledger.unreported_names.discard(node.name)
+    if node.name in ledger.unreported_names:
+        ledger.unreported_names.remove(node.name)
+        ledger.first_report_time_s = ledger.now_s
     node.clock.record_reading(report.clock_s, ledger.now_s)
     apply_leave_time(ledger, node, report)
     ledger.reporting_nodes[node.name] = node

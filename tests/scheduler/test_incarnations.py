@@ -1,0 +1,35 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.scheduler.harness import Cluster
+
+PILOT_LEASE_S = 10.0
+ARRIVAL_INTERVAL_S = 4.0
+
+
+@pytest.mark.parametrize(
+    ("is_pilot_connected", "late_agent_count", "expected_expiry_s"),
+    [(False, 0, 10), (False, 5, 30), (False, 14, 60), (True, 5, 10)],
+    ids=["warm_leader", "agents_reconnect", "bounded", "connected_but_silent"],
+)
+def test_lease_of_an_unconnected_pilot_runs_from_the_last_reconnection(
+    is_pilot_connected, late_agent_count, expected_expiry_s
+):
+    cluster = Cluster(16)
+    cluster.start_pilot("a", 16)
+    timeouts = replace(cluster.config.timeouts, pilot_lease_s=PILOT_LEASE_S)
+    cluster.config = replace(cluster.config, timeouts=timeouts)
+    late_names = list(cluster.agents)[:late_agent_count]
+    for name in late_names:
+        cluster.agents[name].is_muted = True
+    if not is_pilot_connected:
+        cluster.processes.clear()
+        cluster._deliver_to_service = lambda *_: None
+    elected_time_s = cluster.now_s
+    cluster.elect_leader()
+    for index, name in enumerate(late_names, 1):
+        cluster.advance_time(elected_time_s + index * ARRIVAL_INTERVAL_S - cluster.now_s)
+        cluster.send_report(name)
+    cluster.advance_time(60)
+    event = next(event for event in cluster.scheduler.ledger.events if event.kind == "process_ended")
+    assert event.time_s - elected_time_s == pytest.approx(expected_expiry_s)
