@@ -79,3 +79,25 @@ async def test_a_cold_replica_waits_longer_but_still_replaces_a_silent_leader(st
         started_at_s = read_clock_s()
         await Election(client, "second", leader_timeout_s, get_min_silence_s=lambda: 1.5).campaign()
         assert read_clock_s() - started_at_s >= 1.5
+
+
+async def test_an_exited_leader_is_replaced_before_its_timeout(store):
+    leader_timeout_s, probed_names = 2.0, []
+
+    async def has_exited(name, timeout_s):
+        probed_names.append(name)
+        return len(probed_names) == 2
+
+    async with store.create_client() as client:
+        await Election(client, "first", leader_timeout_s).campaign()
+        await Election(client, "second", leader_timeout_s, has_exited=has_exited).campaign()
+        assert probed_names == ["first", "first"]
+
+
+def test_a_heartbeat_refutes_an_exit():
+    detector = FailureDetector(leader_timeout_s=1.0)
+    detector.record_read(7, 0.0, 0.0)
+    detector.has_leader_exited = True
+    assert detector.is_vacant
+    detector.record_read(8, 0.05, 0.05)
+    assert not detector.is_vacant

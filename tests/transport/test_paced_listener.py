@@ -14,7 +14,7 @@ from nodelease.certificates import create_certificates
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.transport.connection import Connection, Handler
-from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, is_connection_refused, maintain_connection
 from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
 from nodelease.transport.tls_layer import MAX_HANDSHAKE_THREADS, STEPS_PER_THREAD, HandshakePool
@@ -174,3 +174,12 @@ def test_address_in_use_is_named() -> None:
         address = f"127.0.0.1:{listening_socket.getsockname()[1]}"
         with pytest.raises(InvalidInputError, match=address):
             create_listening_socket(address)
+
+
+def test_only_an_address_without_a_listener_refuses() -> None:
+    with socket.socket() as tcp_socket:
+        tcp_socket.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{tcp_socket.getsockname()[1]}"
+        assert uvloop.run(is_connection_refused(address, 60))
+        tcp_socket.listen(0)  # Like a paused process it never accepts, so later connections time out.
+        assert not any(uvloop.run(is_connection_refused(address, 0.1)) for _ in range(3))

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from nodelease.store.writer import FencedError, FencedWriter, Guard, claim_guard
 
 LEADER_KEY = b"store/leader"
 POLLS_PER_TIMEOUT = 20
+OVERDUE_FRACTION = 0.15  # Of `leader_timeout_s`: one and a half heartbeats.
 CALL_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
@@ -38,10 +39,12 @@ class FailureDetector:
     is_observed_live: bool = False
     last_sent_at_s: float = -math.inf
     last_received_at_s: float = -math.inf
+    has_leader_exited: bool = False  # Since it wrote `revision`.
 
     def record_read(self, revision: int, sent_at_s: float, now_s: float) -> None:
         if revision != self.revision:
             self.revision, self.silence_s, self.observed_at_s = revision, 0.0, now_s
+            self.has_leader_exited = False
             self.is_observed_live = now_s - self.last_sent_at_s <= self.leader_timeout_s
         else:  # A longer gap is a store outage or a pause of this process, and says nothing of the leader.
             max_gap_s = 2 * self.leader_timeout_s / POLLS_PER_TIMEOUT
@@ -49,8 +52,12 @@ class FailureDetector:
         self.last_sent_at_s, self.last_received_at_s = sent_at_s, now_s
 
     @property
+    def is_overdue(self) -> bool:
+        return self.silence_s >= OVERDUE_FRACTION * self.leader_timeout_s
+
+    @property
     def is_vacant(self) -> bool:
-        return self.revision == 0 or self.silence_s >= self.leader_timeout_s
+        return self.revision == 0 or self.has_leader_exited or self.silence_s >= self.leader_timeout_s
 
 
 class Election:
@@ -60,9 +67,15 @@ class Election:
         name: str,
         leader_timeout_s: float,
         get_min_silence_s: Callable[[], float] = lambda: 0.0,
+        has_exited: Callable[[str, float], Awaitable[bool]] | None = None,
     ) -> None:
-        """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first."""
+        """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first.
+
+        `has_exited` gets an overdue leader's name and a timeout. True saves the rest of `leader_timeout_s`.
+        """
         self._get_min_silence_s = get_min_silence_s
+        self._has_exited = has_exited
+        self._poll_interval_s = leader_timeout_s / POLLS_PER_TIMEOUT
         self.leader_name: str | None = None  # This replica's own name only after it has won.
         self._client = client
         self._name = name
@@ -82,13 +95,15 @@ class Election:
             except UnavailableError as error:
                 self.leader_name = None
                 _logger.warning("cannot take part in the election: %s", error)
-            await asyncio.sleep(self._leader_timeout_s / POLLS_PER_TIMEOUT)
+            await asyncio.sleep(self._poll_interval_s)
 
     async def _poll_leader(self, detector: FailureDetector) -> Leadership | None:
         sent_at_s = read_clock_s()
         entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
         revision, guard = (entry.mod_revision, decode_guard(entry.value)) if entry else (0, Guard(0))
         detector.record_read(revision, sent_at_s, read_clock_s())
+        if self._has_exited is not None and detector.is_overdue and not detector.is_vacant:
+            detector.has_leader_exited = await self._has_exited(guard.holder_name, self._poll_interval_s / 2)
         is_deferring = detector.silence_s < self._get_min_silence_s()
         if not detector.is_vacant or (is_deferring and revision != 0):
             self.leader_name = None if guard.holder_name == self._name else guard.holder_name

@@ -53,7 +53,7 @@ async def maintain_connection(
     while True:
         connection = Connection(lambda peer: handler if peer == expected_peer else None)
         try:
-            tcp_socket = await _connect_socket(address)
+            tcp_socket = await _connect_socket(address, CONNECT_TIMEOUT_S)
             await TlsLayer(context, server_name).open(tcp_socket, connection, pool)
             opened_at_s = loop.time()
             await connection.closed.wait()
@@ -68,7 +68,15 @@ async def maintain_connection(
         backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
 
-async def _connect_socket(address: str) -> socket.socket:
+async def is_connection_refused(address: str, timeout_s: float) -> bool:
+    try:
+        (await _connect_socket(address, timeout_s)).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
+async def _connect_socket(address: str, timeout_s: float) -> socket.socket:
     loop = asyncio.get_running_loop()
     host, port = split_address(address)
     tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
@@ -76,7 +84,7 @@ async def _connect_socket(address: str) -> socket.socket:
         tcp_socket.setblocking(False)
         # A listener whose backlog is full drops the first data, and TCP's retries back off to minutes.
         tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             await loop.sock_connect(tcp_socket, (host, port))
     except BaseException:
         tcp_socket.close()

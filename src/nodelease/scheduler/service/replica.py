@@ -13,7 +13,7 @@ from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership
 from nodelease.store.maintenance import run_maintenance
-from nodelease.transport.endpoints import MAX_BACKOFF_S
+from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
 from nodelease.transport.tls_layer import HandshakePool
 
 COLD_TIMEOUT_FACTOR = 1.5
@@ -29,7 +29,9 @@ class Replica:
         self._clock = ClusterClock()
         self.peers = Peers(self._clock)
         self.handshakes = HandshakePool()
-        self.election = Election(client, name, config.timeouts.leader_timeout_s, self._get_min_silence_s)
+        self.election = Election(
+            client, name, config.timeouts.leader_timeout_s, self._get_min_silence_s, self._has_replica_exited
+        )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self._started_at_s = read_clock_s()
@@ -40,6 +42,11 @@ class Replica:
             return self.config.timeouts.node_lease_s
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
+
+    async def _has_replica_exited(self, name: str, timeout_s: float) -> bool:
+        """A replica that is slow or paused still listens, and a machine that is down refuses nothing."""
+        addresses = {replica.name: replica.address for replica in self.config.scheduler}
+        return name in addresses and await is_connection_refused(addresses[name], timeout_s)
 
     async def run(self) -> None:
         while True:

@@ -60,6 +60,9 @@ class ReplicaProcess(Process):
             if guard.payload and sent_at_s >= tracked_at_s + TRACKING_INTERVAL_S:
                 tracked_at_s = read_clock_s()
                 self.clock.track_heartbeat(guard.payload)
+            if detector.is_overdue:
+                holder, _ = self.site.network.listeners[Identity("scheduler", guard.holder_name)]
+                detector.has_leader_exited = not holder.is_alive
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
             if (detector.is_vacant or self.suspects_leader) and not is_deferring:
                 break
@@ -69,7 +72,7 @@ class ReplicaProcess(Process):
 
         def claim_guard() -> bool:
             if store.get_guard(LEADER_KEY) == guard:
-                claims.append(store.claim_guard(LEADER_KEY, guard.incarnation + 1))
+                claims.append(store.claim_guard(LEADER_KEY, guard.incarnation + 1, self.name))
             return store.get_guard(LEADER_KEY) in claims
 
         if not await store.call(self, claim_guard, CALL_TIMEOUT_S):
