@@ -40,7 +40,7 @@ DEFAULT_REPLICAS = 3
 STARTUP_TIMEOUT_S = 120.0  # Without any progress.
 RESTART_TIMEOUT_S = 5.0
 
-_READINESS_INTERVAL_S = 0.2
+_READINESS_INTERVAL_S = 0.1
 _LOG_LINE_COUNT = 5
 
 
@@ -262,8 +262,7 @@ class LocalCluster:
         early_agent_count = int(manifest.is_initialized)  # After a reboot, a scheduler waits for one agent.
         self._launch_daemons([*control_daemons, *agents[:early_agent_count]])
         self._wait_until_ready(control_daemons, check_leader, report_progress)
-        self._launch_daemons(topology.list_daemons("service"))
-        self._launch_daemons(agents[early_agent_count:])
+        self._launch_daemons([*topology.list_daemons("service"), *agents[early_agent_count:]])
         self._wait_until_ready(daemons, check_agents, report_progress)
         state.write_manifest(replace(manifest, is_initialized=True))
         client_config_path.replace(state.client_config_path)

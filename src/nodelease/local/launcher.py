@@ -2,10 +2,11 @@
 
 Usage: python -m nodelease.local.launcher STATE_DIRECTORY NAME...
 
-Agents share the modules that this process has imported. Other daemons import theirs after the fork.
+Each module is imported once, before the fork. Agents are forked first, so they lack gRPC and aiohttp.
 """
 
 import gc
+import importlib
 import os
 import signal
 import sys
@@ -20,6 +21,13 @@ from nodelease.local.state_directory import Manifest, StateDirectory
 from nodelease.local.topology import Daemon
 from nodelease.protocol.errors import NodeleaseError
 
+_MODULES_BY_KIND = {  # In the order of the forks.
+    "service": "nodelease.agent.service_host",
+    "node": "nodelease.agent.main",
+    "store": "nodelease.store.member",
+    "scheduler": "nodelease.scheduler.main",
+}
+
 
 def fork_daemons(state: StateDirectory, names: set[str]) -> None:
     manifest = state.read_manifest()
@@ -28,13 +36,15 @@ def fork_daemons(state: StateDirectory, names: set[str]) -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     if any(daemon.kind == "node" for daemon in daemons):
         preload_modules()
-    gc.freeze()  # A collection in a child would otherwise copy the shared pages.
-    for daemon in daemons:
-        pid = os.fork()
-        if pid == 0:
-            _run_child(state, manifest, config, daemon)
-        if status := read_status(pid):
-            state.write_process_id(daemon.name, status.id)
+    for kind, module_name in _MODULES_BY_KIND.items():
+        for daemon in (daemon for daemon in daemons if daemon.kind == kind):
+            importlib.import_module(module_name)
+            gc.freeze()  # A collection in a child would otherwise copy the shared pages.
+            pid = os.fork()
+            if pid == 0:
+                _run_child(state, manifest, config, daemon)
+            if status := read_status(pid):
+                state.write_process_id(daemon.name, status.id)
 
 
 def _run_child(state: StateDirectory, manifest: Manifest, config: SiteConfig, daemon: Daemon) -> NoReturn:
