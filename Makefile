@@ -2,8 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Most tests start a cluster and then wait on it, so a small machine runs more workers than it has cores.
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 26 ? n / 2 + 3 : 16)))
+PARALLEL_OPTIONS = --numprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
-.PHONY: install demo test test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
+.PHONY: install demo test test-slow test-simulator test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
 
 # An editable install has no bytecode, and with PYTHONDONTWRITEBYTECODE every process would compile it again.
 install: .venv/installed
@@ -22,7 +23,15 @@ demo: install
 # A large cluster needs every core and most of the pids, so those tests run alone. Status 5 is "none selected".
 test: install
 	$(BIN)/pytest -m large_cluster $(ARGS) || test $$? = 5
-	$(BIN)/pytest -m 'not large_cluster' --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(ARGS)
+	$(BIN)/pytest -m 'not large_cluster and not slow' $(PARALLEL_OPTIONS) $(ARGS)
+
+# The longest fault scenarios, which tests/slow.py lists.
+test-slow: install
+	$(BIN)/pytest -m 'not large_cluster and slow' $(PARALLEL_OPTIONS) $(ARGS)
+
+SEEDS ?= 200
+test-simulator: install
+	$(BIN)/python -m nodelease.simulation.faults --seeds $(SEEDS)
 
 # The peers have their own environment, because they need an older pytest.
 .venv/peers/installed: pyproject.toml | install

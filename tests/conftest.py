@@ -2,24 +2,49 @@
 
 import contextlib
 import fcntl
+import gc
 import itertools
 import os
 import tempfile
+import uuid
 from pathlib import Path
 
 import pytest
 
 from nodelease.client.config import CONFIG_VARIABLE
+from nodelease.local.processes import kill_process_trees
+from tests.cluster.support import REPLICA_COUNT
+from tests.slow import is_slow
 
 # A busy node uses about 12 pids, and kernel.pid_max may be 32768.
 LARGE_CLUSTER_NODE_COUNT = 200
 LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
+RUN_VARIABLE = "NODELEASE_TEST_RUN"  # Marks every process that one pytest run starts.
 
 collect_ignore = ["fault_harness", "operations"]  # `make test-faults` and `make test-operations` name them.
 
 
+def pytest_configure(config):
+    if not hasattr(config, "workerinput"):
+        os.environ[RUN_VARIABLE] = uuid.uuid4().hex
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_sessionfinish(session, exitstatus):
+    """Kill what is left after Ctrl-C or a crash: pytest-xdist ends its workers before their teardown."""
+    if exitstatus != pytest.ExitCode.OK and not hasattr(session.config, "workerinput"):
+        kill_process_trees([], f"{RUN_VARIABLE}={os.environ[RUN_VARIABLE]}")
+
+
+def pytest_collection_finish():
+    gc.freeze()  # Otherwise each full collection in a test scans every library that any test imports.
+
+
+@pytest.hookimpl(tryfirst=True)  # Before `-m` deselects.
 def pytest_collection_modifyitems(items):
     for item in items:
+        if is_slow(item.nodeid):
+            item.add_marker(pytest.mark.slow)
         if item.get_closest_marker("large_cluster"):
             item.add_marker(pytest.mark.timeout(LARGE_CLUSTER_TIMEOUT_S), append=False)
 
@@ -70,10 +95,10 @@ def start_cluster(request, tmp_path):
 
 @pytest.fixture
 def start_default_cluster(start_cluster, monkeypatch, tmp_path):
-    """Like `start_cluster`, and makes it the clients' default and `tmp_path` the working directory."""
+    """Start a cluster with `REPLICA_COUNT` as the clients' default; `tmp_path` is the working directory."""
 
     def start(node_count, slots):
-        cluster = start_cluster(node_count, slots)
+        cluster = start_cluster(node_count, slots, replicas=REPLICA_COUNT)
         monkeypatch.setenv(CONFIG_VARIABLE, str(cluster.client_config_path))
         monkeypatch.chdir(tmp_path)
         return cluster

@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 from nodelease import Client, TaskSpec
+from tests.cluster.support import REPLICA_COUNT
 
 # Fails if a file "bad-NAME.INDEX" exists, and otherwise appends "NAME.INDEX" to "completed".
 SCRIPT = "name=$1.$NODELEASE_ARRAY_INDEX; test ! -e bad-$name && echo $name >> completed"
@@ -13,7 +14,7 @@ def create_task(name, **fields):
 
 
 def test_dependents_follow_the_latest_copies(start_cluster, tmp_path):
-    config_path = start_cluster(1, 2).client_config_path
+    config_path = start_cluster(1, 2, replicas=REPLICA_COUNT).client_config_path
 
     def resubmit_tasks(*options):
         command = [sys.executable, "-m", "nodelease", "task", "resubmit", "--pilot=p", "--wait", "--json"]

@@ -3,6 +3,8 @@ import json
 import subprocess
 import sys
 
+from tests.cluster.support import REPLICA_COUNT
+
 
 def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     def run_command(*arguments, exit_code=0):
@@ -11,7 +13,9 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
         assert process.returncode == exit_code, process.stderr
         return process.stdout
 
-    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(1, 2).client_config_path))
+    monkeypatch.setenv(
+        "NODELEASE_CONFIG", str(start_cluster(1, 2, replicas=REPLICA_COUNT).client_config_path)
+    )
     monkeypatch.chdir(tmp_path)
     (tmp_path / "scans.csv").write_text("scan\na\nb c\n")
     (tmp_path / "a.h5").touch()

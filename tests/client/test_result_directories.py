@@ -3,6 +3,7 @@ import signal
 
 from nodelease import Client, TaskSpec
 from nodelease.verify.waiting import wait_until
+from tests.cluster.support import REPLICA_COUNT
 
 TIMEOUT_S = 120
 SCRIPT = """
@@ -15,7 +16,7 @@ exit $1
 
 def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with Client(start_cluster(1, 1).client_config_path) as client:
+    with Client(start_cluster(1, 1, replicas=REPLICA_COUNT).client_config_path) as client:
         client.start_pilot("p", 1)
         tasks = [["sh", "-c", SCRIPT, "sh", exit_code] for exit_code in ("0", "1")]
         client.submit_tasks("p", tasks, result_directory="my results")
@@ -37,7 +38,7 @@ def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeyp
 
 def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    cluster = start_cluster(1, 1)
+    cluster = start_cluster(1, 1, replicas=REPLICA_COUNT)
     with Client(cluster.client_config_path) as client:
         client.start_pilot("p", 1)
         client.submit_tasks("p", [["true"]], result_directory="out")

@@ -3,7 +3,7 @@
 from nodelease.protocol.attempts import RenewLease
 from nodelease.verify.waiting import wait_until
 from tests.cluster.stale_client import read_launches, send_commands
-from tests.cluster.support import LONG_TASK_DURATION_S, assert_granted, wait_for_ranks
+from tests.cluster.support import LONG_TASK_DURATION_S, REPLICA_COUNT, assert_granted, wait_for_ranks
 
 
 def get_violation_kinds(verdict):
@@ -12,7 +12,7 @@ def get_violation_kinds(verdict):
 
 def test_checker_detects_a_disabled_fence(start_cluster, start_workload, patch_daemons, tmp_path):
     patch_daemons(f"record_launches({str(tmp_path)!r})", "disable_fence()")
-    cluster = start_cluster(1, 2)
+    cluster = start_cluster(1, 2, replicas=REPLICA_COUNT)
     workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S)
     workload.start_pilot("a", 1)
     workload.wait_until_busy()
@@ -37,7 +37,9 @@ def test_checker_detects_a_disabled_fence(start_cluster, start_workload, patch_d
 
 def test_checker_detects_a_missed_daemon(start_cluster, start_workload, patch_daemons):
     patch_daemons("miss_daemons()")
-    workload = start_workload(start_cluster(1, 2), task_duration_s=1.0, variant_weights={"leaves_daemon": 1})
+    workload = start_workload(
+        start_cluster(1, 2, replicas=REPLICA_COUNT), task_duration_s=1.0, variant_weights={"leaves_daemon": 1}
+    )
     workload.start_pilot("a", 1)
     workload.wait_until_busy()
     workload.stop_submitting()
@@ -51,7 +53,9 @@ def test_checker_detects_a_missed_daemon(start_cluster, start_workload, patch_da
 
 def test_checker_detects_a_dropped_task(start_cluster, start_workload, patch_daemons):
     patch_daemons("drop_reclaimed_tasks()")
-    workload = start_workload(start_cluster(2, 2), task_duration_s=LONG_TASK_DURATION_S)
+    workload = start_workload(
+        start_cluster(2, 2, replicas=REPLICA_COUNT), task_duration_s=LONG_TASK_DURATION_S
+    )
     workload.start_pilot("a", 2)
     workload.wait_until_busy()
     workload.stop_submitting()

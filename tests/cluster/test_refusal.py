@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.cluster.support import LONG_TASK_DURATION_S, assert_gate_passes, assert_granted
+from tests.cluster.support import LONG_TASK_DURATION_S, REPLICA_COUNT, assert_gate_passes, assert_granted
 
 
 def run_cli(cluster, *arguments):
@@ -31,7 +31,7 @@ def run_urgent_request(cluster, **changed_options):
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(10, 2)
+    return start_cluster(10, 2, replicas=REPLICA_COUNT)
 
 
 @pytest.fixture

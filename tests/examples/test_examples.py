@@ -4,6 +4,7 @@ from pathlib import Path
 
 from nodelease import Client
 from nodelease.verify.waiting import start_thread, wait_until
+from tests.cluster.support import REPLICA_COUNT
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -15,7 +16,9 @@ def run_example(name, *arguments):
 
 
 def test_examples(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(3, 1).client_config_path))
+    monkeypatch.setenv(
+        "NODELEASE_CONFIG", str(start_cluster(3, 1, replicas=REPLICA_COUNT).client_config_path)
+    )
     monkeypatch.chdir(tmp_path)
     with Client() as client:
         client.start_pilot("tomo", 3)
@@ -35,7 +38,9 @@ def test_examples(start_cluster, tmp_path, monkeypatch):
 
 
 def test_foreign_pilot_system(start_cluster, monkeypatch):
-    monkeypatch.setenv("NODELEASE_CONFIG", str(start_cluster(2, 1).client_config_path))
+    monkeypatch.setenv(
+        "NODELEASE_CONFIG", str(start_cluster(2, 1, replicas=REPLICA_COUNT).client_config_path)
+    )
     with Client() as client:
         client.start_pilot("primes", 2)
         result = start_thread(lambda: run_example("foreign_pilot.py", "--pilot", "primes", "--chunks", "30"))

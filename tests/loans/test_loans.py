@@ -14,7 +14,7 @@ from nodelease.config import load_site_config
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.waiting import wait_until
 from nodelease.verify.workload import Workload
-from tests.cluster.support import assert_gate_passes, inject_fault
+from tests.cluster.support import REPLICA_COUNT, assert_gate_passes, inject_fault
 from tests.loans.proxy import Proxies
 
 NODE_COUNT = 5  # One for the pilot, one for the blocker, and three idle ones.
@@ -129,7 +129,9 @@ def test_loans_return_on_time(start_cluster, tmp_path, fault):
 @pytest.fixture
 def client(start_cluster):
     policy = POLICY | {"idle_release_s": 1.0}
-    with Client(start_cluster(NODE_COUNT, SLOTS, policy=policy).client_config_path) as client:
+    with Client(
+        start_cluster(NODE_COUNT, SLOTS, policy=policy, replicas=REPLICA_COUNT).client_config_path
+    ) as client:
         yield client
 
 

@@ -18,6 +18,7 @@ from nodelease.local.cluster import LocalCluster
 from nodelease.local.processes import find_status, read_status
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify import waiting
+from tests.cluster.support import CORE_COUNT
 
 COMMAND = [sys.executable, "-m", "nodelease", "--json"]
 
@@ -205,7 +206,7 @@ def test_foreign_files_are_never_deleted(run_local, state_directory):
 
 @pytest.mark.large_cluster
 def test_large_cluster_starts_and_stops(run_local, state_directory):
-    node_count = min(1000, 125 * len(os.sched_getaffinity(0)))
+    node_count = min(1000, 32 * CORE_COUNT)
     summary = run_local("up", "--nodes", node_count, "--slots", 7)
     assert run_command("status", "--config", summary["client_config"])["node_counts"]["free"] == node_count
     assert len({process["pid"] for process in run_local("ps")}) == node_count + 8

@@ -1,0 +1,22 @@
+"""Which tests `make test-slow` runs instead of `make test`. `.ci/run` runs both."""
+
+# Prefixes of node ids. `make test` keeps at least one case of each kind of fault and of each feature.
+SLOW_PREFIXES = (
+    "tests/cluster/test_faults.py",
+    "tests/cluster/test_fencing.py::test_paused_pilot_starts_nothing_on_reclaimed_nodes[replaced_",
+    "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot]",
+    "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot scheduler]",
+    "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
+    "tests/loans/test_loans.py::test_loans_return_on_time[borrower_frozen]",
+    "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",
+    "tests/store/test_start_gate.py::test_acknowledged_commits_survive_faults_under_load",
+)
+EXEMPT_PREFIXES = (
+    "tests/cluster/test_faults.py::test_requests_are_granted_despite_a_fault[scheduler_leader-kill]",
+    "tests/cluster/test_faults.py::test_requests_are_granted_despite_a_fault[store_leader-stop]",
+    "tests/cluster/test_faults.py::test_victims_fail_during_the_grace[kill]",
+)
+
+
+def is_slow(node_id):
+    return node_id.startswith(SLOW_PREFIXES) and not node_id.startswith(EXEMPT_PREFIXES)
