@@ -140,6 +140,25 @@ def test_attempt_that_died_unlogged_with_its_node_is_counted():
     assert (len(task.history), task.unlocated_attempt_count) == (1, 1)
 
 
+def test_unlogged_attempt_is_counted_after_a_second_failover():
+    harness = start_harness(create_task(1, 4), create_task(10, 4))
+    harness.is_store_available = False
+    harness.run_for(2)
+    harness.pilot.is_paused = True
+    harness.restart_node("n0")
+    harness.nodes["n1"].is_partitioned = True  # Its silence keeps the admitted tasks held.
+    harness.start_incarnation()
+    harness.is_store_available = True
+    harness.run_for(1)
+    harness.nodes["n1"].is_partitioned = False
+    harness.start_incarnation()
+    harness.run_until_finished()
+    started_ids = harness.list_started_ids()
+    assert len(started_ids) == 10
+    for task in harness.queue.tasks.values():
+        assert len(task.history) + task.unlocated_attempt_count == started_ids.count(task.id)
+
+
 def test_fenced_incarnation_does_not_confirm_its_successors_outcomes():
     harness = Harness(node_count=1)
     harness.grant()

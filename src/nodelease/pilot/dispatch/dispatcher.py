@@ -6,7 +6,7 @@ new incarnation finds every attempt that may be running by attaching to the open
 
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from nodelease.config import Timeouts
@@ -82,7 +82,6 @@ class Dispatcher:
         self._active_s = 0.0
         self._ticked_at_s = now_s
         self._unknown_session_count = len(queue.sessions)
-        self._has_lost_attempts = False  # An inherited session ended without telling what it had started.
         for record in sorted(queue.sessions.values(), key=lambda record: record.epoch):
             session = self._add_session(record, now_s)
             session.has_unknown_attempts = True
@@ -213,7 +212,8 @@ class Dispatcher:
             self._send_cancel(self._cancellations.popleft()[1])
         if self.held_task_ids and not self._unknown_session_count:
             for task_id in sorted(self.held_task_ids):
-                queue.append(Withdrawn(task_id, may_have_started=True, is_counted=self._has_lost_attempts))
+                is_counted = task_id in queue.unlocated_task_ids
+                queue.append(Withdrawn(task_id, may_have_started=True, is_counted=is_counted))
             self.held_task_ids.clear()
         if self.is_active:
             for session, task in self._free_slots.iterate_matches(now_s, self._clock_offset_s):
@@ -380,7 +380,8 @@ class Dispatcher:
 
     def _end_session(self, session: Session, now_s: float, *, have_attempts_started: bool) -> None:
         """Resolve the attempts without an outcome. Every process of `session` is known to be dead."""
-        self._has_lost_attempts |= have_attempts_started and session.has_unknown_attempts
+        is_lost = have_attempts_started and session.has_unknown_attempts
+        unlocated_ids = self.held_task_ids - self.queue.unlocated_task_ids if is_lost else ()
         for task, started_at_s in list(session.attempts.values()):
             if have_attempts_started:
                 session.remove_attempt(task, now_s)
@@ -391,17 +392,17 @@ class Dispatcher:
             else:
                 self._withdraw_attempt(session, task, now_s)
         self._mark_known(session)
-        self._close_session(session)
+        self._close_session(session, unlocated_ids)
 
     def _close_if_unused(self, session: Session) -> None:
         if session.grant is None and not session.attempts and not session.has_unknown_attempts:
             self._close_session(session)
 
-    def _close_session(self, session: Session) -> None:
+    def _close_session(self, session: Session, unlocated_ids: Iterable[int] = ()) -> None:
         node, epoch = session.record.node, session.record.epoch
         session.is_closed, session.is_accepting = True, False
         session.unanswered_since_active_s = None
-        self.queue.append(SessionClosed(node, epoch))
+        self.queue.append(SessionClosed(node, epoch, sorted(unlocated_ids)))
         self.changed_nodes.add(node)
         self._free_slots.discard_session(session)
         del self._sessions[node][epoch]

@@ -45,6 +45,7 @@ class _State(Struct):
     durations: DurationState
     array_durations: list[tuple[int, int, DurationState]]  # With the start and the stop of the array's ids.
     incomplete_output_ids: set[int] = set()
+    unlocated_task_ids: set[int] = set()
 
 
 class _SavedList(Struct, array_like=True):
@@ -103,6 +104,7 @@ class SnapshotWriter:
             queue.durations.export_state(),
             [(ids.start, ids.stop, model.export_state()) for ids, model in queue.array_durations.items()],
             queue.incomplete_output_ids,
+            queue.unlocated_task_ids,
         )
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
@@ -202,6 +204,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.killed_slot_s, queue.completed_slot_s = state.killed_slot_s, state.completed_slot_s
     queue.sessions = {(record.node, record.epoch): record for record in state.sessions}
     queue.incomplete_output_ids = state.incomplete_output_ids
+    queue.unlocated_task_ids = state.unlocated_task_ids
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

@@ -1,6 +1,7 @@
 """The records of a queue's log. `TaskQueue` defines their meaning.
 
-A change to a record or to its meaning needs a new `LOG_FORMAT_VERSION`.
+A change to a record or to its meaning needs a new `LOG_FORMAT_VERSION`, unless it appends a field that an
+earlier release may ignore.
 """
 
 from msgspec import Struct
@@ -69,6 +70,7 @@ class SessionClosed(BaseRecord, frozen=True, tag=8):
 
     node: str
     epoch: int
+    unlocated_task_ids: list[int] = []  # Admitted tasks that may have started there, if the node was lost.
 
 
 class StoredReceipt(Struct, array_like=True, frozen=True, gc=False):

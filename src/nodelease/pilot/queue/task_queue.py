@@ -69,6 +69,7 @@ class TaskQueue:
         self.unfinished_tasks: dict[int, TaskStatus] = {}
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
+        self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
         # In log order. An `IdRange` holds cancelled tasks.
@@ -187,6 +188,7 @@ class TaskQueue:
                 task = self.tasks[record.task_id]
                 task.attempt -= not record.may_have_started
                 task.unlocated_attempt_count += record.is_counted
+                self.unlocated_task_ids.discard(task.id)
                 self._release_task(task, "cancelled" if task.is_cancel_requested else "queued")
             case Accepted():
                 self._add_submission(record)
@@ -203,6 +205,7 @@ class TaskQueue:
                 self.sessions[record.node, record.epoch] = record
             case SessionClosed():
                 del self.sessions[record.node, record.epoch]
+                self.unlocated_task_ids.update(record.unlocated_task_ids)
             case Submitted():
                 raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
             case _:
@@ -275,6 +278,7 @@ class TaskQueue:
     def _place_task(self, record: Placed) -> None:
         task = self.tasks[record.task_id]
         task.phase, task.placement = "running", (record.node, record.epoch)
+        self.unlocated_task_ids.discard(task.id)
         group = self.ready.get_group(task.entry.shape)
         self.counts["queued"] -= 1
         self.counts["running"] += 1

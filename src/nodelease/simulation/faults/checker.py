@@ -139,6 +139,8 @@ class Checker:
         self.results[key] = task
         self.counts[f"{task.state}_tasks"] += 1
         executions = self._executions[key]
+        if task.attempt_count < len(executions):
+            raise ViolationError("attempt_count", f"{key} is {task} after {list(map(str, executions))}")
         completed = [execution for execution in executions if execution.is_completed]
         counted = [e for e in completed if not (self._allows_lost_attempts and e in self._declared_lost)]
         if task.state == "cancelled":
