@@ -35,6 +35,9 @@ class MemoryStore:
     async def put(self, key, value):
         self.records[key] = value
 
+    async def put_if_absent(self, key, value):
+        return self.records.setdefault(key, value)
+
     async def delete(self, key):
         self.records.pop(key, None)
 

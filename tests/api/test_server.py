@@ -43,7 +43,7 @@ def post(mock_api, tmp_path):
 
 
 def test_handler_gets_principal_body_and_query(post):
-    principal = {"user": "operator", "role": "admin", "urgent_node_quota": None}
+    principal = {"user": "operator", "role": "admin", "urgent_node_quota": None, "has_default_quota": False}
     assert post("/echo?wait=1.5", b'{"name": "a", "nodes": 3}') == (200, [principal, 3, 1.5])
 
 

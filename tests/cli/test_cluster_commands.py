@@ -13,7 +13,7 @@ def cluster(start_default_cluster):
     return start_default_cluster(4, 2)
 
 
-def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_path):
+def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_path, caplog):
     assert run_json("pilot", "start", "tomo", "--nodes=2", "--walltime=00:10:00", "--wait")["node_count"] == 2
     script = 'echo "$NODELEASE_ARRAY_INDEX $COLOR $PWD"'
     submit = ["task", "submit", "--pilot=tomo", "--array=5-7", "--key=k", "--env=COLOR=red", "--", "sh", "-c"]
@@ -42,6 +42,9 @@ def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_p
     assert "pilot start tomo" in run_text("task", "wait", "--pilot=tomo", exit_code=1)
     states = [task["state"] for task in run_json("task", "list", "--pilot=tomo")]
     assert states == ["succeeded"] * 3 + ["failed", "cancelled", "queued"]
+    assert "pilot start" not in caplog.text
+    assert run_json("task", "submit", "--pilot=tomo", "--", "true")["is_pilot_active"] is False
+    assert "pilot tomo is ended, so the tasks wait for `nodelease pilot start tomo`" in caplog.text
 
 
 def test_task_file_is_accepted_completely_or_not_at_all(cluster, run_json, tmp_path):

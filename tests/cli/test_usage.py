@@ -86,6 +86,13 @@ def test_unavailable_request_has_exit_code_4(mock_api, run_json):
     assert (answer["status"], answer["argv"]) == ("unavailable", ["echo", "--json"])
 
 
+def test_submission_without_an_answer_names_its_key(mock_api, run_json):
+    config_path = mock_api.write_config(mock_api.reserve_closed_port())
+    config_path.write_text(f"{config_path.read_text()}timeout_s = 0.1\n")
+    error = run_json("--config", config_path, "task", "submit", "--pilot=p", "--", "true", exit_code=4)
+    assert len(error["message"].partition("repeat only with --key=")[2]) == 32
+
+
 def test_wrong_token_has_exit_code_3(mock_api, run_json):
     config_path = mock_api.write_config(mock_api.start_server(), token="wrong")
     assert run_json("status", "--config", config_path, exit_code=3)["error"] == "unauthenticated"

@@ -96,7 +96,7 @@ def test_urgent_script_runs_as_the_requesting_user(start_site):
     for name, mode in (("public.sh", 0o644), ("private.sh", 0o600)):
         (directory / name).write_text("#!/bin/sh\nid -un > user\n")
         (directory / name).chmod(mode)
-    secret, _ = site.client.create_token("nobody", "urgent")
+    secret, _ = site.client.create_token("nobody", "urgent", urgent_node_quota=8)
     config_text = re.sub(r"token = .*", f'token = "{secret}"', site.cluster.client_config_path.read_text())
     (directory / "client.toml").write_text(config_text)
     options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "working_directory": directory}

@@ -10,6 +10,7 @@ import msgspec
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import (
+    ConflictError,
     ForbiddenError,
     InvalidInputError,
     NotFoundError,
@@ -34,6 +35,7 @@ class TokenStore(Protocol):
     async def get(self, key: str) -> bytes | None: ...
     async def get_prefix(self, prefix: str) -> dict[str, bytes]: ...
     async def put(self, key: str, value: bytes) -> None: ...
+    async def put_if_absent(self, key: str, value: bytes) -> bytes: ...
 
 
 class Authenticator:
@@ -74,9 +76,14 @@ class Authenticator:
             role=spec.role,
             urgent_node_quota=spec.urgent_node_quota,
             create_time=time.time(),
+            has_default_quota=spec.role == "urgent" and spec.urgent_node_quota is None,
         )
-        await self._store.put(TOKEN_PREFIX + spec.sha256, msgspec.json.encode(TokenRecord(1, token)))
-        return token
+        # A delayed retry must not undo a revocation.
+        value = msgspec.json.encode(TokenRecord(1, token))
+        stored = _decode_record(await self._store.put_if_absent(TOKEN_PREFIX + spec.sha256, value))
+        if stored != TokenRecord(1, msgspec.structs.replace(token, create_time=stored.token.create_time)):
+            raise ConflictError(f"the token with id={token.id!r} is revoked or differs; use a new secret")
+        return stored.token
 
     async def list_tokens(self) -> list[Token]:
         records = await self._store.get_prefix(TOKEN_PREFIX)
@@ -98,7 +105,7 @@ class Authenticator:
             self._cache.pop(digest, None)
             raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
         token = record.token
-        principal = Principal(token.user, token.role, token.urgent_node_quota)
+        principal = Principal(token.user, token.role, token.urgent_node_quota, token.has_default_quota)
         self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
         return principal
 

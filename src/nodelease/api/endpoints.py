@@ -1,6 +1,7 @@
 """An endpoint of the HTTP API. Its function's signature declares its parameters, body and response."""
 
 import codecs
+import contextlib
 import inspect
 import re
 from collections.abc import Awaitable, Callable
@@ -11,6 +12,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from nodelease.api.authentication import require_role
+from nodelease.api.call_order import CallOrder
 from nodelease.protocol.errors import InvalidInputError, TooLargeError
 from nodelease.protocol.resources import Duration, Principal, Role
 from nodelease.protocol.validation import describe_validation_error
@@ -20,7 +22,9 @@ MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, howev
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
 MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
 PRINCIPAL = web.RequestKey("principal", Principal)
+CALL_ORDER = web.AppKey("call_order", CallOrder)
 
+CallId = Annotated[str, Meta(max_length=64)]
 Index = Annotated[int, Meta(ge=0, le=2**62)]
 Wait = Annotated[Duration, Meta(description="Long-poll for at most this many seconds.")]
 ValueT = TypeVar("ValueT")
@@ -76,7 +80,16 @@ class Endpoint(web.AbstractRouteDef):
             arguments["wait"] = min(arguments["wait"], MAX_WAIT_S)
         if "body" in self.types:
             arguments["body"] = await read_body(request, self.decoded_body_type)
-        return create_response(await self.function(request if context is None else context, **arguments))
+        async with _admit_copy(request):
+            return create_response(await self.function(request if context is None else context, **arguments))
+
+
+def _admit_copy(request: web.Request) -> contextlib.AbstractAsyncContextManager[None]:
+    if "call_id" not in request.query:
+        return contextlib.nullcontext()
+    call_id = _convert_parameter("call_id", request.query["call_id"], CallId)
+    copy = _convert_parameter("copy", request.query.get("copy", "0"), Index)
+    return request.app[CALL_ORDER].admit_copy(get_principal(request).user, call_id, copy)
 
 
 def get_body_bytes(endpoint: Endpoint, request: web.Request) -> int:

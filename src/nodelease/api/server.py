@@ -10,7 +10,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from nodelease.api.authentication import Authenticator
-from nodelease.api.endpoints import MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
+from nodelease.api.call_order import CallOrder
+from nodelease.api.endpoints import CALL_ORDER, MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
+from nodelease.api.idle_connections import IDLE_TIMEOUT_S, IdleConnections
 from nodelease.api.openapi import build_document
 from nodelease.protocol.errors import (
     InvalidInputError,
@@ -65,7 +67,13 @@ async def create_runner(
     document_path: str = "/v1/openapi.json",
 ) -> web.AppRunner:
     """Return a runner without a listener. `runner.server` creates the protocol of a connection."""
-    application = web.Application(middlewares=[_report_errors, _authenticate], client_max_size=MAX_BODY_BYTES)
+    idle_connections = IdleConnections()
+    application = web.Application(
+        middlewares=[_report_errors, _authenticate, idle_connections.track_call],
+        client_max_size=MAX_BODY_BYTES,
+    )
+    application.cleanup_ctx.append(idle_connections.run_with_application)
+    application[CALL_ORDER] = CallOrder()
     application[_AUTHENTICATOR] = authenticator
     routes = [
         *routes,
@@ -83,8 +91,11 @@ async def create_runner(
 
     application.router.add_get(document_path, get_document, name=f"{PUBLIC_ROUTE_PREFIX}-openapi")
     application.add_routes(routes)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
+    runner = web.AppRunner(
+        application, access_log=None, shutdown_timeout=0.2, keepalive_timeout=IDLE_TIMEOUT_S
+    )
     await runner.setup()
+    idle_connections.server = runner.server
     return runner
 
 

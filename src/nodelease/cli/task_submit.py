@@ -1,5 +1,6 @@
 """`nodelease task submit`."""
 
+import os
 import re
 from typing import Annotated, Any
 
@@ -20,7 +21,7 @@ from nodelease.cli.task_display import report_receipt
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import read_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_DEPENDENCY_IDS = 100_000
@@ -94,6 +95,7 @@ def submit_tasks(
                 file, lines = each_row, expand_rows(each_row, template)
             else:
                 lines = {1: template}
+        key = os.urandom(16).hex() if key is None else key
         try:
             receipt = client.submit_tasks(
                 pilot,
@@ -105,6 +107,10 @@ def submit_tasks(
             )
         except InvalidInputError as error:
             raise type(error)(_locate_entry(str(error), file, list(lines))) from None
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"{error}; the tasks may be accepted, so repeat only with --key={key}"
+            ) from None
         report_receipt(client, pilot, receipt, result_directory, wait=wait)
 
 

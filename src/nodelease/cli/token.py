@@ -9,6 +9,7 @@ from nodelease.cli.common import ConfigOption, print_fields, print_result, print
 from nodelease.cli.connection import create_node_count_option, open_client
 from nodelease.cli.display import format_time
 from nodelease.protocol.resources import Role
+from nodelease.protocol.tokens import Token
 
 app = typer.Typer()
 
@@ -20,14 +21,18 @@ def create_token(
         Role, typer.Option(case_sensitive=False, help="Each role includes the earlier ones.")
     ] = "user",
     urgent_node_quota: Annotated[
-        int | None, create_node_count_option("The most nodes of the user's open urgent requests.")
+        int | None,
+        create_node_count_option(
+            "The most nodes of the user's open urgent requests. Default: half of the cluster."
+        ),
     ] = None,
     config: ConfigOption = None,
 ) -> None:
     """Create a token for a user's client.toml. Its secret is printed only here."""
     with open_client(config) as client:
         secret, token = client.create_token(user, role, urgent_node_quota=urgent_node_quota)
-    fields: dict[str, object] = {"id": token.id, "user": token.user, "role": token.role, "token": secret}
+    fields: dict[str, object] = {"id": token.id, "user": token.user, "role": token.role}
+    fields |= {"urgent quota": _describe_quota(token), "token": secret}
     print_result({**msgspec.structs.asdict(token), "token": secret}, lambda: print_fields(fields))
 
 
@@ -37,7 +42,7 @@ def list_tokens(config: ConfigOption = None) -> None:
     with open_client(config) as client:
         tokens = client.list_tokens()
     rows = (
-        (token.id, token.user, token.role, token.urgent_node_quota, format_time(token.create_time))
+        (token.id, token.user, token.role, _describe_quota(token), format_time(token.create_time))
         for token in tokens
     )
     print_result(tokens, lambda: print_table(("ID", "USER", "ROLE", "URGENT QUOTA", "CREATED"), rows))
@@ -49,3 +54,9 @@ def revoke_token(token_id: Annotated[str, typer.Argument(metavar="ID")], config:
     with open_client(config) as client:
         token = client.revoke_token(token_id)
     print_result(token, f"revoked token {token.id} of {token.user}")
+
+
+def _describe_quota(token: Token) -> int | str | None:
+    if token.role not in ("urgent", "admin"):
+        return None
+    return token.urgent_node_quota or ("half of the cluster" if token.has_default_quota else "unlimited")

@@ -33,16 +33,16 @@ class ClusterMethods:
     ) -> list[Node]:
         """Take nodes out of service. `nodes` is a host list or names."""
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes), grace_s=grace_s, reason=reason)
-        return await self._session.request("POST", "/v1/nodes/drain", list[Node], selection)
+        return await self._session.request("POST", "/v1/nodes/drain", list[Node], selection, is_ordered=True)
 
     async def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
-        return await self._session.request("POST", "/v1/nodes/resume", list[Node], selection)
+        return await self._session.request("POST", "/v1/nodes/resume", list[Node], selection, is_ordered=True)
 
     async def remove_nodes(self, nodes: str | Iterable[str]) -> list[str]:
         """Forget nodes that have no agent and no owner. Return those of them that were in the cluster."""
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
-        return await self._session.request("POST", "/v1/nodes/remove", list[str], selection)
+        return await self._session.request("POST", "/v1/nodes/remove", list[str], selection, is_ordered=True)
 
     async def sync_pool(self, report: PoolReport, *, wait_s: float = 0.0) -> PoolState:
         """The call of a bridge to a batch system. It waits up to `wait_s` for a change of the transfers."""
@@ -83,7 +83,10 @@ class ClusterMethods:
     async def create_token(
         self, user: str, role: Role = "user", *, urgent_node_quota: int | None = None
     ) -> tuple[str, Token]:
-        """Return the secret for the user's client.toml and its record. Only its digest is stored."""
+        """Return the secret for the user's client.toml and its record. Only its digest is stored.
+
+        For the role `urgent`, `urgent_node_quota` defaults to half of the cluster, or the headroom if more.
+        """
         secret = os.urandom(32).hex()
         spec = create_spec(
             TokenSpec,

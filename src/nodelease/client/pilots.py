@@ -38,7 +38,7 @@ class PilotMethods:
             signal_number=signal_number,
             notice_s=notice_s,
         )
-        return await self._session.request("POST", "/v1/pilots", Pilot, spec)
+        return await self._session.request("POST", "/v1/pilots", Pilot, spec, is_ordered=True)
 
     async def get_pilot(self, name: str) -> Pilot:
         return await self._session.request("GET", _format_path(name), Pilot)
@@ -78,11 +78,13 @@ class PilotMethods:
         max_nodes: int | None = None,
     ) -> Pilot:
         resize = create_spec(PilotResize, nodes=nodes, min_nodes=min_nodes, max_nodes=max_nodes)
-        return await self._session.request("POST", f"{_format_path(name)}/resize", Pilot, resize)
+        return await self._session.request(
+            "POST", f"{_format_path(name)}/resize", Pilot, resize, is_ordered=True
+        )
 
     async def stop_pilot(self, name: str) -> Pilot:
         """Begin to stop the pilot. Its unfinished tasks stay queued under its name."""
-        return await self._session.request("POST", f"{_format_path(name)}/stop", Pilot)
+        return await self._session.request("POST", f"{_format_path(name)}/stop", Pilot, is_ordered=True)
 
     async def _wait_for_pilot_state(
         self,

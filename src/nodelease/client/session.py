@@ -1,17 +1,19 @@
 """Calls that survive failovers: redirects, rotation over replicas, timeouts and retries.
 
-Every request of the API is idempotent, so any attempt without an answer is sent again.
+Every request of the API is idempotent, so any attempt without an answer is sent again. The copies of an
+ordered call are numbered, so that a delayed one cannot undo a later call; see api/call_order.py.
 """
 
 import http.client
+import itertools
 import math
 import os
 import random
 import ssl
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar, cast
-from urllib.parse import urlencode
+from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
@@ -45,6 +47,7 @@ class _Call:
     wait_s: float
     response_timeout_s: float
     deadline_s: float
+    copy_numbers: Iterator[int] | None  # Of an ordered call.
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
@@ -71,6 +74,7 @@ class Session:
         wait_s: float = 0.0,
         deadline_s: float | None = None,
         response_timeout_s: float = RESPONSE_TIMEOUT_S,
+        is_ordered: bool = False,
     ) -> ResultT:
         """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`."""
         if pilot is not None:
@@ -78,6 +82,8 @@ class Session:
         parameters = {name: value for name, value in query.items() if value is not None}
         if wait_s:
             parameters["wait"] = f"{wait_s:.3f}"
+        if is_ordered:
+            parameters["call_id"] = os.urandom(12).hex()
         content = None if body is None else msgspec.json.encode(body)
         started_at_s = read_clock_s()
         transfer_s = len(content or b"") * TIMEOUT_PER_BYTE_S
@@ -88,6 +94,7 @@ class Session:
             wait_s,
             response_timeout_s + transfer_s,
             started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
+            itertools.count() if is_ordered else None,
         )
 
         def is_server_absent(time_s: float) -> bool:
@@ -160,13 +167,15 @@ class Session:
         return answer
 
     async def _follow_redirects(self, call: _Call, address: str) -> tuple[str, Response] | None:
+        target = call.target if call.copy_numbers is None else f"{call.target}&copy={next(call.copy_numbers)}"
         for _ in range(MAX_REDIRECT_COUNT):
-            response = await self._send_once(call, address)
+            response = await self._send_once(call, address, target)
             if response is None:
                 return None
             if response.status == http.HTTPStatus.TEMPORARY_REDIRECT and response.location:
                 call.failures[address] = f"redirected to {get_address(response.location)}"
                 address = get_address(response.location)
+                target = urlsplit(response.location)._replace(scheme="", netloc="").geturl()
             elif response.status in (502, 503, 504):
                 call.failures[address] = str(_decode_error(response))
                 return None
@@ -174,16 +183,14 @@ class Session:
                 return address, response
         return None
 
-    async def _send_once(self, call: _Call, address: str) -> Response | None:
+    async def _send_once(self, call: _Call, address: str, target: str) -> Response | None:
         timeout_count, timed_out_at_s = call.timeouts.get(address, (0, -math.inf))
         now_s = read_clock_s()
         if now_s < timed_out_at_s + TIMEOUT_COOLDOWN_S:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
         try:
-            response = await self._transport.send_request(
-                address, call.method, call.target, call.body, deadline_s
-            )
+            response = await self._transport.send_request(address, call.method, target, call.body, deadline_s)
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, ConnectionRefusedError):
                 self._refused_since_s = min(self._refused_since_s, now_s)

@@ -1,5 +1,7 @@
 """The SDK's methods for tasks."""
 
+import contextlib
+import logging
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -18,7 +20,7 @@ from nodelease.client.specs import (
     validate_command,
 )
 from nodelease.client.waiting import wait_until
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
@@ -72,7 +74,7 @@ class TaskMethods(PilotMethods):
             working_directory=base_directory,
             environment=create_environment(environment),
         )
-        return await self._session.request("POST", "", Receipt, submission, pilot=pilot)
+        return await self._send_submission(pilot, "", submission)
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
         """Repeat the renames to `result_directory/ID` that the pilot could not make, and return the ids."""
@@ -91,7 +93,7 @@ class TaskMethods(PilotMethods):
         id_ranges = []
         for start in range(0, len(task_ids), PAGE_SIZE):
             body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
-            receipt = await self._session.request("POST", "/resubmit", Receipt, body, pilot=pilot)
+            receipt = await self._send_submission(pilot, "/resubmit", body)
             id_ranges += receipt.id_ranges
         return Receipt(sum(last - first + 1 for first, last in id_ranges), id_ranges, is_duplicate=False)
 
@@ -181,7 +183,7 @@ class TaskMethods(PilotMethods):
     ) -> TaskSummary:
         """Cancel tasks by id or by inclusive (first, last) range. None cancels every unfinished task."""
         return await self._session.request(
-            "POST", "/cancel", TaskSummary, _select_tasks(task_ids), pilot=pilot
+            "POST", "/cancel", TaskSummary, _select_tasks(task_ids), pilot=pilot, is_ordered=True
         )
 
     async def purge_tasks(self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSummary:
@@ -190,7 +192,7 @@ class TaskMethods(PilotMethods):
         `task_ids` is as for `cancel_tasks`. Unfinished tasks among them are left alone.
         """
         return await self._session.request(
-            "POST", "/purge", TaskSummary, _select_tasks(task_ids), pilot=pilot
+            "POST", "/purge", TaskSummary, _select_tasks(task_ids), pilot=pilot, is_ordered=True
         )
 
     async def delete_stdout_files(self, pilot: str, task_ids: Iterable[int]) -> TaskSummary:
@@ -210,6 +212,20 @@ class TaskMethods(PilotMethods):
         """Return the next chunk of an attempt's output from `offset`, or no bytes at its end."""
         query = {"stream": stream, "attempt": attempt, "offset": offset}
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
+
+    async def _send_submission(self, pilot: str, path: str, body: Submission | Resubmission) -> Receipt:
+        receipt = await self._session.request("POST", path, Receipt, body, pilot=pilot, is_ordered=True)
+        if not receipt.is_pilot_active and receipt.task_count and not receipt.is_duplicate:
+            # The tasks are accepted in any case. A pilot that was just started again may not know that yet.
+            with contextlib.suppress(NodeleaseError):
+                if (state := (await self.get_pilot(pilot)).state) in ("stopping", "ended"):
+                    logging.getLogger(__name__).warning(
+                        "pilot %s is %s, so the tasks wait for `nodelease pilot start %s`",
+                        pilot,
+                        state,
+                        pilot,
+                    )
+        return receipt
 
 
 def _select_tasks(task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSelection:

@@ -47,7 +47,7 @@ class WorkerPoolMethods:
             environment=resolved.environment,
             **options,
         )
-        await self._session.request("POST", "/workers", WorkerPoolReceipt, spec, pilot=pilot)
+        await self._session.request("POST", "/workers", WorkerPoolReceipt, spec, pilot=pilot, is_ordered=True)
         return spec
 
     async def report_workers(self, pilot: str, report: WorkerPoolReport) -> WorkerPoolReceipt:
@@ -66,5 +66,11 @@ class WorkerPoolMethods:
         """End the pool, and kill its workers."""
         selection = create_spec(WorkerPoolSelection, id=id)
         await self._session.request(
-            "POST", "/workers/stop", WorkerPoolReceipt, selection, pilot=pilot, wait_s=STOP_WAIT_S
+            "POST",
+            "/workers/stop",
+            WorkerPoolReceipt,
+            selection,
+            pilot=pilot,
+            wait_s=STOP_WAIT_S,
+            is_ordered=True,
         )

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator
 from typing import Literal
 
+from msgspec.structs import replace
+
 from nodelease.config import SiteConfig
 from nodelease.pilot import views
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
@@ -56,12 +58,14 @@ class TaskService:
         conditions = await self._read_conditions(validated.shapes)
         lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
         async with self.read_queue() as dispatcher, lock:
-            return await submissions.submit_tasks(dispatcher.queue, validated, conditions)
+            receipt = await submissions.submit_tasks(dispatcher.queue, validated, conditions)
+        return replace(receipt, is_pilot_active=dispatcher.is_active)
 
     async def resubmit_tasks(self, request: Resubmission) -> Receipt:
         conditions = await self._read_conditions({})
         async with self.read_queue() as dispatcher, self._reference_lock:
-            return await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
+            receipt = await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
+        return replace(receipt, is_pilot_active=dispatcher.is_active)
 
     async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
         async with self.read_queue() as dispatcher:

@@ -30,6 +30,9 @@ class Principal(Struct, frozen=True):
     user: str
     role: Role
     urgent_node_quota: int | None = None  # Over all of the user's open urgent requests.
+    has_default_quota: bool = (
+        False  # The quota is half of the cluster, or the urgent headroom if that is more.
+    )
 
 
 class PilotSpec(Spec, frozen=True, kw_only=True):

@@ -39,10 +39,11 @@ class Submission(Spec, frozen=True, kw_only=True):
     environment: dict[str, str] = {}
 
 
-class Receipt(Struct):
+class Receipt(Struct, omit_defaults=True):
     task_count: int
     id_ranges: list[tuple[int, int]]  # (first, last), inclusive, in the order of the entries.
     is_duplicate: bool
+    is_pilot_active: bool = True  # As in `TaskSummary`.
 
 
 class TaskSelection(Spec, frozen=True, kw_only=True):

@@ -23,6 +23,7 @@ class Token(Struct, frozen=True, kw_only=True):
     role: Role
     urgent_node_quota: int | None
     create_time: float
+    has_default_quota: bool = False  # See `Principal`. Before 0.3.0, a token without a quota had no limit.
 
 
 class TokenRecord(Struct, frozen=True):

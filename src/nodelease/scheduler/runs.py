@@ -91,10 +91,13 @@ def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -
         if run.record.urgent and run.record.user == principal.user
     )
     quota = principal.urgent_node_quota
+    if principal.has_default_quota:
+        node_count = max(len(ledger.nodes), ledger.config.pool.max_nodes if ledger.config.pool else 0)
+        quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
     if quota is not None and held_count + spec.nodes > quota:
         raise ForbiddenError(
             f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
-            f"urgent_node_quota={quota} of user {principal.user!r}"
+            f"urgent_node_quota={quota} of user {principal.user!r}; ask for a token with a larger one"
         )
 
 

@@ -132,6 +132,16 @@ class StoreClient:
     async def put(self, key: str, value: bytes) -> None:
         await self._write(create_put(key.encode(), value))
 
+    async def put_if_absent(self, key: str, value: bytes) -> bytes:
+        """Return the key's value. It must never be deleted, or a delayed copy could create it again."""
+        request = rpc.TxnRequest(
+            compare=[compare_revision(key.encode(), 0)],
+            success=[create_put(key.encode(), value)],
+            failure=[create_get(key.encode())],
+        )
+        response = await self.call("kv", "Txn", request)
+        return value if response.succeeded else bytes(response.responses[0].response_range.kvs[0].value)
+
     async def delete(self, key: str) -> None:
         await self._write(create_delete(key.encode()))
 

@@ -31,7 +31,7 @@ from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
-from nodelease.scheduler.runs import OPEN_RANK_STATES
+from nodelease.scheduler.runs import OPEN_RANK_STATES, check_urgent_quota
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 
@@ -102,6 +102,9 @@ class SchedulerRoutes:
 
     async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:
         call = Call(request, self._replica, self._get_leader(request))
+        # `CallOrder` does not know the copies that other leaders have answered, so a copy is for one term.
+        if "call_id" in request.query and request.query.get("term") != str(call.scheduler.ledger.term):
+            raise web.HTTPTemporaryRedirect(request.url.update_query(term=call.scheduler.ledger.term))
         if endpoint.function in (_submit_job, _submit_pilot):
             store_client = self._replica.store_client
             call.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
@@ -239,6 +242,7 @@ async def _request_urgent(
 
 
 async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEstimate:
+    check_urgent_quota(call.scheduler.ledger, body, call.principal)
     return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
 
 
