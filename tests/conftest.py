@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import gc
 import itertools
 import os
 import tempfile
@@ -34,10 +33,6 @@ def pytest_sessionfinish(session, exitstatus):
     """Kill what is left after Ctrl-C or a crash: pytest-xdist ends its workers before their teardown."""
     if exitstatus != pytest.ExitCode.OK and not hasattr(session.config, "workerinput"):
         kill_process_trees([], f"{RUN_VARIABLE}={os.environ[RUN_VARIABLE]}")
-
-
-def pytest_collection_finish():
-    gc.freeze()  # Otherwise each full collection in a test scans every library that any test imports.
 
 
 @pytest.hookimpl(tryfirst=True)  # Before `-m` deselects.

@@ -5,7 +5,8 @@ from collections import Counter
 
 import pytest
 
-from nodelease.simulation.faults.runner import run_seed
+from nodelease.simulation.faults.event_loop import EventLoop
+from nodelease.simulation.faults.runner import FEASIBILITY_PROFILES, draw_profile, run_seed
 
 
 @pytest.mark.parametrize("first_seed", range(0, 24, 6))
@@ -25,6 +26,9 @@ def test_seeds_reach_every_kind_of_fault_and_work():
     }
     counts = Counter()
     for seed in range(200):
+        needs_only_feasibility = expected_names - counts.keys() == {"feasible_requests"}
+        if needs_only_feasibility and draw_profile(EventLoop(seed)) not in FEASIBILITY_PROFILES:
+            continue
         counts += run_seed(seed).counts
         if expected_names <= counts.keys():
             break

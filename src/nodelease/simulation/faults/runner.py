@@ -22,6 +22,7 @@ SETTLING_S = 16.0  # After it, every connection and process that a fault left be
 LIVENESS_TIMEOUT_S = 600.0
 PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
 WALL_CLOCK_ERRORS_S = (-3600.0, -100.0, 0.0, 100.0, 3600.0)
+FEASIBILITY_PROFILES = ("none", "pilot")  # Their schedulers and nodes are healthy.
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
 HOOK = Hook(name="scratch", command=("true",), timeout_s=1.0, retry_interval_s=2.0)
 
@@ -67,9 +68,13 @@ def _create_config(loop: EventLoop, profile: Profile, seed: int) -> SiteConfig:
     )
 
 
+def draw_profile(loop: EventLoop) -> Profile:
+    return loop.random.choices(list(PROFILE_WEIGHTS), list(PROFILE_WEIGHTS.values()))[0]
+
+
 def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> SeedResult:
     loop = EventLoop(seed, write_trace)
-    profile = loop.random.choices(list(PROFILE_WEIGHTS), list(PROFILE_WEIGHTS.values()))[0]
+    profile = draw_profile(loop)
     config, network = _create_config(loop, profile, seed), Network(loop)
     loop.log("faults", profile, config.timeouts, config.policy)
     checker = Checker(loop, config.timeouts, allows_lost_attempts=profile == "mixed")
@@ -97,7 +102,7 @@ def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> Non
     injector.heal()
     loop.run_until(HEAL_TIME_S + SETTLING_S)
     _wait_for_users(loop, workload)
-    if profile in ("none", "pilot"):
+    if profile in FEASIBILITY_PROFILES:
         workload.check_feasible_requests()
     if cluster.site.config.pool:  # A dismissed holder leaves only after its loan, and is then replaced.
         loop.run_until(loop.now_s + SETTLING_S)
