@@ -6,7 +6,7 @@ python examples/beamline_trigger.py scan-0042 --nodes 2 -- sh -c 'echo $SCAN par
 import argparse
 import sys
 
-from nodelease import Client
+from nodelease import Client, NodeleaseError
 
 
 def main() -> int:
@@ -38,4 +38,8 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(main())
+    except NodeleaseError as error:  # Such as an invalid scan name, or a token without the role `urgent`.
+        print(error, file=sys.stderr)
+        sys.exit(error.exit_code)

@@ -32,6 +32,8 @@ def test_examples(start_cluster, tmp_path, monkeypatch):
 
     trigger = run_example("beamline_trigger.py", "scan-2", "--nodes", "4", "--", "true")
     assert trigger.returncode == 3 and "scan-2 is refused" in trigger.stderr
+    trigger = run_example("beamline_trigger.py", "scan 3", "--", "true")
+    assert trigger.returncode == 2 and trigger.stderr.startswith("id='scan 3' is not a valid name")
 
     pipeline = run_example("tomography.py", "--pilot", "tomo", "--slices", "16")
     assert pipeline.stdout == "densest voxel: (20, 11, 8)\n", pipeline.stderr
