@@ -17,9 +17,9 @@ from nodelease.scheduler import handoff
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
+from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.simulation.faults import runner
 from nodelease.simulation.faults.agent import AgentProcess
-from nodelease.simulation.faults.scheduler import SimulatedLeader
 from nodelease.simulation.faults.store import Writer
 
 MAX_SEED_COUNT = 300
@@ -55,13 +55,13 @@ def ignore_processes_of_previous_agent(monkeypatch):
 
 
 def send_before_commit(monkeypatch, is_early):
-    async def publish_output(original, leader, output, *, needs_commit):
+    async def publish_output(original, leader, output, deliver, *, needs_commit):
         early = [item for item in output.messages if is_early(item[2])]
         late = [item for item in output.messages if not is_early(item[2])]
-        leader.replica.peers.deliver(replace_fields(output, messages=early, fenced_pilots=[]))
-        await original(leader, replace_fields(output, messages=late), needs_commit=needs_commit)
+        deliver(replace_fields(output, messages=early, fenced_pilots=[]))
+        await original(leader, replace_fields(output, messages=late), deliver, needs_commit=needs_commit)
 
-    wrap_function(monkeypatch, SimulatedLeader, "publish_output", publish_output)
+    wrap_function(monkeypatch, LeaderDriver, "_publish_output", publish_output)
 
 
 def grant_before_commit(monkeypatch):

@@ -9,7 +9,7 @@ from nodelease.protocol.node import AgentHello, AgentToScheduler
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
@@ -30,7 +30,7 @@ class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
         self._announced_times_s: OrderedDict[Connection, float] = OrderedDict()  # The oldest first.
-        self._leader: Leader | None = None
+        self._leader: LeaderDriver | None = None
         self._hellos: dict[Connection, Hello] = {}
         self._unannounced: dict[Connection, AgentHello] = {}  # The leader gets these next, the last first.
         self._connections: dict[PeerKey | PilotProcess, Connection] = {}
@@ -45,7 +45,7 @@ class Peers:
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
 
-    def set_leader(self, leader: Leader | None) -> None:
+    def set_leader(self, leader: LeaderDriver | None) -> None:
         self._leader, self._unannounced = leader, {}
         self._announced_times_s.clear()
         for connection, hello in self._hellos.items():

@@ -8,7 +8,8 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.leader import Leader, PartitionedError
+from nodelease.scheduler.service.driver import PartitionedError
+from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
 from nodelease.store.election import Election, Leadership

@@ -40,8 +40,7 @@ class Client(Process):
                     value = operation(leader.scheduler, leader.clock.read_time_s())
                 except InvalidInputError:
                     value = None
-                leader.commit_callbacks.append(lambda: self._respond(response, value))
-                leader.request_step()
+                leader.call_after_commit(lambda: self._respond(response, value))
 
         self._repeat_until_done(response, send_request)
         return response

@@ -1,15 +1,12 @@
-"""A scheduler replica: the production `Scheduler`, `Peers` and `ClusterClock`, and a model of their I/O."""
+"""A scheduler replica: the production `LeaderDriver`, `Peers` and `ClusterClock`, with a model of I/O."""
 
-import contextlib
-from collections.abc import Callable
 from functools import partial
 from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.core import Output, Scheduler
-from nodelease.scheduler.records import LEDGER_PREFIX, decode_records, encode_record
+from nodelease.scheduler.records import LEDGER_PREFIX
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
-from nodelease.scheduler.service.leader import HEARTBEATS_PER_TIMEOUT, Leader
+from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
 from nodelease.scheduler.service.peers import Peers
 from nodelease.simulation.faults.event_loop import Future, Machine, Process
 from nodelease.simulation.faults.site import Site
@@ -43,10 +40,16 @@ class ReplicaProcess(Process):
 
     async def _run(self) -> None:
         while True:
-            with contextlib.suppress(UnavailableError):
+            is_partitioned = False
+            try:
                 await SimulatedLeader(self, await self._campaign()).run()
+            except UnavailableError as error:
+                is_partitioned = isinstance(error, PartitionedError)
             self.leader = None
             self.peers.set_leader(None)
+            if is_partitioned:
+                self.site.checker.counts["resignations"] += 1
+                await self.sleep(self.site.config.timeouts.authority_timeout_s)
 
     async def _campaign(self) -> Writer:
         store, read_clock_s = self.site.store, self.machine.read_clock_s
@@ -85,76 +88,40 @@ class ReplicaProcess(Process):
         return writer
 
 
-class SimulatedLeader:
-    """One term. It has the interface and the order of steps of the production `Leader`."""
-
-    scheduler: Scheduler
-
+class SimulatedLeader(LeaderDriver):
     def __init__(self, replica: ReplicaProcess, writer: Writer) -> None:
-        self.clock = replica.clock
-        self.replica = replica
-        self.commit_callbacks: list[Callable[[], None]] = []  # Called once the present state is durable.
-        self._site, self._writer, self._timeouts = replica.site, writer, replica.site.config.timeouts
-        self._read_clock_s = replica.machine.read_clock_s
-        self._confirmed_at_s = self._read_clock_s()
-        self._has_ended = False
+        super().__init__(replica.site.config, replica.clock, replica.machine.read_clock_s)
+        self._replica, self._site, self._writer = replica, replica.site, writer
         self._has_work: Future[None] = Future()
 
-    @property
-    def has_authority(self) -> bool:
-        self._has_ended |= self._read_clock_s() - self._confirmed_at_s > self._timeouts.authority_timeout_s
-        return not self._has_ended
-
-    def request_step(self) -> None:
-        has_work = self._has_work
-        self.replica.call_later(0, lambda: has_work.resolve(None))
-
     async def run(self) -> None:
-        replica, store = self.replica, self._site.store
+        replica, store, term = self._replica, self._site.store, self._writer.term
         await self._commit({}, [])
-        values = await store.call(replica, lambda: store.get_prefix(LEDGER_PREFIX))
+        self._load_ledger(term, await store.call(replica, lambda: store.get_prefix(LEDGER_PREFIX)))
         now_s = self.clock.read_time_s()
-        self.scheduler = Scheduler(
-            self._site.config, self._writer.term, decode_records(values), now_s, self.clock.clock_id
-        )
-        replica.loop.log(replica.name, "leads term", self._writer.term, "at cluster time", now_s)
+        replica.loop.log(replica.name, "leads term", term, "at cluster time", now_s)
         self._site.checker.record_term(now_s)
         replica.leader = self
-        replica.peers.set_leader(cast(Leader, self))
-        interval_s = self._timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
-        while self.has_authority:
-            self._has_work = has_work = Future[None]()
-            callbacks, self.commit_callbacks = self.commit_callbacks, []
-            output = self.scheduler.run_step(self.clock.read_time_s())
-            is_heartbeat_due = self._read_clock_s() >= self._confirmed_at_s + interval_s
-            await self.publish_output(output, needs_commit=is_heartbeat_due or bool(callbacks))
-            for callback in callbacks:
-                callback()
-            delay_s = min(
-                self.scheduler.get_next_step_time() - self.clock.read_time_s(),
-                self._confirmed_at_s + interval_s - self._read_clock_s(),
-            )
-            replica.call_later(max(delay_s, 0.001), partial(has_work.resolve, None))
-            await has_work
+        replica.peers.set_leader(self)
+        await self._run_steps(replica.peers.deliver)
 
-    async def publish_output(self, output: Output, *, needs_commit: bool) -> None:
-        if output.records or output.deleted_keys or needs_commit:
-            await self._commit({r.key: encode_record(r) for r in output.records}, output.deleted_keys)
-        self.replica.peers.deliver(output)
+    def request_step(self) -> None:
+        self._replica.call_later(0, partial(self._has_work.resolve, None))
 
-    async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:
-        site, started_at_s = self._site, self._read_clock_s()
+    async def _wait_for_request(self, timeout_s: float) -> None:
+        self._replica.call_later(timeout_s, partial(self._has_work.resolve, None))
+        await self._has_work
+        self._has_work = Future()
+
+    async def _write_changes(
+        self, puts: dict[str, bytes], deleted_keys: list[str], heartbeat: bytes, timeout_s: float
+    ) -> None:
+        site = self._site
         cluster_offset_s = self.clock.read_time_s() - site.loop.now_s
+        record_commit = partial(site.checker.ledger.record_commit, puts, cluster_offset_s)
         if puts:
-            site.on_step(self.replica)
-        await self._writer.commit(
-            puts,
-            deleted_keys,
-            lambda: site.checker.ledger.record_commit(puts, cluster_offset_s),
-            self.clock.encode_heartbeat(),
-            self._timeouts.authority_timeout_s,
-        )
-        self._confirmed_at_s = started_at_s
+            site.on_step(self._replica)
+        await self._writer.commit(puts, deleted_keys, record_commit, heartbeat, timeout_s)
         if puts:
-            site.on_step(self.replica)
-            await self.replica.sleep(0)
+            site.on_step(self._replica)
+            await self._replica.sleep(0)

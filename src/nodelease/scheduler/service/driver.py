@@ -1,0 +1,96 @@
+"""The steps of one term, on any event loop: run the state machine, commit its output, and only then send it.
+
+`Leader` runs them on asyncio, and the fault simulator on virtual time.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.core import Output, Scheduler
+from nodelease.scheduler.records import decode_records, encode_record
+from nodelease.scheduler.service.cluster_time import ClusterClock
+
+HEARTBEATS_PER_TIMEOUT = 10
+MIN_STEP_DELAY_S = 0.001
+
+
+class PartitionedError(UnavailableError):
+    """The leader reaches the store but not the nodes."""
+
+
+class LeaderDriver(ABC):
+    scheduler: Scheduler  # Set by `_load_ledger`.
+
+    def __init__(self, config: SiteConfig, clock: ClusterClock, read_clock_s: Callable[[], float]) -> None:
+        self.clock = clock
+        self._config = config
+        self._read_clock_s = read_clock_s
+        self._heartbeat_interval_s = config.timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
+        self._confirmed_at_s = read_clock_s()  # The start of the latest successful commit.
+        self._has_ended = False
+        self._commit_callbacks: list[Callable[[], None]] = []
+
+    @abstractmethod
+    def request_step(self) -> None: ...
+
+    @abstractmethod
+    async def _wait_for_request(self, timeout_s: float) -> None:
+        """Return once `request_step` was called since the previous return, or after `timeout_s`."""
+
+    @abstractmethod
+    async def _write_changes(
+        self, puts: dict[str, bytes], deleted_keys: list[str], heartbeat: bytes, timeout_s: float
+    ) -> None:
+        """Commit under the leader's guard, or raise `UnavailableError`."""
+
+    @property
+    def has_authority(self) -> bool:
+        """False once another replica may have been leading for so long that a lease renewal is unsafe."""
+        timeout_s = self._config.timeouts.authority_timeout_s
+        self._has_ended |= self._read_clock_s() - self._confirmed_at_s > timeout_s
+        return not self._has_ended
+
+    def call_after_commit(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once the present state is durable, and never if the term ends first."""
+        self._commit_callbacks.append(callback)
+        self.request_step()
+
+    def _load_ledger(self, term: int, values: dict[str, bytes]) -> None:
+        records, clock = decode_records(values), self.clock
+        self.scheduler = Scheduler(self._config, term, records, clock.read_time_s(), clock.clock_id)
+
+    async def _run_steps(self, deliver: Callable[[Output], None]) -> None:
+        """Lead until the term ends, which raises `UnavailableError`."""
+        try:
+            while self.has_authority:
+                callbacks, self._commit_callbacks = self._commit_callbacks, []
+                output = self.scheduler.run_step(self.clock.read_time_s())
+                needs_commit = bool(callbacks) or self._get_heartbeat_delay_s() <= 0
+                await self._publish_output(output, deliver, needs_commit=needs_commit)
+                for callback in callbacks:
+                    callback()
+                if self.scheduler.ledger.is_partitioned and len(self._config.scheduler) > 1:
+                    raise PartitionedError("most nodes are silent, so this replica resigns")
+                timer_delay_s = self.scheduler.get_next_step_time() - self.clock.read_time_s()
+                delay_s = min(timer_delay_s, self._get_heartbeat_delay_s())
+                await self._wait_for_request(max(delay_s, MIN_STEP_DELAY_S))
+            raise UnavailableError(f"no commit for {self._config.timeouts.authority_timeout_s} s")
+        finally:
+            self._has_ended = True
+
+    def _get_heartbeat_delay_s(self) -> float:
+        return self._confirmed_at_s + self._heartbeat_interval_s - self._read_clock_s()
+
+    async def _publish_output(
+        self, output: Output, deliver: Callable[[Output], None], *, needs_commit: bool
+    ) -> None:
+        if output.records or output.deleted_keys or needs_commit:
+            await self._commit({r.key: encode_record(r) for r in output.records}, output.deleted_keys)
+        deliver(output)
+
+    async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:
+        started_at_s, timeout_s = self._read_clock_s(), self._config.timeouts.authority_timeout_s
+        await self._write_changes(puts, deleted_keys, self.clock.encode_heartbeat(), timeout_s)
+        self._confirmed_at_s = started_at_s
