@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import multiprocessing
 
 import grpc
@@ -10,7 +9,7 @@ from nodelease.certificates import create_certificates
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.store import maintenance
-from nodelease.store.binary import check_etcd_version, find_etcd
+from nodelease.store.binary import find_etcd
 from nodelease.store.client import HALT_EXIT_CODE, MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
@@ -279,20 +278,3 @@ async def test_commit_of_a_single_member_waits_for_a_later_read(single_store):
 def test_default_quota_is_within_the_maximum_that_etcd_recommends():
     config = SiteConfig(tls_directory="", output_directory="", store=[], scheduler=[])
     assert maintenance.get_backend_quota_bytes(config) <= 8 * 2**30
-
-
-@pytest.mark.parametrize(
-    ("version", "is_refused"),
-    [("3.3.25", True), ("3.4.16", False), ("3.5.2", True), ("3.5.30", False), ("3.6.0-rc.1", False)],
-)
-def test_unsafe_etcd_versions_are_refused(monkeypatch, tmp_path, version, is_refused):
-    path = tmp_path / "etcd"
-    path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
-    path.chmod(0o755)
-    monkeypatch.setenv("NODELEASE_ETCD", str(path))
-    with (
-        pytest.raises(InvalidInputError, match=f"version={version}")
-        if is_refused
-        else contextlib.nullcontext()
-    ):
-        check_etcd_version({})

@@ -26,9 +26,9 @@ from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE
 from nodelease.config import Hook, SchedulerReplica, SiteConfig
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.store.binary import find_version_problem
 from nodelease.store.credentials import find_certificate_name
 from nodelease.store.status import get_store_status
+from nodelease.store.versions import find_version_problem, is_outdated
 from nodelease.transport.tls import Identity
 
 EXPIRY_WARNING_PERIOD = timedelta(days=90)
@@ -153,5 +153,9 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
             yield Finding(check, "error", detail)
         elif problem := find_version_problem(member.version):
             yield Finding(check, "error", f"{detail}; this version {problem}")
+        elif is_outdated(member.version):
+            yield Finding(
+                check, "warning", f"{detail}; outdated, so upgrade to 3.5.28 or later (docs/store.md)"
+            )
         else:
             yield Finding(check, "ok" if member.state in ("leader", "follower") else "warning", detail)

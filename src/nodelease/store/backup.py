@@ -17,7 +17,7 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
-from nodelease.store.binary import check_etcd_version, find_restore_program
+from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.process import (
@@ -30,6 +30,7 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
+from nodelease.store.versions import read_etcd_version, record_data_version
 from nodelease.store.writer import GENERATION_KEY, decode_generation
 
 MAX_GENERATION = (1 << 53 - GENERATION_SHIFT) - 1
@@ -70,7 +71,7 @@ async def restore_backup(
     Return the new generation. Members that restore the same source as the same generation form a cluster.
     """
     member = find_member(config, name)
-    check_etcd_version(create_etcd_environment())
+    version = read_etcd_version()
     snapshot_path = source / "member/snap/db" if source.is_dir() else source
     try:
         with snapshot_path.open("rb") as file:
@@ -108,6 +109,7 @@ async def restore_backup(
             record_file.write(f"{generation}\n".encode())
         for path in restored_directory.rglob("*"):
             sync_path(path)
+        record_data_version(version, data_directory)
         (restored_directory / "member").rename(data_directory / "member")
         sync_path(data_directory)
     return generation

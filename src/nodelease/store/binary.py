@@ -3,11 +3,8 @@
 import asyncio
 import fcntl
 import os
-import re
 import shutil
-import subprocess
 import sys
-from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,25 +23,6 @@ def find_etcd() -> Path:
     if path := shutil.which("etcd"):
         return Path(path).absolute()
     return _get_cached_etcd()
-
-
-def find_version_problem(version: str) -> str | None:
-    """Return why etcd `version` must not hold the store, or None."""
-    numbers = tuple(map(int, re.findall(r"[0-9]+", version)[:3]))
-    if numbers < (3, 4):
-        return "has no learners"
-    if (3, 5) <= numbers < (3, 5, 6):
-        return "can lose writes or diverge from the other members after a crash"
-    return None
-
-
-def check_etcd_version(environment: Mapping[str, str]) -> None:
-    path = find_etcd()
-    output = subprocess.run([path, "--version"], env=environment, capture_output=True, text=True).stdout
-    if (match := re.search(r"etcd Version: (\S+)", output)) and (problem := find_version_problem(match[1])):
-        raise InvalidInputError(
-            f"{path} has version={match[1]}, which {problem}; set {ETCD_VARIABLE} to etcd 3.5.28 or later"
-        )
 
 
 def find_restore_program() -> Path:

@@ -13,7 +13,6 @@ from aetcd import rpc
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
-from nodelease.store.binary import check_etcd_version
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
@@ -27,6 +26,12 @@ from nodelease.store.process import (
     run_child_etcd,
 )
 from nodelease.store.survey import publish_disk_state, survey_members
+from nodelease.store.versions import (
+    check_compatibility,
+    check_data_version,
+    read_etcd_version,
+    record_data_version,
+)
 from nodelease.store.wal import DiskState, read_disk_state
 
 POLL_INTERVAL_S = 0.2
@@ -39,7 +44,6 @@ _logger = logging.getLogger(__name__)
 def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cluster: bool) -> None:
     """Become etcd, with the same pid. Return only if SIGTERM or SIGINT arrives in the gate."""
     member = find_member(config, name)
-    check_etcd_version(create_etcd_environment())
     command: list[str] = []
 
     async def pass_gate() -> None:
@@ -72,12 +76,15 @@ class StartGate:
         self._data_directory = data_directory
         self._is_new_cluster = is_new_cluster
         self._credentials = find_credentials(config, member.name)
+        self._version = read_etcd_version()
         self._last_refusal_reason = ""
 
     async def wait_for_command(self) -> list[str]:
         """Return etcd's command line once it is safe to run."""
         peers = [member for member in self._config.store if member != self._member]
         disk = read_disk_state(self._data_directory)
+        if not disk.is_empty:
+            check_data_version(self._version, self._data_directory)
         if not peers:
             if disk.is_empty and not self._is_new_cluster:
                 raise InvalidInputError(
@@ -100,6 +107,7 @@ class StartGate:
                 disk = read_disk_state(self._data_directory)
 
     def _create_command(self, **options: Any) -> list[str]:
+        record_data_version(self._version, self._data_directory)
         return create_etcd_command(self._config, self._member, self._data_directory, **options)
 
     async def _has_cluster_history(self, client: StoreClient) -> bool:
@@ -163,6 +171,9 @@ class StartGate:
     async def _prepare_rejoin(self, client: StoreClient, leader: MemberChannel, disk: DiskState) -> bool:
         """Return whether etcd may start on `disk`. If not, take one step toward a valid membership."""
         response = await leader.cluster.MemberList(rpc.MemberListRequest(), timeout=CALL_TIMEOUT_S)
+        for channel in client.channels:
+            if (status := await channel.get_status()) is not None:
+                check_compatibility(self._version, status.version, f"member {channel.member.name}")
         entry = self._find_own_entry(response.members)
         if not disk.is_empty and disk.cluster_id != response.header.cluster_id:
             raise InvalidInputError(
