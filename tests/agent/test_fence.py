@@ -66,6 +66,7 @@ def create_attach(sequence=0, queue_id="q", **fields):
 
 GRANT, LAUNCH, ATTACH = create_grant(), create_launch(), create_attach()
 LOAN = create_grant(is_loan=True, lease_until_s=1000.0)
+LOAN_WITH_NOTICE = replace(LOAN, notice_s=10.0, signal_number=10)
 RANK_GRANT = create_grant(lease_until_s=None, queue_id="", rank_command=RankCommand(COMMAND, 10.0, "/log"))
 REVOKE = Revoke(6, 0.0, 0.0)
 GRACEFUL_REVOKE = Revoke(6, 5.0, 10.0)
@@ -140,6 +141,11 @@ LAUNCH_CASES = {  # Test ID: (script that ends with a Launch, expected rejection
     "renewal_of_other_epoch": ([GRANT, RenewNode(4, 60.0), 30.0, LAUNCH], "ended"),
     "renewal_after_expiry": ([GRANT, 30.0, RenewNode(5, 60.0), LAUNCH], "ended"),
     "within_return_margin": ([LOAN, 99.0, LAUNCH], "ended"),
+    "within_end_notice": ([LOAN_WITH_NOTICE, 89.0, LAUNCH], "ended"),
+    "extended_within_notice": (
+        [LOAN_WITH_NOTICE, 89.0, replace(LOAN, version=2, end_by_s=200.0), LAUNCH],
+        None,
+    ),
     "extended_loan": ([LOAN, replace(LOAN, version=2, end_by_s=200.0), 150.0, LAUNCH], None),
     "update_never_shortens": ([LOAN, replace(LOAN, version=2, end_by_s=50.0), 60.0, LAUNCH], None),
     "extension_after_end": ([LOAN, 99.0, replace(LOAN, version=2, end_by_s=200.0), LAUNCH], "ended"),
@@ -364,3 +370,23 @@ import nodelease.agent.main
 assert not {"aiohttp", "cryptography", "grpc", "rich", "typer"} & set(sys.modules)
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize(
+    ("grants", "expected_time_s"),
+    [
+        ([LOAN_WITH_NOTICE], 88.9),
+        ([replace(LOAN_WITH_NOTICE, is_loan=False)], 89.9),
+        ([LOAN_WITH_NOTICE, replace(LOAN, version=2, end_by_s=200.0)], 188.9),
+        ([LOAN], None),
+    ],
+    ids=["loan", "walltime", "extended_loan", "no_notice"],
+)
+def test_signal_precedes_the_end_of_a_grant_by_its_notice(grants, expected_time_s):
+    driver, signals = Driver([*grants, LAUNCH]), []
+    while not driver.select_effects(CloseContainment):
+        driver.apply_event(driver.fence.get_timer())
+        driver.apply_event(TIMER)
+        signals += [(driver.now_s, effect.signal_number) for effect in driver.select_effects(SignalProcesses)]
+    assert signals == ([] if expected_time_s is None else [(pytest.approx(expected_time_s), 10)])
+    assert driver.now_s == pytest.approx(expected_time_s + 10 if expected_time_s else 98.9)

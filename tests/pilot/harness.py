@@ -120,6 +120,7 @@ class Harness:
         self.offers = []
         self.unfenced_nodes = set()
         self.phase = "active"
+        self.notice_s = 2.0
         self.is_contended = False
         self.are_predecessors_dead = True
         self.is_store_available = self.is_scheduler_available = True
@@ -216,7 +217,7 @@ class Harness:
             self.phase,
             "queue",
             "u",
-            PilotSpec(name="p", nodes=len(self.nodes)),
+            PilotSpec(name="p", nodes=len(self.nodes), notice_s=self.notice_s),
             list(self.grants.values()),
             self.offers,
             self.is_contended,

@@ -1,7 +1,7 @@
 import pytest
 
 from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS
-from nodelease.protocol.allocation import Propose, Release, Renew
+from nodelease.protocol.allocation import Accept, Offer, Propose, Release, Renew
 from nodelease.protocol.node import Holder
 from tests.pilot.calls import describe_task, explain_task
 from tests.pilot.harness import TIMEOUTS, Harness, create_task
@@ -246,6 +246,18 @@ def test_loan_runs_only_tasks_that_end_before_the_return(estimate_s):
     harness.grant(loan_s=13)
     harness.run_for(15)
     assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
+
+
+def test_loan_runs_only_tasks_that_end_before_its_notice_period():
+    harness = Harness(node_count=2, slots=1)
+    harness.notice_s = 6.0
+    harness.submit(create_task(3, 100, estimate_s=3.0))
+    harness.grant("n0", loan_s=19)
+    harness.offers = [Offer("short", "loan", ["n1"], harness.now_s + 2, harness.now_s + 10)]
+    harness.publish_allocation()
+    harness.run_for(21)
+    assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
+    assert harness.list_messages(Accept)[0] == Accept("short", [])
 
 
 def test_killed_attempt_ends_the_demand_for_equally_short_loans():

@@ -205,3 +205,23 @@ def test_regrowth_does_not_wait_for_the_plan_of_a_waiting_job(monkeypatch):
     monkeypatch.setattr(core.backfill, "plan_queue", lambda _: pytest.fail("the plan interval has not ended"))
     cluster.finish_run(request_id)
     assert len(cluster.list_nodes_of("pilot:a")) == 4
+
+
+@pytest.mark.parametrize(
+    ("fields", "walltime_notice_s", "loan_notice_s"),
+    [({}, 2, 0), ({"signal_number": 10}, 2, 2), ({"notice_s": 20}, 20, 20), ({"notice_s": 5000}, 1000, 1000)],
+)
+def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loan_notice_s):
+    cluster = Cluster(3)
+    cluster.start_pilot("p", 1, max_nodes=2, min_nodes=1, demand=1, walltime_s=4000, **fields)
+    cluster.submit_job(1, 2000)
+    cluster.submit_job(2, 100)
+    cluster.demands["p"] = 2
+    cluster.publish_costs("p", {})
+    cluster.advance_time(1)
+    grants = [cluster.agents[name].grant for name in cluster.list_nodes_of("pilot:p")]
+    assert {grant.is_loan: grant.notice_s for grant in grants} == {
+        False: walltime_notice_s,
+        True: loan_notice_s,
+    }
+    assert {grant.signal_number for grant in grants} == {fields.get("signal_number", 15)}

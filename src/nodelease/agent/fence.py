@@ -256,6 +256,9 @@ class Fence:
             if grant.version > ownership.version:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
                 ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
+                ownership.is_signalled &= (
+                    now_s >= ownership.signal_at_s
+                )  # An extension ends the notice period.
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
@@ -287,7 +290,8 @@ class Fence:
             ownership.is_revoked = True
             ownership.kill_at_s = min(ownership.kill_at_s, max(revoke.kill_at_s, now_s))
             if revoke.signal_at_s < min(revoke.kill_at_s, ownership.signal_at_s):
-                ownership.signal_at_s, ownership.signal_number = revoke.signal_at_s, revoke.signal_number
+                ownership.revoke_signal_at_s = revoke.signal_at_s
+                ownership.signal_number = revoke.signal_number
 
     def _attach(self, peer: Hashable, attach: Attach, now_s: float) -> None:
         epoch = attach.authority.epoch
@@ -305,7 +309,7 @@ class Fence:
         answer = Attached(epoch, self._boot_id, now_s, "ended", [], outcomes)
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == epoch:
             self._end_subscribers[peer] = None
-            answer.state = "active" if ownership.is_active else "draining"
+            answer.state = "active" if ownership.is_active and not ownership.is_signalled else "draining"
             answer.running = [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
         self._send(peer, answer)
 
@@ -329,6 +333,8 @@ class Fence:
         elif command.attempt_id not in ownership.running and command.attempt_id not in self._outcomes.get(
             ownership.grant.queue_id, ()
         ):
+            if ownership.is_signalled:
+                return "ended"
             if (effect := ownership.start_attempt(command, now_s)) is None:
                 return "resources"
             self._effects.append(effect)

@@ -41,8 +41,8 @@ class Ownership:
         self.end_reason: EndReason | None = None
         self.detail = ""
         self.is_revoked = False
-        self.signal_at_s = math.inf
-        self.signal_number = 0
+        self.revoke_signal_at_s = math.inf
+        self.signal_number = grant.signal_number
         self.is_signalled = False
         self.kill_at_s = math.inf
         self.close_kind: OutcomeKind | None = None  # Set once the containment is asked to close.
@@ -73,6 +73,12 @@ class Ownership:
     def end_at_s(self) -> float:
         """When the agent closes the containment for the walltime or the return time."""
         return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S
+
+    @property
+    def signal_at_s(self) -> float:
+        """The start of the notice period of a Revoke, or of the one before `end_at_s`."""
+        notice_s = self.grant.notice_s
+        return min(self.revoke_signal_at_s, self.end_at_s - notice_s if notice_s else math.inf)
 
     @property
     def kernel_kill_at_s(self) -> float:

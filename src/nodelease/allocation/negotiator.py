@@ -183,6 +183,11 @@ class Negotiator:
             ]
         self._messages.append(renew)
 
+    def get_end_margin_s(self, *, is_loan: bool) -> float:
+        """Return the time from the first signal until the end of the walltime, or a loan's return time."""
+        notice_s = self.allocation.spec.get_end_notice_s(is_loan=is_loan) if self.allocation else 0.0
+        return notice_s + (self._timeouts.return_margin_s if is_loan else 0.0)
+
     def _get_progress(self) -> Progress:
         return Progress({}, False, 0.0, 0.0) if self.workload is None else self.workload.get_progress()
 
@@ -196,7 +201,7 @@ class Negotiator:
             return offer.nodes
         window_s = math.inf
         if offer.return_time_s is not None:
-            window_s = offer.return_time_s - self._timeouts.return_margin_s - now_s - self.clock_offset_s
+            window_s = offer.return_time_s - self.get_end_margin_s(is_loan=True) - now_s - self.clock_offset_s
         if window_s <= 0:
             return []
         held_nodes = self.grants.keys() - self._reclaimed_nodes

@@ -38,7 +38,7 @@ class PilotCore:
     ) -> Dispatcher:
         dispatcher = Dispatcher(queue, allocation.queue_id, self._incarnation, self._timeouts, now_s)
         self.dispatcher = dispatcher
-        pool = WorkerPool(dispatcher, self.negotiator, self._timeouts, pool_spec, now_s)
+        pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)
         self.workload = self.negotiator.workload = workload
         self.negotiator.review_offer = workload.review_offer

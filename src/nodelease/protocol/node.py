@@ -90,6 +90,8 @@ class Grant(Message):
     credential: bytes = b""
     incarnation: int = 0  # Pilot incarnations below it are rejected.
     rank_command: RankCommand | None = None
+    notice_s: float = 0.0  # From `signal_number` until the SIGKILL for `end_by_s`. With 0 it is not sent.
+    signal_number: int = 15
 
 
 class Revoke(Message):

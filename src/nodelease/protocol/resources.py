@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.message import Command
 
+DEFAULT_NOTICE_S = 2.0
+DEFAULT_SIGNAL_NUMBER = 15
 MAX_NODE_COUNT = 1_000_000
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
@@ -43,12 +45,23 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     walltime_s: PositiveDuration = 12 * 3600.0
     priority: Priority = 0
     labels: dict[str, str] = {}
-    signal_number: Annotated[int, Meta(ge=1, le=64)] = 15  # Sent `notice_s` before SIGKILL.
-    notice_s: Duration = 2.0  # Shortened to the grace of the reclaim.
+    signal_number: Annotated[int, Meta(ge=1, le=64)] = (
+        DEFAULT_SIGNAL_NUMBER  # Sent `notice_s` before SIGKILL.
+    )
+    notice_s: Duration = DEFAULT_NOTICE_S  # Shortened to the grace of the reclaim.
 
     @property
     def node_limit(self) -> int:
         return self.max_nodes or self.nodes
+
+    def get_end_notice_s(self, *, is_loan: bool) -> float:
+        """Return the notice period before the end of the walltime, or of a loan.
+
+        It shortens every loan, so there it is only for a pilot that has asked for more than the default.
+        """
+        if is_loan and self.signal_number == DEFAULT_SIGNAL_NUMBER and self.notice_s <= DEFAULT_NOTICE_S:
+            return 0.0
+        return min(self.notice_s, self.walltime_s / 4)
 
 
 class PilotResize(Spec, frozen=True, kw_only=True):

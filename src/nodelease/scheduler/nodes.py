@@ -189,6 +189,8 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.lease_until_s = convert_time(ledger.now_s + ledger.timeouts.node_lease_s)
         grant.queue_id, grant.incarnation = holder.record.queue_id, holder.record.incarnation_number
         grant.credential = derive_credential(holder, node)
+        grant.notice_s = holder.record.spec.get_end_notice_s(is_loan=grant.is_loan)
+        grant.signal_number = holder.record.spec.signal_number
     elif (rank := holder.ranks.get(node.name)) is not None:
         grant.rank_command = RankCommand(
             holder.record.spec.command,

@@ -161,13 +161,14 @@ def _has_headroom(ledger: Ledger) -> bool:
 
 
 def _is_extendable(ledger: Ledger, node: Node) -> bool:
-    """Return whether a later return time reaches the agent well before its timer fires."""
-    record = node.record
+    """Return whether a later return time reaches the agent well before its signal or its timer."""
+    record, pilot = node.record, ledger.get_pilot_of(node)
+    notice_s = pilot.record.spec.get_end_notice_s(is_loan=True) if pilot else 0.0
     return (
         record.loan_id is not None
         and record.claimant is None
         and node.is_usable
-        and record.end_time_s > ledger.now_s + 2 * ledger.timeouts.return_margin_s
+        and record.end_time_s - notice_s > ledger.now_s + 2 * ledger.timeouts.return_margin_s
     )
 
 

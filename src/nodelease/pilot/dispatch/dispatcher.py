@@ -116,6 +116,7 @@ class Dispatcher:
         """`grants` are the nodes of `allocation` that are not being released."""
         self._clock_offset_s = clock_offset_s
         self.placement.notice_s = allocation.spec.notice_s
+        self.placement.loan_notice_s = allocation.spec.get_end_notice_s(is_loan=True)
         self.is_active = allocation.phase == "active"
         if not self.is_active:
             grants = {}

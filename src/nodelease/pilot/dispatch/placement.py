@@ -15,6 +15,7 @@ LAUNCH_OVERHEAD_S = 0.15
 class Placement:
     def __init__(self, queue: TaskQueue, return_margin_s: float) -> None:
         self.notice_s = 0.0  # A reclaimed node's tasks are signalled this long before its reclaim time.
+        self.loan_notice_s = 0.0  # The same for the end of a loan.
         self.is_allowed: Callable[[Session, int], bool] | None = None  # Restricts a task id to some nodes.
         self._queue = queue
         self._return_margin_s = return_margin_s
@@ -63,7 +64,8 @@ class Placement:
             return True
         duration_s, is_reliable = self._queue.predict_duration(task_id)
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
-        if has_near_end and end_s + clock_offset_s > grant.end_time_s - self._return_margin_s:
+        end_margin_s = self._return_margin_s + (self.loan_notice_s if grant.is_loan else 0.0)
+        if has_near_end and end_s + clock_offset_s > grant.end_time_s - end_margin_s:
             return False
         if grant.reclaim_time_s is None:
             return True

@@ -67,7 +67,9 @@ class AdvisedWorkload(TaskWorkload):
     def get_status(self, pool_id: str, incarnation: int) -> WorkerPoolStatus:
         self.pool.require_pool(pool_id)
         now_s = self._read_clock_s()
-        end_offset_s = now_s + self._negotiator.clock_offset_s + self._timeouts.return_margin_s
+        end_offset_s = (
+            now_s + self._negotiator.clock_offset_s + self._negotiator.get_end_margin_s(is_loan=True)
+        )
         offers = [
             NodeOffer(
                 offer.id,

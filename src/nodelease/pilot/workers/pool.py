@@ -9,7 +9,6 @@ from collections import Counter
 from dataclasses import dataclass
 
 from nodelease.allocation.negotiator import Negotiator
-from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.dispatch.session import Session
@@ -52,7 +51,6 @@ class WorkerPool:
         self,
         dispatcher: Dispatcher,
         negotiator: Negotiator,
-        timeouts: Timeouts,
         stored_spec: WorkerPoolSpec | None,
         now_s: float,
     ) -> None:
@@ -65,7 +63,6 @@ class WorkerPool:
         self.version = 0  # Rises when `list_workers` changes, apart from the times.
         self._dispatcher = dispatcher
         self._negotiator = negotiator
-        self._timeouts = timeouts
         self._restarts: dict[str, tuple[float, float]] = {}  # By node: (earliest time, last delay).
         self._reclaim_flags: dict[int, bool] = {}
         self._ended_pool = ("", "")  # (id, reason)
@@ -258,16 +255,17 @@ class WorkerPool:
         return session.grant is None and self._negotiator.is_releasing(session.record.node)
 
     def _is_reclaimed(self, session: Session) -> bool:
-        """The end of a loan has no signal, so it counts as a reclaim from the notice period before it."""
+        """The end of a loan counts as a reclaim from the notice period before it, also without a signal."""
         grant = session.grant
         if grant is None or grant.reclaim_time_s is not None:
             return True
-        return grant.is_loan and self._compute_remaining_s(session) <= self._get_notice_s()
+        is_signalled = not grant.is_loan or self._dispatcher.placement.loan_notice_s > 0
+        return self._compute_remaining_s(session) <= (0.0 if is_signalled else self._get_notice_s())
 
     def _compute_remaining_s(self, session: Session) -> float:
         if (grant := session.grant) is None:
             return 0.0
-        end_time_s = grant.end_time_s - (self._timeouts.return_margin_s if grant.is_loan else 0.0)
+        end_time_s = grant.end_time_s - self._negotiator.get_end_margin_s(is_loan=grant.is_loan)
         if grant.reclaim_time_s is not None:
             end_time_s = min(end_time_s, grant.reclaim_time_s - self._get_notice_s())
         return max(0.0, end_time_s - self._now_s - self._negotiator.clock_offset_s)
