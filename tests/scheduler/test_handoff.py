@@ -128,9 +128,8 @@ def test_scheduler_waits_only_when_that_saves_work(cluster):
     request_id = cluster.request_urgent(1, deadline_s=120, grace_s=20)
     [grant] = [grant for grant in cluster.allocations["a"].nodes if grant.reclaim_time_s]
     assert (grant.node, grant.reclaim_time_s) == ("n00", cluster.now_s + 10)
-    assert (
-        cluster.get_run(cluster.request_urgent(1)).status == "granted"
-    )  # It does not wait behind the first.
+    # It does not wait behind the first.
+    assert cluster.get_run(cluster.request_urgent(1)).status == "granted"
     cluster.send_as_pilot("a", Release({"n00": grant.epoch}, "drained"))
     cluster.advance_time(0)
     assert cluster.get_run(request_id).nodes == ["n00"]
@@ -253,3 +252,19 @@ def test_node_that_runs_its_hooks_is_late_only_after_their_timeout_or_half_of_th
     assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])
     cluster.advance_time(2.0)
     assert cluster.get_run(run_id).nodes == ["n01"]
+
+
+@pytest.mark.parametrize("node_count", [1, 4])
+def test_starting_pilot_gets_the_size_of_a_resize(node_count):
+    cluster = Cluster(6)
+    cluster.start_pilot("a", 1, max_nodes=6, notice_s=1)
+    cluster.advance_time(1)
+    nodes = cluster.list_nodes_of("pilot:a")
+    cluster.publish_costs("a", dict.fromkeys(nodes, 100), dict.fromkeys(nodes, 10))
+    pilot = cluster.start_pilot("b", 3)
+    assert pilot.record.state == "starting"
+    cluster.scheduler.resize_pilot(pilot, PilotResize(nodes=node_count), cluster.now_s)
+    cluster.advance_time(60)
+    grants = [event for event in cluster.view.list_events(None, 100, None) if event.kind == "granted"]
+    assert (grants[-1].owner, len(grants[-1].nodes)) == ("pilot:b", node_count)
+    assert len(cluster.list_nodes_of("pilot:b")) == node_count

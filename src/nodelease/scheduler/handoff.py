@@ -135,9 +135,8 @@ def take_nodes(ledger: Ledger, claim: Claim, selection: Selection) -> None:
     if isinstance(recipient, Run) and (urgent := recipient.record.urgent):
         urgent.estimated_waste_slot_s += selection.waste_slot_s
         for pilot, nodes in victims.items():
-            urgent.reclaimed_node_counts[pilot.name] = urgent.reclaimed_node_counts.get(pilot.name, 0) + len(
-                nodes
-            )
+            counts = urgent.reclaimed_node_counts
+            counts[pilot.name] = counts.get(pilot.name, 0) + len(nodes)
         note_step(ledger, recipient, "planned")
         ledger.save(recipient.record)
 
@@ -254,7 +253,8 @@ def _advance_claim(ledger: Ledger, claim: Claim) -> None:
         return
 
     shortage = claim.node_count - len(claim.nodes) + len(claim.failed)
-    if shortage > 0 and not claim.is_urgent:
+    is_resized = claim.node_count != claim.recipient.record.spec.nodes
+    if (shortage > 0 or is_resized) and not claim.is_urgent:
         _abandon_claim(ledger, claim, len(claim.ready))
         return
     if shortage > 0 and now_s >= claim.next_selection_time_s and not _select_more(ledger, claim, shortage):
