@@ -33,13 +33,60 @@ package.
 The moves change no stored or transmitted name, because msgspec tags use class names.
 Nothing was timed: the handoff and task paths got renames and no new calls.
 
+## The simulator's copies of the service loops
+
+The first review left two findings: `pilot/service.py` had both the process's I/O and the clients' calls, and the
+fault simulator repeated the loops of the services. The reason given for the second was that one implementation
+needs an abstraction of the event loop. That guess was wrong in size. The simulator already ran `async def` code such
+as `QueueLog` on its own futures, so the abstraction is six methods for the pilot and three for the leader.
+
+A second review compared the copies line by line, and they had diverged:
+
+| Service | Its copy in the simulator |
+| --- | --- |
+| The leader resigns when most nodes fall silent | Never resigned, so 10,000 passing seeds said nothing about that path. It now runs 13 times in 400 seeds |
+| The pilot advances again at once while the queue has jobs | Waited for the next tick |
+| The pilot advances after each commit, and a wait whose condition holds does not suspend | Every wait suspended and scheduled an advance, which could hide a missing wake-up |
+| A wait for a commit fails after 10 s | Had no timeout |
+
+| Option | Result |
+| --- | --- |
+| Run the simulator on an asyncio loop with a virtual clock | The services would run unchanged, but pausing or killing one process needs control of each task's callbacks. Not built |
+| Move single decisions, such as whether a heartbeat is due, into the cores | The loops would still be written twice, and the divergences above are in the loops. Not built |
+| An abstract driver with the loop, and a subclass for each event loop | Chosen: `PilotDriver` (318b0aa) and `LeaderDriver` (e998bf7) |
+
+The simulator's two files lost 49 and 33 lines, but the total did not shrink: the abstract methods and imports cost
+more than the copies did. The gain is coverage. The planted bugs "acknowledge before the commit", "Grant before the
+commit" and "Confirm before the commit" now patch production code instead of the simulator's. No seed of 400 failed
+with the real loops. The cost is one more Python call for each effect of a pilot, which was not timed.
+
+Sharing the pilot's `read_queue` block failed. It awaits a commit in `finally`, and the simulator drops the
+coroutines of a killed process, so the garbage collector reported "coroutine ignored GeneratorExit". It stays in
+`pilot/task_service.py`, which now has the clients' calls.
+
+## Defects that the second review found
+
+The searches for repeated lines and unused names found none. All came from reading, and each has a test that failed.
+
+| Defect | Cause |
+| --- | --- |
+| `--array 0-10:2,1-10:3` ran indexes 4 and 10 twice, although `1-5,5-9` was refused | The check compared only a range's start with its neighbour. It now solves the congruence of each interleaved pair, with a limit on their number |
+| `task export --format csv --stdout` split a row at a carriage return, and the rest escaped the check for formulas | Python 3.11.7's `csv` quotes only the line breaks that are in `lineterminator` |
+| A pilot that was resized while starting got its former size, even above `max_nodes` | The claim kept the size from its opening. It now returns to the queue. A reclaim after the start would have killed other pilots' tasks for nodes that nobody needs |
+| `task resubmit` copied failed workers, which then ran outside their pool and its lease | A worker is a task |
+| An exception in a generator from `on_offer` ended the allocation | The generator ran after the handler had returned |
+
 ## Left as it is
 
 | Finding | Reason |
 | --- | --- |
-| `agent/fence.py` (437 lines), `pilot/dispatch/dispatcher.py` (409), `scheduler/ledger.py` (388) | Each is one state machine. A split would spread its transitions over several files |
-| `pilot/service.py` has the process's I/O and the clients' calls | The calls use its commit wait, snapshot position, lease renewal and agent links, so a second class would need most of the first |
-| `simulation/faults/` repeats the order of steps of the three services | The services use asyncio and the simulator has its own loop. One implementation needs an abstraction of the loop on the hot paths |
+| `agent/fence.py` (about 440 lines), `pilot/dispatch/dispatcher.py` (410), `scheduler/ledger.py` (390) | Each is one state machine. A split would spread its transitions over several files |
+| `simulation/faults/agent.py` repeats the `match` over the fence's effects | Each arm is I/O or its model, and the order of steps is the fence's list of effects, which both run |
+| The simulator has its own campaign, and its own cancellation and purge calls | The campaign is mostly calls to etcd. `TaskService` reads the store's usage and output files, which are not modelled |
+| `agent/containment/output.py` calls `os.fsync` beside `files.sync_path` | It syncs descriptors that were opened before the init dropped its privileges. The helper opens a path |
+| `pilots.json` has its own atomic write | `files.py` writes mode 0600, which would hide this documented file from other accounts |
+| `parse_count` is in the simulator's command and in `benchmarks/command_line.py` | Three lines, and the benchmarks are not installed |
+| `local/cluster.py` both creates a cluster and manages its processes | Creation uses nearly every process method, so a second class would be the first one's only caller |
 | `cli/job.py` and `cli/urgent.py` have similar commands | The logic is in `cli/runs.py`; what repeats is Typer's signatures |
 | `scheduler/api/routes.py` compares an endpoint's function with three handlers, for admission and the quota | It could be two columns of the route table. It is on the urgent request's path |
 | `functions/worker.py` and `integrations/snakemake_worker.py` both parse a worker request | Two lines, on the path of every function call; their loops differ, since one forks |
