@@ -1,11 +1,13 @@
 """The options and commands for a beamline, on one real cluster."""
 
+import re
 import subprocess
 import sys
 
 import pytest
 
 from nodelease import Client
+from nodelease.cli.main import run_command
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import start_thread, wait_until
 
@@ -104,6 +106,18 @@ def test_early_release_returns_the_nodes_to_the_pilot(client, run_json):
     run_json(*REQUEST, "--walltime=1h", "--nodes=3", "--id=released", "--", "sleep", 3600)
     assert [rank["state"] for rank in run_json("urgent", "release", "released")["ranks"]] == ["killed"] * 3
     client.wait_for_pilot("tomo", node_count=3, timeout_s=TIMEOUT_S)
+
+
+def test_failure_names_the_commands_that_show_its_cause(client, run_text, capfd):
+    def run_hints(*submission):
+        assert run_command([*submission, "--wait", "--", "./missing"]) == 1
+        return re.findall(r"`nodelease (.*?)`", capfd.readouterr().err)
+
+    [log_command] = run_hints(*REQUEST, "--walltime=1m", "--nodes=1")
+    assert "cannot start the command" in run_text(*log_command.split())
+    list_command, log_command = run_hints("task", "submit", "--pilot=tomo")
+    task_id = run_text(*list_command.split()).splitlines()[-1].split()[0]
+    assert "cannot start the command" in run_text(*log_command.replace("ID", task_id).split())
 
 
 def test_logs_of_all_ranks(client, run_json, run_text):

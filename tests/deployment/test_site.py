@@ -117,6 +117,9 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
         "hook c": "error",
         "scheduler b": "error",
     }
+    shutil.rmtree(tls_directory / "agent")
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert "output_directory" in {finding["check"] for finding in json.loads(result.stdout)}
 
 
 @pytest.mark.parametrize(

@@ -41,6 +41,13 @@ def is_json_output() -> bool:
     return JSON_OUTPUT.get()
 
 
+def print_hint(text: str) -> None:
+    """Name the command that a person needs next. A program that reads JSON gets nothing."""
+    if not is_json_output():
+        sys.stdout.flush()
+        print(text, file=sys.stderr)
+
+
 def print_result(value: object, print_text: Callable[[], object] | str) -> None:
     """Print `value` as JSON under `--json`. Otherwise call `print_text`, or print it if it is a string."""
     if is_json_output():

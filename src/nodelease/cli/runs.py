@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import print_fields, print_result, print_table
+from nodelease.cli.common import print_fields, print_hint, print_result, print_table
 from nodelease.cli.connection import create_duration_option
 from nodelease.cli.display import (
     FOLLOW_INTERVAL_S,
@@ -21,7 +21,7 @@ from nodelease.cli.display import (
 )
 from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import InvalidInputError, RefusedError
-from nodelease.protocol.resources import Run
+from nodelease.protocol.resources import Job, Run
 
 IdArgument = Annotated[str, typer.Argument(metavar="ID")]
 IdOption = Annotated[
@@ -128,6 +128,9 @@ def _read_all_ranks(
 
 def report_ended_run(run: Run) -> None:
     print_run_state(run)
+    if run.state == "failed" and run.ranks:
+        noun = "job" if isinstance(run, Job) else "urgent"
+        print_hint(f"`nodelease {noun} logs {run.id} --all` shows the output")
     if run.state != "succeeded":
         raise typer.Exit(RefusedError.exit_code if run.state == "refused" else 1)
 

@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from nodelease.cli.common import print_fields, print_result, print_table
+from nodelease.cli.common import print_fields, print_hint, print_result, print_table
 from nodelease.cli.display import (
     format_counts,
     format_duration,
@@ -70,6 +70,11 @@ def wait_and_report(
     if result_directory is not None:
         client.publish_results(pilot, result_directory)
     print_result(summary, describe_summary(pilot, summary))
+    if summary.counts.get("failed"):
+        print_hint(
+            f"`nodelease task list --pilot {pilot} --state failed` shows the failed tasks, "
+            f"and `nodelease task logs --pilot {pilot} ID --stderr` their messages"
+        )
     if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
         raise typer.Exit(1)
 

@@ -50,8 +50,9 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings = [_check_certificate(path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
-        findings.append(_check_directory("output_directory", config.output_directory))
         findings += map(_check_hook, config.hook)
+    if roles & {"agent", "scheduler", "service"}:  # The last two serve the output.
+        findings.append(_check_directory("output_directory", config.output_directory))
     if roles & {"scheduler", "service"} and config.archive_directory is not None:
         findings.append(_check_directory("archive_directory", config.archive_directory))
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
