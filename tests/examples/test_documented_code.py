@@ -76,3 +76,14 @@ def test_python_blocks(start_default_cluster):
     block = find_code_block("docs/allocation.md", "python", "Allocation").replace('"mine", 100', '"mine", 3')
     block = block.replace("...", "worker_id = allocation.wait_for_workers(3)[0].id; print(worker_id)")
     assert run_script("address, stop_dispatching_to = 'idle.py', print", block) in ("1\n", "2\n", "3\n")
+
+
+def test_links_have_targets():
+    for page in PAGES:
+        for name, anchor in re.findall(r"\]\((?!https:)([^)#]*)#?([^)]*)\)", (ROOT / page).read_text()):
+            path = (ROOT / page).parent / name if name else ROOT / page
+            assert path.exists(), (page, name)
+            if anchor:
+                headings = re.findall(r"^#+ (.*)", path.read_text().lower(), re.MULTILINE)
+                anchors = [re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings]
+                assert anchor in anchors, (page, name)
