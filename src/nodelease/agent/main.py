@@ -109,7 +109,11 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             departure = Departure(holder)
         output_directory = os.path.abspath(config.output_directory)
         settings = ContainmentSettings(
-            daemon_tag, Spool(options.run_directory), output_directory, options.shares_session
+            daemon_tag,
+            Spool(options.run_directory),
+            output_directory,
+            options.shares_session,
+            requires_init_exit=bool(config.hook),
         )
         service = AgentService(
             options.name,

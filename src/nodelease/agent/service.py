@@ -5,6 +5,7 @@ import itertools
 import logging
 import math
 import signal
+import time
 import uuid
 from functools import partial
 from typing import cast
@@ -21,8 +22,10 @@ from nodelease.agent.containment.channel import (
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
+from nodelease.agent.deferral import Deferral
 from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
+    CloseContainment,
     DeleteOutcome,
     Effect,
     OpenContainment,
@@ -84,6 +87,7 @@ class AgentService:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
         self._logged_state = (0, "clean")
+        self._deferral = Deferral()  # Of the messages to pilots and the log of the node's states.
         self._is_stopping = False
         self.failure: asyncio.Future[None] = self._loop.create_future()  # Gets an unexpected exception.
 
@@ -99,6 +103,7 @@ class AgentService:
     async def stop(self) -> None:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
         self._is_stopping = True
+        self._deferral.end()
         if self._departure is not None:
             self._departure.advance_leave_time(read_clock_s())
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
@@ -191,7 +196,7 @@ class AgentService:
                 case SendReport():
                     self._send_report(effect.report)
                 case SendToPilot():
-                    cast(Connection, effect.peer).send(effect.message)
+                    self._deferral.submit_call(partial(cast(Connection, effect.peer).send, effect.message))
                 case SpoolOutcome():
                     self._spool.add_outcome(effect.queue_id, effect.outcome)
                 case DeleteOutcome():
@@ -200,6 +205,7 @@ class AgentService:
                     self._containment = self._pool.take_containment()
                     self._grant = effect
                     if effect.queue_id:
+                        self._deferral.end()  # The new owner waits for its `Attached`.
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
                 case RunHooks():
@@ -209,6 +215,11 @@ class AgentService:
                 case StartProcess() if self._grant is not None and self._grant.queue_id:
                     effect.spool_offset = self._spool.reserve_cell(self._grant.epoch, effect.attempt_id)
                     self._containment.send(effect)
+                case CloseContainment():
+                    self._containment.send(effect)
+                    # The spool of an agent in a batch job can end with the job.
+                    if not self._is_stopping and self._witness is None:
+                        self._deferral.begin()
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
                 case _:
@@ -235,7 +246,8 @@ class AgentService:
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)
             fields = {"epoch": report.epoch, "end_reason": report.end_reason, "detail": report.detail}
-            _logger.info("the node is %s", report.state, extra=fields | {"owner": self._fence.latest_owner})
+            extra = fields | {"owner": self._fence.latest_owner, "time": time.time()}
+            self._deferral.submit_call(partial(_logger.info, "the node is %s", report.state, extra=extra))
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()) is not None and not self.failure.done():

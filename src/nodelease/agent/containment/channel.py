@@ -33,10 +33,19 @@ class AttemptEnded(Message):
     outcome: Outcome
 
 
+class StrictModeEntered(Message):
+    """The last message of an init that does not exit by itself; see emptiness.py."""
+
+
 AgentToInit = ContainmentEffect | ReadAttemptOutput
 InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
-AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent)
+AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)
+
+
+def _encode_frame(message: Message) -> bytes:
+    payload = msgspec.msgpack.encode(message)
+    return _LENGTH.pack(len(payload)) + payload
 
 
 class Channel:
@@ -51,8 +60,11 @@ class Channel:
         self._unsent = bytearray()
 
     def enqueue(self, message: Message) -> None:
-        payload = msgspec.msgpack.encode(message)
-        self._unsent += _LENGTH.pack(len(payload)) + payload
+        self._unsent += _encode_frame(message)
+
+    def copy_unsent(self, last_message: Message) -> bytes:
+        """Return the bytes that `flush` would send, followed by `last_message`."""
+        return bytes(self._unsent) + _encode_frame(last_message)
 
     def flush(self) -> bool:
         """Return whether nothing is left to send. Messages to a dead peer are dropped."""

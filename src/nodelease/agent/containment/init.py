@@ -21,6 +21,7 @@ from nodelease.agent.containment.channel import (
     RankStarted,
     ReadAttemptOutput,
 )
+from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.output import (
     OutputCapture,
     OutputDirectory,
@@ -156,6 +157,8 @@ class _Init:
             commands = []
             self._finish_attempts()
             if self._closed_at_s is not None and not self._running and not self._ending:
+                self._close_files()
+                wait_in_strict_mode(self._channel)
                 self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
             answered_attempts, has_child_signal = [], False
@@ -203,6 +206,17 @@ class _Init:
                     os.rmdir(path)  # With NFS's root_squash it is not the owner's, who can create it instead.
         except OSError as error:
             _logger.warning("cannot open the output: %s", error, extra={"epoch": grant.epoch})
+
+    def _close_files(self) -> None:
+        descriptors = (
+            self._spool_descriptor,
+            self._rank_output_descriptor,
+            self._output_directory.descriptor,
+        )
+        for descriptor in descriptors:
+            if descriptor is not None:
+                with contextlib.suppress(OSError):
+                    os.close(descriptor)
 
     def _apply_command(self, command: AgentToInit) -> None:
         match command:

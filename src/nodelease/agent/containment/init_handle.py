@@ -4,18 +4,24 @@ import asyncio
 import socket
 from collections.abc import Callable
 
-from nodelease.agent.containment.channel import AGENT_DECODER, AgentToInit, Channel, InitToAgent
+from nodelease.agent.containment.channel import (
+    AGENT_DECODER,
+    AgentToInit,
+    Channel,
+    InitToAgent,
+    StrictModeEntered,
+)
+from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.effects import CloseContainment, StartProcess
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
-from nodelease.agent.succession import wait_until_readable
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, HANDOFF_DURATION_S
 
 
 class Containment:
     """Commands may be sent at once; they are held back until the init is ready and its timer is armed.
 
-    `on_end` is called once, when every process is proven dead and after the last `on_messages`.
+    `on_end` is called once, when every command is proven dead and after the last `on_messages`.
     The caller must be a child subreaper. `keeper` is one from `take_keeper`.
     """
 
@@ -35,10 +41,12 @@ class Containment:
         self._channel: Channel | None = None  # Set while the init is ready.
         self._early_commands: list[AgentToInit] = []
         self._kill_at_s: float | None = None
+        self._settings = settings
+        self._is_empty = asyncio.Event()
         self._is_closing = False
         self._is_killed = False
         self._is_keeper_released = asyncio.Event()  # It has died, or `take_keeper` has returned it.
-        self.task = self._loop.create_task(self._run(settings))
+        self.task = self._loop.create_task(self._run())
 
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
@@ -72,9 +80,9 @@ class Containment:
         self._is_keeper_released.set()
         return keeper
 
-    async def _run(self, settings: ContainmentSettings) -> None:
+    async def _run(self) -> None:
         try:
-            init_socket, init_pidfd = await self._create_init(settings)
+            init_socket, init_pidfd = await self._create_init()
         except OSError as error:
             self.error = f"cannot create a PID namespace: {error}"
             self.is_settled.set()
@@ -91,7 +99,7 @@ class Containment:
         if (keeper := self.take_keeper()) is not None:
             await keeper.close()
 
-    async def _create_init(self, settings: ContainmentSettings) -> tuple[socket.socket, int]:
+    async def _create_init(self) -> tuple[socket.socket, int]:
         if self._keeper is not None:
             # A reused keeper fails if its timer has fired or if it is unprivileged, and it may be stopped.
             timer = self._loop.call_later(CLOSE_TIMEOUT_S, self._keeper.kill)
@@ -102,7 +110,7 @@ class Containment:
             finally:
                 timer.cancel()
             await keeper.close()
-        self._keeper = KeeperHandle(settings)
+        self._keeper = KeeperHandle(self._settings)
         if self._is_killed:
             self.kill()
         return await self._keeper.create_init()
@@ -116,12 +124,14 @@ class Containment:
             self._channel.enqueue(command)
         self._flush_commands()
         self._loop.add_reader(init_socket.fileno(), self.receive_messages)
+        # The kernel lets an init exit only after every other process of its namespace.
+        self._loop.add_reader(init_pidfd, self._is_empty.set)
         try:
-            # The proof: the kernel lets an init exit only after every other process of its namespace.
-            await wait_until_readable(init_pidfd)
+            await self._is_empty.wait()
             self.receive_messages()
         finally:
             self._channel = None
+            self._loop.remove_reader(init_pidfd)
             self._loop.remove_reader(init_socket.fileno())
             self._loop.remove_writer(init_socket.fileno())
 
@@ -138,5 +148,20 @@ class Containment:
             messages = self._channel.receive()
             if self._channel.is_at_end:
                 self._loop.remove_reader(self._channel.socket.fileno())
+            if messages and isinstance(messages[-1], StrictModeEntered):
+                del messages[-1]
+                self._handle_strict_mode()
             if messages:
                 self._on_messages(messages)
+
+    def _handle_strict_mode(self) -> None:
+        keeper = self._keeper
+        if keeper is None or self._settings.requires_init_exit or not is_namespace_empty(keeper.init_pid):
+            self._kill_init()
+        else:
+            self._is_empty.set()
+            self._loop.call_later(HANDOFF_DURATION_S, self._kill_init)
+
+    def _kill_init(self) -> None:
+        if self._keeper is not None:
+            self._keeper.kill_init()

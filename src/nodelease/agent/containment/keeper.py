@@ -37,6 +37,7 @@ class ContainmentSettings:
     spool: Spool
     output_directory: str
     shares_session: bool = False
+    requires_init_exit: bool = False  # As the proof. A site's hook may look for processes of the former user.
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:

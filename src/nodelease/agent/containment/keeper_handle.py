@@ -27,13 +27,15 @@ class KeeperHandle:
                 self._socket.close()
                 raise
         self._socket.setblocking(False)
+        self.init_pid = 0
         self._init_pidfd: int | None = None
 
     async def create_init(self) -> tuple[socket.socket, int]:
-        """Return the socket and the pidfd of a new init, or raise OSError. The previous init must be dead.
+        """Return the socket and the pidfd of a new init, or raise OSError. It kills the previous init.
 
-        The caller closes the socket. The pidfd is valid until the next `create_init` or `close`.
+        The caller closes the socket. The pidfd and `init_pid` stay valid until `create_init` or `close`.
         """
+        self.kill_init()
         init_socket, init_end = socket.socketpair()
         try:
             with init_end, contextlib.suppress(ConnectionError):
@@ -44,7 +46,8 @@ class KeeperHandle:
                 answer = self._socket.recv(1024)
             if not answer.isdigit():
                 raise OSError(answer.decode() or "the keeper was killed")
-            previous_pidfd, self._init_pidfd = self._init_pidfd, open_pidfd(int(answer))
+            self.init_pid = int(answer)
+            previous_pidfd, self._init_pidfd = self._init_pidfd, open_pidfd(self.init_pid)
         except BaseException:
             init_socket.close()
             raise
@@ -61,9 +64,14 @@ class KeeperHandle:
             pass
 
     def kill(self) -> None:
-        for pidfd in self._list_pidfds():
+        with contextlib.suppress(ProcessLookupError):
+            signal_pidfd(self.pidfd, signal.SIGKILL)
+        self.kill_init()
+
+    def kill_init(self) -> None:
+        if self._init_pidfd is not None:
             with contextlib.suppress(ProcessLookupError):
-                signal_pidfd(pidfd, signal.SIGKILL)
+                signal_pidfd(self._init_pidfd, signal.SIGKILL)
 
     async def close(self) -> None:
         """Kill and reap the keeper, and then its init, which has become our child."""
