@@ -20,10 +20,10 @@ from evidence_stream import Forwarder
 from model_agents import run_model_agents
 
 from nodelease.agent.main import AgentOptions, preload_modules, run_agent
-from nodelease.client.host_lists import expand_host_list
 from nodelease.config import load_site_config
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.host_lists import expand_host_list
 from nodelease.verify.evidence import Evidence
 
 REAL_LABELS = {"agent": "real"}

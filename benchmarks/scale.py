@@ -26,8 +26,8 @@ from node_host import ProcessGroup, create_model_targets
 from scale_run import PHASE_TIMEOUT_S, ScaleRun, wait_for_nodes
 
 from nodelease import Client
-from nodelease.client.host_lists import expand_host_list
 from nodelease.local.cluster import LocalCluster
+from nodelease.protocol.host_lists import expand_host_list
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence
 from nodelease.verify.history import UrgentCall

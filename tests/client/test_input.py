@@ -4,7 +4,7 @@ import pytest
 
 from nodelease import InvalidInputError, TaskSpec, read_task_file
 from nodelease.client.config import load_client_config
-from nodelease.client.host_lists import expand_host_list, format_host_list
+from nodelease.protocol.host_lists import expand_host_list, format_host_list
 
 ROWS = '{"command": ["echo", "é\u2028"], "estimate_s": 120}\n{"command": ["true"], "array": [[1, 9, 2]]}\n'
 TASKS = [
@@ -57,6 +57,11 @@ def test_host_list_keeps_padding():
     names = expand_host_list("nodes", "node[0009-0011], gpu1")
     assert names == ["gpu1", "node0009", "node0010", "node0011"]
     assert format_host_list(names) == "gpu1,node[0009-0011]"
+
+
+def test_folded_host_list_expands_to_its_names():
+    names = ["login", "7", "8", "n9", "n09", "n10", "n010", "r1n1", "r1n2", "r2n1", "r2n2", "a1-ib", "a2-ib"]
+    assert sorted(expand_host_list("nodes", format_host_list(names))) == sorted(names)
 
 
 @pytest.mark.parametrize("host_list", ["node[3-1]", "node[1-", "", "a[1-2000]b[1-2000]", "@group"])

@@ -10,12 +10,12 @@ from hypothesis import strategies as st
 
 from nodelease import InvalidInputError, TaskSpec, read_task_file
 from nodelease.client.config import load_client_config
-from nodelease.client.host_lists import expand_host_list
 from nodelease.client.specs import parse_ranges
 from nodelease.client.task_template import expand_rows
 from nodelease.client.times import parse_time
 from nodelease.config import load_site_config
 from nodelease.protocol.durations import parse_duration
+from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.identifiers import split_address
 from nodelease.simulation.replay.swf import read_trace
 

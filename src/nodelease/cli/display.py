@@ -39,7 +39,7 @@ def format_assignments(assignments: Mapping[str, object]) -> str:
 def format_nodes(names: Sequence[str]) -> str:
     if len(names) <= 1:
         return "".join(names)
-    from nodelease.client.host_lists import format_host_list  # Imports ClusterShell, which costs 30 ms.
+    from nodelease.protocol.host_lists import format_host_list  # Imports ClusterShell, which costs 30 ms.
 
     return format_host_list(names)
 

@@ -14,7 +14,6 @@ import typer
 
 from nodelease.cli.common import create_console, parse_assignments, print_result, print_table
 from nodelease.client.config import CONFIG_VARIABLE, get_default_state_directory
-from nodelease.client.host_lists import expand_host_list
 from nodelease.local.cluster import (
     DEFAULT_NODE_COUNT,
     DEFAULT_REPLICAS,
@@ -23,6 +22,7 @@ from nodelease.local.cluster import (
     LocalProcess,
 )
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.host_lists import expand_host_list
 
 app = typer.Typer()
 

@@ -105,7 +105,7 @@ def _check_names(names: set[str], nodes: list[Node]) -> None:
 
 
 def _expand_host_lists(host_lists: list[str]) -> list[str]:
-    from nodelease.client.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
+    from nodelease.protocol.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
 
     return expand_host_list("NODES", " ".join(host_lists))
 

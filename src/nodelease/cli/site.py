@@ -8,10 +8,10 @@ from typing import Annotated
 import typer
 
 from nodelease.cli.common import SiteConfigOption, print_result
-from nodelease.client.host_lists import expand_host_list, format_host_list
 from nodelease.config import load_site_config
 from nodelease.deployment.authorities import DaemonKind, RotationStage, SiteDirectory, create_site
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.host_lists import expand_host_list, format_host_list
 
 app = typer.Typer()
 

@@ -107,6 +107,6 @@ class ClusterMethods:
 def _list_node_names(nodes: str | Iterable[str]) -> list[str]:
     if not isinstance(nodes, str):
         return list(nodes)
-    from nodelease.client.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
+    from nodelease.protocol.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
 
     return expand_host_list("nodes", nodes)

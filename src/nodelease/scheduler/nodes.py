@@ -195,7 +195,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.rank_command = RankCommand(
             holder.record.spec.command,
             convert_time(min(ledger.get_start_by_time(holder), record.end_time_s)),
-            str(ledger.get_output_path(holder, rank)),
+            ledger.get_output_path(holder, rank),
             rank,
             len(holder.record.nodes),
             holder.node_list,

@@ -1,10 +1,10 @@
 """The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
 
 import msgspec
-from ClusterShell.NodeSet import NodeSet
 
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError
+from nodelease.protocol.host_lists import format_host_list
 from nodelease.protocol.identifiers import format_owner, validate_name
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport
@@ -171,7 +171,7 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
         name: rank for rank, name in enumerate(record.nodes) if record.rank_states[rank] in OPEN_RANK_STATES
     }
     run.starting_rank_count = record.rank_states.count("starting")
-    run.node_list = str(NodeSet.fromlist(record.nodes))
+    run.node_list = format_host_list(record.nodes)
     _set_walltime_timer(ledger, run)
 
 

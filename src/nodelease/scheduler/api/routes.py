@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar, cast
 
 from aiohttp import web
@@ -307,7 +308,7 @@ async def _read_run_log(call: Call, rank: Index = 0, offset: Index = 0) -> bytes
     run = call.get_run()
     if rank >= len(run.record.nodes):
         raise NotFoundError(f"{rank=} does not exist: {run.owner} has {len(run.record.nodes)} ranks")
-    path = call.scheduler.ledger.get_output_path(run, rank)
+    path = Path(call.scheduler.ledger.get_output_path(run, rank))
     rank_state = None if run.transfer else run.record.rank_states[rank]
     # The file of an open rank can still grow, which would move the notice.
     notice = (

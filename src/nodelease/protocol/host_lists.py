@@ -1,6 +1,7 @@
 """Host lists such as `node[0001-0300]`."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 
 from ClusterShell.NodeSet import RESOLVER_NOGROUP, NodeSet, NodeSetException
@@ -11,6 +12,7 @@ from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
 _RANGE_PATTERN = re.compile(r" *([0-9]{1,64})(?:-([0-9]{1,64})(?:/[0-9]{1,64})?)? *")
+_LAST_NUMBER_PATTERN = re.compile(r"(.*?)([0-9]+)([^0-9]*)")
 
 
 def expand_host_list(parameter: str, host_list: str) -> list[str]:
@@ -38,4 +40,12 @@ def expand_host_list(parameter: str, host_list: str) -> list[str]:
 
 
 def format_host_list(names: Iterable[str]) -> str:
-    return str(NodeSet.fromlist(names, resolver=RESOLVER_NOGROUP))
+    """NodeSet parses each pattern slowly, so it gets one for all names that differ in their last number."""
+    patterns, numbers = [], defaultdict(list)
+    for name in names:
+        if match := _LAST_NUMBER_PATTERN.fullmatch(name):
+            numbers[match[1], match[3]].append(match[2])
+        else:
+            patterns.append(name)
+    patterns += (f"{prefix}[{','.join(group)}]{suffix}" for (prefix, suffix), group in numbers.items())
+    return str(NodeSet.fromlist(patterns, resolver=RESOLVER_NOGROUP))
