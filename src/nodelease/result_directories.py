@@ -33,6 +33,13 @@ def create_sync_command(task_command: Command) -> Command | None:
     return Command(("/bin/sh", "-c", _SYNC_SCRIPT, "nodelease", f"{environment[STAGING_VARIABLE]}/{name}"))
 
 
+def require_writable_staging_directory(staging_directory: str) -> None:
+    path = Path(staging_directory)
+    existing_path = next(each for each in (path, *path.parents) if os.path.exists(each))
+    if not (os.path.isdir(existing_path) and os.access(existing_path, os.W_OK | os.X_OK)):
+        raise NodeleaseError(f"{existing_path} is not a writable directory")
+
+
 def list_staged_task_ids(staging_directory: str) -> list[int]:
     try:
         names = os.listdir(staging_directory)
@@ -44,12 +51,17 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
 
 
 def publish_attempt(staging_directory: str, task_id: int, attempt: int) -> bool:
-    """Publish the recorded `attempt` and delete earlier ones. Return False if it was published before."""
+    """Publish the recorded `attempt` and delete earlier ones.
+
+    Return False if it was published before, or if the task has removed its directory.
+    """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(task_id)
     try:
         is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:
+        if isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory):
+            return False
         raise NodeleaseError(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)

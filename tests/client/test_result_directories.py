@@ -1,7 +1,9 @@
 import os
 import signal
 
-from nodelease import Client, TaskSpec
+import pytest
+
+from nodelease import Client, InvalidInputError, TaskSpec
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import REPLICA_COUNT
 
@@ -54,3 +56,19 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
         client.submit_tasks("p", [["true"]], result_directory="out")
         assert client.wait_for_tasks("p", timeout_s=TIMEOUT_S).counts["failed"] == 1
         assert b"result_directory already has 2" in client.read_task_logs("p", 2, stream="stderr")
+
+        with pytest.raises(InvalidInputError, match="service host"):
+            client.submit_tasks("p", [["true"]], result_directory="/dev/null/out")
+        obstruction = 'mkdir -p "out/$NODELEASE_TASK_ID/other"; touch "$NODELEASE_RESULT_DIRECTORY/image"'
+        client.submit_tasks("p", [["sh", "-c", obstruction]], result_directory="out")
+        client.submit_tasks("p", [TaskSpec(command=("test", "-e", "out/3/image"), after=(3,))])
+        assert "Directory not empty" in client.wait_for_tasks("p", [3], timeout_s=TIMEOUT_S).publication_error
+        assert "result directory of a dependency" in client.get_task("p", 4).explanation
+        os.rmdir("out/3/other")
+        summary = client.wait_for_tasks("p", [3, 4], timeout_s=TIMEOUT_S)
+        assert (summary.counts["succeeded"], summary.publication_error) == (2, None)
+
+        client.submit_tasks(
+            "p", [["sh", "-c", 'rmdir "$NODELEASE_RESULT_DIRECTORY"']], result_directory="out"
+        )
+        assert client.wait_for_tasks("p", [5], timeout_s=TIMEOUT_S).publication_error is None

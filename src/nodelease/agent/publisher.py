@@ -10,7 +10,12 @@ import msgspec
 from nodelease.agent.account import Account
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
-from nodelease.result_directories import list_staged_task_ids, publish_attempt, sync_publications
+from nodelease.result_directories import (
+    list_staged_task_ids,
+    publish_attempt,
+    require_writable_staging_directory,
+    sync_publications,
+)
 
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
@@ -18,6 +23,7 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
     for staging_directory, task_id, attempt in request.attempts:
         try:
             publish_attempt(staging_directory, task_id, attempt)
+            reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             reply.errors.append(str(error))
     for staging_directory in {attempt[0] for attempt in request.attempts}:
@@ -28,6 +34,11 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
     for staging_directory in request.listed_directories:
         try:
             reply.staged_task_ids[staging_directory] = list_staged_task_ids(staging_directory)
+        except NodeleaseError as error:
+            reply.errors.append(str(error))
+    if request.checked_directory:
+        try:
+            require_writable_staging_directory(request.checked_directory)
         except NodeleaseError as error:
             reply.errors.append(str(error))
     return reply

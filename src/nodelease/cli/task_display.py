@@ -40,6 +40,8 @@ def describe_summary(pilot: str, summary: TaskSummary) -> str:
         text += (
             f"; the output of {summary.incomplete_output_count} is incomplete, and `task list` has the cause"
         )
+    if summary.publication_error:
+        text += f"; a result directory is not published yet: {summary.publication_error}"
     return text
 
 
@@ -64,11 +66,12 @@ def wait_and_report(
 
         def report_progress(summary: TaskSummary) -> None:
             total = sum(summary.counts.values())
-            update(format_counts(summary.counts), total - count_unfinished_tasks(summary), total)
+            update(describe_summary(pilot, summary), total - count_unfinished_tasks(summary), total)
 
         summary = client.wait_for_tasks(pilot, id_ranges, timeout_s=timeout_s, on_progress=report_progress)
     if result_directory is not None:
         client.publish_results(pilot, result_directory)
+        summary.publication_error = None
     print_result(summary, describe_summary(pilot, summary))
     if summary.counts.get("failed"):
         print_hint(

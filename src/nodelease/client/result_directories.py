@@ -24,7 +24,7 @@ def add_result_directory(tasks: list[TaskSpec], pilot: str, result_directory: Pa
     """Return `tasks` with an empty `NODELEASE_RESULT_DIRECTORY` for each of their attempts."""
     if any(task.worker_request is not None for task in tasks):
         raise NodeleaseError(f"{result_directory=} cannot be combined with worker_request")
-    staging_directory = _get_staging_directory(pilot, result_directory)
+    staging_directory = get_staging_directory(pilot, result_directory)
     return [
         replace(
             task,
@@ -44,7 +44,7 @@ async def publish_results(
     pilot: str, result_directory: PathLike, get_task: Callable[[int], Awaitable[TaskDetail]]
 ) -> list[int]:
     """Publish each succeeded task that is still staged, and return the ids."""
-    staging_directory = _get_staging_directory(pilot, result_directory)
+    staging_directory = get_staging_directory(pilot, result_directory)
     published_ids = []
     for task_id in list_staged_task_ids(staging_directory):
         try:
@@ -60,6 +60,6 @@ async def publish_results(
     return published_ids
 
 
-def _get_staging_directory(pilot: str, result_directory: PathLike) -> str:
+def get_staging_directory(pilot: str, result_directory: PathLike) -> str:
     path = os.path.realpath(resolve_directory(result_directory))
     return os.path.join(path, f".attempts-{validate_name('pilot', pilot)}")

@@ -65,7 +65,9 @@ class TaskMethods(PilotMethods):
         """
         base_directory = resolve_directory(working_directory)
         specs = [_resolve_task(task, base_directory) for task in tasks]
+        query = {}
         if result_directory is not None:
+            query["staging_directory"] = result_directories.get_staging_directory(pilot, result_directory)
             specs = result_directories.add_result_directory(specs, pilot, result_directory)
         submission = create_spec(
             Submission,
@@ -74,7 +76,7 @@ class TaskMethods(PilotMethods):
             working_directory=base_directory,
             environment=create_environment(environment),
         )
-        return await self._send_submission(pilot, "", submission)
+        return await self._send_submission(pilot, "", submission, query)
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
         """Repeat the renames to `result_directory/ID` that the pilot could not make, and return the ids."""
@@ -213,8 +215,12 @@ class TaskMethods(PilotMethods):
         query = {"stream": stream, "attempt": attempt, "offset": offset}
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
 
-    async def _send_submission(self, pilot: str, path: str, body: Submission | Resubmission) -> Receipt:
-        receipt = await self._session.request("POST", path, Receipt, body, pilot=pilot, is_ordered=True)
+    async def _send_submission(
+        self, pilot: str, path: str, body: Submission | Resubmission, query: Mapping[str, str] = {}
+    ) -> Receipt:
+        receipt = await self._session.request(
+            "POST", path, Receipt, body, query=query, pilot=pilot, is_ordered=True
+        )
         if not receipt.is_pilot_active and receipt.task_count and not receipt.is_duplicate:
             # The tasks are accepted in any case. A pilot that was just started again may not know that yet.
             with contextlib.suppress(NodeleaseError):

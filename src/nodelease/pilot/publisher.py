@@ -6,7 +6,9 @@ directories, so a crash between the commit and the rename loses nothing.
 
 import asyncio
 import contextlib
+import itertools
 import logging
+import os
 import sys
 
 import msgspec
@@ -17,7 +19,7 @@ from nodelease.pilot.log.values import ValueStorage, load_value, store_value
 from nodelease.pilot.queue.records import Ended, Record
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import STAGING_VARIABLE
 
@@ -25,6 +27,8 @@ LIST_NAME = "staging_directories"
 RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
+RETRY_INTERVAL_S = 2.0
+MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
 
 _logger = logging.getLogger(__name__)
 
@@ -39,6 +43,7 @@ class Publisher:
         self._user = user
         self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
         self._process: asyncio.subprocess.Process | None = None
+        self._lock = asyncio.Lock()  # For one request and its reply.
 
     async def recover(self) -> None:
         if (directories := await load_value(self._storage, LIST_NAME, list[str])) is None:
@@ -52,7 +57,25 @@ class Publisher:
                     is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
                     if is_staged and task.phase == "succeeded":
                         attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
-        await self._send_request(PublicationRequest(attempts))
+        await self._publish_attempts(attempts)
+
+    async def require_writable_directory(self, staging_directory: str) -> None:
+        request = PublicationRequest(checked_directory=staging_directory)
+        if errors := (await self._send_request(request)).errors:
+            raise InvalidInputError(
+                f"result_directory={os.path.dirname(staging_directory)!r} must be writable on the pilot's "
+                f"service host too, where {errors[0]}"
+            )
+
+    async def retry_publications(self) -> None:
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            unpublished = self._queue.unpublished_attempts
+            for task_id in list(itertools.islice(unpublished, MAX_RETRIED_ATTEMPT_COUNT)):
+                if self._queue.get_state(task_id) is None:
+                    del unpublished[task_id]
+            if attempts := list(itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)):
+                await self._publish_attempts(attempts)
 
     async def write_batch(self, records: list[Record]) -> None:
         attempts = []
@@ -66,29 +89,38 @@ class Publisher:
             await self._store_directories({directory for directory, _, _ in attempts})
         await self._log.write_batch(records)
         if attempts:
-            await self._send_request(PublicationRequest(attempts))
+            await self._publish_attempts(attempts)
+
+    async def _publish_attempts(self, attempts: list[tuple[str, int, int]]) -> None:
+        reply = await self._send_request(PublicationRequest(attempts))
+        unpublished = self._queue.unpublished_attempts
+        if reply.errors and not unpublished:
+            _logger.warning("%d results are not published: %.1000s", len(reply.errors), reply.errors[0])
+        for attempt in attempts:
+            unpublished.pop(attempt[1], None)  # A failure moves to the end, so that the retries rotate.
+            if attempt[1] not in reply.settled_task_ids:
+                unpublished[attempt[1]] = attempt
+                self._queue.publication_error = reply.errors[0]
 
     async def _store_directories(self, directories: set[str]) -> None:
         now_s, is_stored = read_clock_s(), directories <= self._used_times_s.keys()
         self._used_times_s.update(dict.fromkeys(directories, now_s))
         if not is_stored:
+            self._used_times_s |= {attempt[0]: now_s for attempt in self._queue.unpublished_attempts.values()}
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
             await store_value(self._storage, LIST_NAME, list(self._used_times_s))
 
     async def _send_request(self, request: PublicationRequest) -> PublicationReply:
-        """Errors are only logged: the result is recorded, and `task publish` repeats the rename."""
         for _ in range(MAX_TRY_COUNT):
             try:
-                reply = await self._exchange_lines(request)
-                break
+                async with self._lock:
+                    return await self._exchange_lines(request)
             except (OSError, ValueError, msgspec.DecodeError) as error:
                 reply = PublicationReply(errors=[f"the publisher process has failed: {error!r}"])
                 if (process := self._process) is not None:
                     self._process = None
                     with contextlib.suppress(ProcessLookupError):
                         process.kill()
-        if reply.errors:
-            _logger.warning("%d results are not published: %.1000s", len(reply.errors), reply.errors[0])
         return reply
 
     async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:

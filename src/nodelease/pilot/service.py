@@ -33,6 +33,7 @@ _logger = logging.getLogger(__name__)
 
 class PilotService(PilotDriver):
     _leader: LeaderLink  # Set by `run`.
+    publisher: Publisher  # Set before the dispatcher.
 
     def __init__(
         self, config: SiteConfig, identity: Identity, name: str, incarnation: int, store_client: StoreClient
@@ -141,7 +142,8 @@ class PilotService(PilotDriver):
         )
         log = QueueLog(storage, allocation.queue_id)
         queue = await retry_call(log.recover_queue)
-        publisher = Publisher(log, storage, queue, allocation.user)
+        self.publisher = publisher = Publisher(log, storage, queue, allocation.user)
         await publisher.recover()
+        self._start_task(publisher.retry_publications())
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
         await self._serve_queue(queue, log, storage, publisher.write_batch)

@@ -41,6 +41,10 @@ MAX_TASK_BODY_BYTES = 32 * 2**20
 MAX_SUBMISSION_BYTES = 256 * 2**20
 MAX_OPEN_BODY_BYTES = 2 * MAX_SUBMISSION_BYTES  # Of all calls that the pilot has not answered yet.
 
+StagingDirectory = Annotated[
+    str, Meta(pattern=r"\A(/|\Z)", description="Refused unless the pilot can write to it.")
+]
+
 
 class TaskRoutes:
     def __init__(self, service: PilotService, tasks: TaskService) -> None:
@@ -92,8 +96,10 @@ class TaskRoutes:
         finally:
             self._open_body_bytes -= body_bytes
 
-    async def _submit_tasks(self, _: web.Request, body: Submission) -> Receipt:
-        return await self._tasks.submit_tasks(body)
+    async def _submit_tasks(
+        self, _: web.Request, body: Submission, staging_directory: StagingDirectory = ""
+    ) -> Receipt:
+        return await self._tasks.submit_tasks(body, staging_directory)
 
     async def _list_tasks(
         self,

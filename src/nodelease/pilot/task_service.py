@@ -53,8 +53,10 @@ class TaskService:
         async with self.read_queue() as dispatcher:
             return views.summarize_tasks(dispatcher)
 
-    async def submit_tasks(self, submission: Submission) -> Receipt:
+    async def submit_tasks(self, submission: Submission, staging_directory: str) -> Receipt:
         validated = await validate_submission(submission, self._service.get_dispatcher().queue.source)
+        if staging_directory:
+            await self._service.publisher.require_writable_directory(staging_directory)
         conditions = await self._read_conditions(validated.shapes)
         lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
         async with self.read_queue() as dispatcher, lock:
@@ -91,16 +93,26 @@ class TaskService:
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._service.get_dispatcher().queue.counts
         await self._service.wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
-        return await self.summarize_tasks()
+        return self._add_publication_error(await self.summarize_tasks())
 
     async def wait_for_selection(self, selection: TaskSelection, timeout_s: float) -> TaskSummary:
         async with self.read_queue() as dispatcher:
             await self._service.wait_until(
                 selections.create_finish_check(dispatcher.queue, selection), timeout_s
             )
-            return selections.summarize_selection(
+            summary = selections.summarize_selection(
                 dispatcher.queue, selection, is_pilot_active=dispatcher.is_active
             )
+        return self._add_publication_error(summary)
+
+    def _add_publication_error(self, summary: TaskSummary) -> TaskSummary:
+        """Call it after the commit, which includes the renames of the results in `summary`."""
+        queue = self._service.get_dispatcher().queue
+        return (
+            replace(summary, publication_error=queue.publication_error)
+            if queue.unpublished_attempts
+            else summary
+        )
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}

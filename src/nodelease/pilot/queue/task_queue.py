@@ -70,6 +70,9 @@ class TaskQueue:
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
         self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
+        # By task id: (staging directory, task id, attempt) whose rename has failed. `Publisher` derives it.
+        self.unpublished_attempts: dict[int, tuple[str, int, int]] = {}
+        self.publication_error = ""  # The latest.
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
         # In log order. An `IdRange` holds cancelled tasks.
@@ -219,6 +222,13 @@ class TaskQueue:
         if code >= states.FAILED:
             return "failed" if code == states.FAILED else "cancelled"
         return "succeeded" if code == states.SUCCEEDED else None
+
+    def has_unpublished_dependency(self, entry: Entry) -> bool:
+        return any(
+            first <= task_id <= last
+            for first, last in entry.dependencies
+            for task_id in self.unpublished_attempts
+        )
 
     def get_next_rank(self, group: TaskGroup) -> Rank | None:
         """Return the lowest rank among the tasks of `group` that are queued and not admitted."""
