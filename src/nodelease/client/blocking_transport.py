@@ -2,11 +2,13 @@
 
 import http.client
 import os
+import socket
 import ssl
 import time
 from collections import defaultdict, deque
 
 from nodelease.client.config import ClientConfig
+from nodelease.client.resolver import Resolver
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
     Response,
@@ -20,6 +22,7 @@ class BlockingTransport:
     def __init__(self, config: ClientConfig) -> None:
         self._context = create_tls_context(config)
         self._headers = create_headers(config)
+        self._resolver = Resolver()
         # Keyed by pid too, because a forked child must not write to its parent's TLS sessions.
         self._idle: defaultdict[tuple[int, str], deque[http.client.HTTPSConnection]] = defaultdict(deque)
 
@@ -59,9 +62,11 @@ class BlockingTransport:
         deadline_s: float,
     ) -> Response:
         if connection.sock is None:
-            # The timeout applies to the TCP handshake, and again to the TLS handshake.
-            connection.timeout = min(get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
-            connection.connect()
+            timeout_s = min(get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
+            with self._resolver.open_socket(connection.host, connection.port, timeout_s) as tcp_socket:
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                tcp_socket.settimeout(min(get_timeout(deadline_s), timeout_s))
+                connection.sock = self._context.wrap_socket(tcp_socket, server_hostname=connection.host)
         tls_socket = connection.sock
         tls_socket.settimeout(get_timeout(deadline_s))
         connection.request(method, target, body, self._headers)
