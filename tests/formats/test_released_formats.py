@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -42,7 +43,7 @@ def remove_times(value):
 
 
 @pytest.fixture
-def client(stored_directory):
+def client(stored_directory, patch_daemons):
     """Restore the backup and resume the stored cluster, in another directory and with new certificates."""
     state = StateDirectory(stored_directory)
     create_cluster_certificates(state, state.read_manifest().topology.list_daemons())
@@ -58,6 +59,9 @@ def client(stored_directory):
     ]
     restore = ["store", "restore", stored_directory / "store.db", *arguments]
     subprocess.run([sys.executable, "-m", "nodelease", *restore], check=True)
+    # On any date, the cluster resumes an hour after the backup, within the walltimes of its pilots.
+    error_s = (stored_directory / "store.db").stat().st_mtime + 3600 - time.time()
+    patch_daemons(f"reboot_schedulers_with_wall_clock_error({error_s})")
     with LocalCluster.create(stored_directory), Client(state.client_config_path) as client:
         yield client
 
@@ -72,6 +76,7 @@ def test_stored_cluster_resumes(stored_directory, client):
         client.submit_tasks("sample", SAMPLE_TASKS[1:], key="samples", **LOCATION)
     assert client.wait_for_tasks("spooled", timeout_s=TIMEOUT_S).counts["succeeded"] == 1
     assert client.read_task_logs("spooled", 1) == b"first attempt 1\n"
+    assert client.get_pilot("spooled").state == "running"
     client.start_pilot("sample", 1, priority=1)
     client.wait_for_tasks("sample", timeout_s=TIMEOUT_S)
     assert client.read_task_logs("sample", 7) == b"queued\n"

@@ -1,0 +1,3 @@
+from tests.cluster.conftest import patch_daemons
+
+__all__ = ["patch_daemons"]
