@@ -256,9 +256,8 @@ class Fence:
             if grant.version > ownership.version:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
                 ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
-                ownership.is_signalled &= (
-                    now_s >= ownership.signal_at_s
-                )  # An extension ends the notice period.
+                # An extension ends the notice period.
+                ownership.is_signalled &= now_s >= ownership.signal_at_s
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:

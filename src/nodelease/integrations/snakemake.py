@@ -18,12 +18,11 @@ from nodelease.client.client import Client
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
-from nodelease.protocol.tasks import TaskSpec
+from nodelease.protocol.tasks import MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
 RESULT_WAIT_S = 0.5
-MAX_REQUEST_BYTES = 2**16  # The limit of `worker_request`.
 
 
 @dataclass
@@ -139,7 +138,7 @@ class Executor(RemoteExecutor):
         if (
             words[:3] != [sys.executable, "-m", "snakemake"]
             or "&&" in words
-            or len(request) > MAX_REQUEST_BYTES
+            or len(request) > MAX_WORKER_REQUEST_BYTES
         ):
             return {"command": ("sh", "-c", script)}
         return {"command": self._worker_command, "worker_request": request}

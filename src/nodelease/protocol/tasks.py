@@ -6,6 +6,8 @@ from msgspec import Meta, Struct
 
 from nodelease.protocol.resources import PositiveDuration, Priority, Spec
 
+MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
+
 TaskState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 Count = Annotated[int, Meta(ge=0, le=2**40)]
 

@@ -144,9 +144,8 @@ def check_no_needless_attempt(record):
             if sum(a.outcome == "exited" for a in task.attempts) > task.spec.retries + 1:
                 yield f"{pilot}/{task.id} exceeds retries={task.spec.retries}: {task.attempts}"
             outcomes = {attempt.attempt: attempt.outcome for attempt in task.attempts}
-            if (
-                STAGING_VARIABLE in task.spec.environment
-            ):  # Such an attempt ends with the sync of its directory.
+            # Such an attempt ends with the sync of its directory.
+            if STAGING_VARIABLE in task.spec.environment:
                 outcomes |= {a.attempt: "killed" for a in task.attempts if (a.outcome, a.exit_code) == KILLED}
             for number, execution in executions.items():
                 outcome, last_time = outcomes.get(number, "unrecorded"), execution.last_time

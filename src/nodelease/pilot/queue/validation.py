@@ -26,7 +26,7 @@ from nodelease.pilot.queue.entries import (
 from nodelease.pilot.queue.pages import PageSource
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
-from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.protocol.tasks import MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import describe_validation_error
 
 MAX_SUBMISSION_TASKS = 100_000_000
@@ -35,7 +35,6 @@ MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished task
 MAX_ARRAY_RANGES = 10_000
 MAX_INTERLEAVED_PAIRS = 10_000  # Of the ranges of one array. Each pair is searched for a common index.
 MAX_KEY_LENGTH = 1024
-MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 
 _JSON_DECODER = msgspec.json.Decoder(TaskSpec)

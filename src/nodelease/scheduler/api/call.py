@@ -1,6 +1,5 @@
 """The context of the scheduler's endpoints: the leader's state as one caller may reach it."""
 
-import time
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -39,7 +38,7 @@ class Call:
 
     @property
     def view(self) -> LedgerView:
-        return LedgerView(self.scheduler.ledger, time.time() - self.now_s)
+        return self.leader.create_view()
 
     @property
     def kind(self) -> OwnerKind:

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import ssl
-import time
 from importlib import resources
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from nodelease.protocol.resources import Overview
 from nodelease.scheduler.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
-from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
 
 OVERVIEW_LIFETIME_S = 1.0  # All viewers share one overview, so their number does not load the leader.
@@ -66,13 +64,13 @@ class DashboardRoutes:
             status = usage_fraction = None
             if leader := self._find_leader():
                 usage_fraction = await self._store_client.get_usage_fraction(METRICS_LIFETIME_S)
-                status = _create_view(leader).build_status(self._replica.name)
+                status = leader.create_view().build_status(self._replica.name)
             self._metrics, self._metrics_at_s = render_metrics(status, usage_fraction), read_clock_s()
         return web.Response(body=self._metrics, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _build_overview(self, leader: Leader) -> Overview:
         """What the dashboard shows, at most a second old. Only for the roles `viewer` and `admin`."""
-        overview = await _create_view(leader).build_overview(self._replica.name)
+        overview = await leader.create_view().build_overview(self._replica.name)
         await leader.wait_for_commit()
         return overview
 
@@ -102,10 +100,6 @@ class DashboardRoutes:
         except (aiohttp.ClientError, TimeoutError) as error:
             raise UnavailableError(f"the leader at {address} does not answer: {error!r}") from None
         return web.Response(body=body, status=response.status, content_type="application/json")
-
-
-def _create_view(leader: Leader) -> LedgerView:
-    return LedgerView(leader.scheduler.ledger, time.time() - leader.clock.read_time_s())
 
 
 async def _get_static_file(request: web.Request) -> web.Response:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -13,6 +14,7 @@ from nodelease.scheduler.core import Output
 from nodelease.scheduler.records import LEDGER_PREFIX, EventRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
+from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedWriter
 
@@ -54,6 +56,9 @@ class Leader(LeaderDriver):
                 for waiter in waiters:
                     if not waiter.done():
                         waiter.set_exception(UnavailableError("this replica is no longer the leader"))
+
+    def create_view(self) -> LedgerView:
+        return LedgerView(self.scheduler.ledger, time.time() - self.clock.read_time_s())
 
     def request_step(self) -> None:
         self._has_work.set()
