@@ -3,6 +3,8 @@
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from msgspec.structs import replace
+
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
 from nodelease.scheduler.runs import CANCEL_NOTICE_S
@@ -104,6 +106,9 @@ class Workload:
             walltime_s=random.choice((random.uniform(12, 40), 3600.0)),
             notice_s=random.choice((0.0, 0.3, 2.0, 12.0)),  # The last outlasts the node lease.
         )
+        # The drawn time precedes the notice period, which is up to a quarter of the walltime. Otherwise a
+        # task of 10 s could be signalled in every attempt, and no scheduler could finish it.
+        spec = replace(spec, walltime_s=spec.walltime_s + min(spec.notice_s, spec.walltime_s / 3))
         self._protected_node_count += spec.min_nodes
         user = PilotUser(self._client, spec, self._end_time_s)
         self._start_user(user, delay_s, user.run)
