@@ -27,10 +27,10 @@ sys.exit(run_agent(load_site_config(directory / "site.toml"), options))
 WAIT_FOR_FILE = "touch ready; until [ -e proceed ]; do sleep 0.01; done; exit {}"
 
 
-def run_with_task(test, script, notice_s=600):
+def run_with_task(test, script, notice_s=600, prelude=""):
     async def run_test():
         async with open_site() as site:
-            await site.start_daemon("-c", HOLDER_SCRIPT, site.directory, str(notice_s))
+            await site.start_daemon("-c", prelude + HOLDER_SCRIPT, site.directory, str(notice_s))
             pilot = await site.grant_to_pilot(1)
             pilot.launch(1, script)
             await wait_until((site.work_directory / "ready").exists)
@@ -66,6 +66,21 @@ def test_exit_after_a_signal_to_the_witness_is_no_result(signal_number, exit_cod
             await confirm_and_wait_for_exit(site, pilot)
 
     run_with_task(check_outcome, WAIT_FOR_FILE.format(exit_code))
+
+
+@pytest.mark.parametrize("is_witness_killed", [False, True])
+def test_sigkill_that_reaches_a_task_before_the_witness_is_no_result(is_witness_killed):
+    async def check_outcome(site, pilot):
+        if is_witness_killed:
+            await wait_until(lambda: b"exited" in (site.directory / "run/spool/outcomes").read_bytes())
+            os.kill(list_children(min(list_children(site.process.pid)))[0], signal.SIGKILL)
+            pilot.launch(2, "true")
+        assert (await pilot.receive_outcome(1)).kind == ("reclaimed" if is_witness_killed else "exited")
+
+    prelude = (
+        f"from nodelease.agent import witness\nwitness.KILLED_OUTCOME_DELAY_S = {600 * is_witness_killed}"
+    )
+    run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
 
 
 def test_notice_is_reported_and_a_dismissal_waits_for_the_task():

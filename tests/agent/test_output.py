@@ -51,3 +51,9 @@ def test_output_directory_that_is_no_directory_is_rejected(tmp_path, name):
     output.require_writable_directory(str(tmp_path))
     with pytest.raises(InvalidInputError, match=f"output_directory=.*{name}"):
         output.require_writable_directory(str(tmp_path / name))
+
+
+def test_silent_rank_gets_the_file_that_root_could_not_create(tmp_path):
+    errors = []
+    RankLog(str(tmp_path / "run/0.log"), None, errors.append).sync()
+    assert ((tmp_path / "run/0.log").read_bytes(), errors) == (b"", [])

@@ -38,7 +38,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
-from nodelease.agent.witness import Witness
+from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
@@ -156,7 +156,10 @@ class AgentService:
         outcomes = []
         for message in messages:
             if isinstance(message, AttemptEnded):
-                outcomes.append(message.outcome)
+                if self._witness is not None and is_killed_by_others(message.outcome):
+                    self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_outcome, message.outcome)
+                else:
+                    outcomes.append(message.outcome)
             elif isinstance(message, RankStarted):
                 self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
             elif isinstance(message, RankOutputFailed):
@@ -164,6 +167,10 @@ class AgentService:
             else:
                 self._answer_output_request(message.request_id, message.data)
         self._apply_outcomes(outcomes)
+
+    def _apply_held_outcome(self, outcome: Outcome) -> None:
+        if self._grant is not None and self._grant.epoch == outcome.epoch:  # Else the spool has supplied it.
+            self._apply_outcomes([outcome])
 
     def _apply_outcomes(self, outcomes: list[Outcome]) -> None:
         if outcomes and self._witness is not None:

@@ -22,9 +22,13 @@ from pathlib import Path
 from typing import NoReturn
 
 from nodelease import linux
+from nodelease.agent.effects import RANK_ATTEMPT_ID
+from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError
 
 FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1}
+# cgroup v1 lists by pid, so once the pids have wrapped around, SIGKILL can reach a task before the witness.
+KILLED_OUTCOME_DELAY_S = 1.0
 
 # These end no process by default, and a batch system also sends them to a job that continues.
 _HARMLESS_SIGNALS = (signal.SIGCONT, signal.SIGTSTP, signal.SIGSTOP, signal.SIGURG, signal.SIGWINCH)
@@ -47,6 +51,12 @@ class Witness:
         except (FileNotFoundError, ProcessLookupError):
             return True
         return match is None or bool(int(match[1], 16) & ~_HARMLESS_MASK)
+
+
+def is_killed_by_others(outcome: Outcome) -> bool:
+    """A shell reports the SIGKILL of its child as 128 plus the signal's number."""
+    is_killed = outcome.kind == "exited" and outcome.exit_code in (-signal.SIGKILL, 128 + signal.SIGKILL)
+    return is_killed and outcome.attempt_id != RANK_ATTEMPT_ID  # Only a task is requeued.
 
 
 def run_with_witness(run_agent: Callable[[Witness], None]) -> int:

@@ -66,6 +66,9 @@ class RankLog:
 
     def sync(self) -> None:
         """NFS reports a failed write only now, and other machines see the data only afterwards."""
+        if self._descriptor is None:
+            with contextlib.suppress(OSError):  # A missing file would count as a lost one.
+                self._descriptor = create_log_file(self._path)
         try:
             if self._descriptor is not None and self._has_data:
                 os.fsync(self._descriptor)
