@@ -49,7 +49,7 @@ It costs three idle processes on each node and one read of `/proc` for each batc
 delay. `make test-slurm` checks in `slurmd`'s log that the witness gets the first SIGTERM on every node. An agent
 test signals only the witness, which is the worst case of any delay. The order is not documented, and is the same
 in the source of 22.05.8 and 26.11.2. `proctrack/cgroup` was read but not run. It sends tasks only SIGKILL unless
-`SignalChildrenProcesses=yes`, and cgroup v1 lists by pid, so that combination stays open after a wrap.
+`SignalChildrenProcesses=yes`, and cgroup v1 lists by pid, so after a wrap only a delay covers that combination (caveats.md).
 
 ## Orphans after SIGKILL
 
