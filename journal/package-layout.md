@@ -64,10 +64,11 @@ Sharing the pilot's `read_queue` block failed. It awaits a commit in `finally`, 
 coroutines of a killed process, so the garbage collector reported "coroutine ignored GeneratorExit". It stays in
 `pilot/task_service.py`, which now has the clients' calls.
 
-A longer run from seed 7,300,000 then failed `liveness` in 4 of its first 900 seeds. The drivers were not the cause.
+A longer run from seed 7,300,000 then failed `liveness` in 4 of 1,200 seeds. The drivers were not the cause.
 Tasks had just begun to get their signal one notice period before the walltime (dd05845), so a pilot of 12 to 13.3 s
 with a notice of 12 s had under 10 s for the workload's tasks of up to 10 s, and killed one in every attempt. The
 workload now adds the notice period to the drawn walltime, which restores the 12 to 40 s that tasks had before.
+Those four seeds, and 1,000 from 7,400,000, then passed at 92c0e88.
 
 ## Defects that the second review found
 
