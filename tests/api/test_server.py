@@ -1,7 +1,9 @@
+import asyncio
 import json
 import ssl
 import urllib.error
 import urllib.request
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
@@ -71,6 +73,12 @@ def test_invalid_request_gets_json_error(post, target, body, expected_status, ex
     status, error = post(target, body)
     assert status == expected_status
     assert expected_text in error["message"]
+
+
+def test_disconnection_within_the_body_is_no_server_error():
+    request = AsyncMock(read=AsyncMock(side_effect=ConnectionResetError("Connection lost")))
+    with pytest.raises(InvalidInputError, match="Connection lost"):
+        asyncio.run(endpoints.read_body(request, PilotSpec))
 
 
 def test_body_with_too_many_values_is_refused_before_it_is_decoded(post, monkeypatch):

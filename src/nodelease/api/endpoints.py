@@ -103,7 +103,10 @@ def get_principal(request: web.Request) -> Principal:
 
 async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
     """Decode the JSON body. An empty body is an empty object."""
-    body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+    try:
+        body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+    except OSError as error:  # Routine, because a client abandons a slow server for another.
+        raise InvalidInputError(f"the connection ended within the request body: {error}") from None
     if len(body) > MAX_BODY_COMMA_COUNT and (comma_count := body.count(b",")) > MAX_BODY_COMMA_COUNT:
         raise TooLargeError(
             f"the request body has too many values: {comma_count=} exceeds {MAX_BODY_COMMA_COUNT=}; split it"

@@ -115,7 +115,7 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
         if "Allow" in error.headers:
             response.headers["Allow"] = error.headers["Allow"]
         return response
-    except (web.HTTPException, ConnectionResetError):
+    except web.HTTPException:
         raise
     except Exception as error:
         _logger.exception("unhandled exception in %s %s", request.method, request.path)
