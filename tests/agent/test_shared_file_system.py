@@ -26,7 +26,10 @@ os.fchown = refuse_chown
 """
 SYNC_SCRIPT = """#!/bin/sh
 echo "$@" >> {0}/synced
-case "$*" in *2.1*) echo "Disk quota exceeded" >&2; exit 1;; *3.1*) touch {0}/syncing; exec sleep 600;; esac
+case "$*" in
+*/2.1/result) echo "Disk quota exceeded" >&2; exit 1;;
+*/3.1/result) touch {0}/syncing; exec sleep 600;;
+esac
 """
 SLOW_SYNC_SCRIPT = """#!/usr/bin/env perl
 open my $file, ">", "{0}/syncing";

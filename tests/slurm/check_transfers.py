@@ -87,6 +87,17 @@ def test_urgent_script_from_the_command_line(start_site, tmp_path):
     check_gate(site)
 
 
+def test_export_line_of_a_script_applies(start_site, tmp_path):
+    site = start_site(min_nodes=1)
+    wait_for(lambda: list_pool_nodes(site))
+    (tmp_path / "scan.sh").write_text(
+        "#!/bin/sh\n\n#SBATCH --export=ALL,MODE=fast\necho $MODE $SAMPLE > out\n"
+    )
+    _, answer = request_script(site, tmp_path, "scan.sh", options=("--nodes=1", "--env=SAMPLE=7"))
+    assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "succeeded"
+    assert (tmp_path / "out").read_text() == "fast 7\n"
+
+
 def test_urgent_script_runs_as_the_requesting_user(start_site):
     site = start_site(min_nodes=1)
     wait_for(lambda: list_pool_nodes(site))

@@ -28,7 +28,7 @@ def base_port():
 def start_site(base_port):
     with contextlib.ExitStack() as stack:
 
-        def start(*config_lines, task_duration_s=600, **pool):
+        def start(*config_lines, task_duration_s=600, starts_bridge=True, **pool):
             site = stack.enter_context(
                 start_slurm_site(
                     NODE_COUNT,
@@ -41,7 +41,8 @@ def start_site(base_port):
                 )
             )
             stack.callback(print_logs, site)
-            site.start_bridge()
+            if starts_bridge:
+                site.start_bridge()
             return site
 
         yield start

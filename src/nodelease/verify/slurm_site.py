@@ -33,6 +33,7 @@ CONFIG_LINES = (
 # Runs a probe on each node of a Slurm job. Slurm has no epochs, so the probe takes the one after that of the
 # node's last ownership. nodelease uses that one for a revocation.
 PROBE_SCRIPT = """#!/bin/sh
+#SBATCH --output=/dev/null
 export NODELEASE_OWNER=$2
 exec srun --ntasks-per-node=1 sh -c '
     read -r previous < "$0/nodes/$SLURMD_NODENAME/current"
@@ -59,9 +60,7 @@ class SlurmWorkload(Workload):
     def submit_slurm_job(self, owner: str, duration_s: float, *options: str) -> str:
         """Submit probes directly to Slurm, as a user who does not know nodelease. Return the job's id."""
         command = self.create_script_command(owner, duration_s)
-        return run_slurm_command(
-            "sbatch", "--parsable", "--exclusive", "--output=/dev/null", *options, *command
-        )
+        return run_slurm_command("sbatch", "--parsable", "--exclusive", *options, *command)
 
 
 class SlurmSite:
@@ -71,7 +70,7 @@ class SlurmSite:
         self.bridge_log_path = cluster.state_directory / "logs" / "bridge.log"
         self.bridge: subprocess.Popen[bytes] | None = None
 
-    def start_bridge(self) -> None:
+    def start_bridge(self, **popen_options: Any) -> None:
         options = [
             f"--config={self.cluster.site_config_path}",
             f"--client-config={self.cluster.client_config_path}",
@@ -81,6 +80,7 @@ class SlurmSite:
                 [sys.executable, "-m", "nodelease", "slurm", "run", *options],
                 stderr=log_file,
                 env={**os.environ, "TMPDIR": str(self.slurm.directory)},
+                **popen_options,
             )
 
     def kill_bridge(self) -> None:

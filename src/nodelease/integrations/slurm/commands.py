@@ -1,5 +1,6 @@
 """The `BatchSystem` of Slurm. docs/slurm.md lists the commands and formats on which it relies."""
 
+import contextlib
 import logging
 import math
 import os
@@ -22,7 +23,7 @@ from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import Job, JobKind, JobState, Window
 from nodelease.integrations.slurm.command_line import get_site_variables, run_command
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.pool import Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
@@ -103,6 +104,7 @@ class SlurmSystem:
         except KeyError:
             raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
+        script_path = os.path.join(command.working_directory, command.argv[0])
         environment = create_base_environment(account) | get_site_variables() | command.environment
         with tempfile.TemporaryFile() as environment_file:  # The variables must not affect sbatch itself.
             environment_file.writelines(
@@ -115,8 +117,10 @@ class SlurmSystem:
                 f"--time={minute_count}",
                 f"--deadline={_format_time(start_within_s + 60 * minute_count)}",
                 f"--export-file={environment_file.fileno()}",
+                # From Slurm 26.05 on, sbatch discards that file unless --export is set, even to its default.
+                *([] if _has_export_line(script_path, account) else ["--export=ALL"]),
                 f"--chdir={command.working_directory}",
-                os.path.join(command.working_directory, command.argv[0]),
+                script_path,
                 *command.argv[1:],
             ]
             output = run_command(argv, account=account, pass_fds=[environment_file.fileno()], cwd="/")
@@ -170,6 +174,14 @@ class SlurmSystem:
         options = ["--Node", f"--partition={self._pool.loan_partition}", "--format=%N %T"]
         rows = (line.split() for line in run_command(["sinfo", "--noheader", *options]).splitlines())
         return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
+
+
+def _has_export_line(script_path: str, account: pwd.struct_passwd) -> bool:
+    """Search the lines before the first command, as `account`. sbatch reports an unreadable script."""
+    program = "/^[[:space:]]*[^#[:space:]]/q; /^#SBATCH[^#]*--export[=[:space:]]/{p;q}"
+    with contextlib.suppress(UnavailableError):
+        return bool(run_command(["sed", "-n", "-e", program, "--", script_path], account=account, cwd="/"))
+    return False
 
 
 def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:

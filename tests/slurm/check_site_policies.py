@@ -1,0 +1,143 @@
+"""An unprivileged bridge, and preemption by QOS. Only `make test-slurm` collects this file."""
+
+import contextlib
+import pwd
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from nodelease.verify.private_slurm import replace_config_lines, run_slurm_command
+from tests.slurm.support import (
+    NODE_COUNT,
+    TIMEOUT_S,
+    check_gate,
+    fill_pool,
+    list_holders,
+    read_job,
+    wait_for,
+    wait_for_probes,
+)
+
+ACCOUNT = pwd.getpwnam("nobody")
+ACCOUNT_OPTIONS = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid, "extra_groups": [], "cwd": "/"}
+
+
+def start_unprivileged_bridge(site):
+    try:
+        subprocess.run([sys.executable, "-c", "import nodelease"], check=True, **ACCOUNT_OPTIONS)
+    except (PermissionError, subprocess.CalledProcessError):
+        pytest.skip(f"the account {ACCOUNT.pw_name} cannot run {sys.executable}")
+    directories = (site.cluster.state_directory.parent, site.workload.evidence.directory.parent)
+    subprocess.run(["chown", "--recursive", ACCOUNT.pw_name, *directories], check=True)
+    site.slurm.directory.chmod(0o1777)  # The holders' TMPDIR.
+    site.start_bridge(**ACCOUNT_OPTIONS)
+
+
+@pytest.mark.parametrize("private_data", [[], ["PrivateData=jobs"]], ids=["public", "private_data"])
+def test_unprivileged_bridge_serves_pilots_and_urgent_scripts(start_site, private_data):
+    site = start_site(*private_data, starts_bridge=False)
+    start_unprivileged_bridge(site)
+    fill_pool(site)
+    assert {read_job(job_id)["UserId"].partition("(")[0] for job_id in list_holders()} == {ACCOUNT.pw_name}
+
+    call = site.workload.request_urgent(3, deadline_s=60)
+    assert call.status == "granted", call.reason
+    assert site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    site.workload.wait_until_busy(TIMEOUT_S, NODE_COUNT)
+
+    site.workload.submit_slurm_job("slurm:big", 1, "--nodes=2")
+    wait_for_probes(site, "slurm:big", 2)
+    wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+    assert 3 * 2 <= check_gate(site).requeued_task_count <= (3 + 2) * 2
+
+
+def test_unprivileged_bridge_borrows_planned_nodes(start_site):
+    site = start_site(
+        starts_bridge=False, loan_partition="loan", min_loan_s=60, loan_slack_s=5, task_duration_s=5
+    )
+    start_unprivileged_bridge(site)
+    run_slurm_command(
+        "sbatch", "--exclusive", "--nodes=5", "--time=30", "--output=/dev/null", "--wrap=sleep 600"
+    )
+    run_slurm_command(
+        "sbatch", "--exclusive", f"--nodes={NODE_COUNT}", "--time=10", "--output=/dev/null", "--wrap=true"
+    )
+    wait_for(lambda: "planned" in run_slurm_command("sinfo", "--format=%T"))
+    site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+    site.workload.wait_until_busy(TIMEOUT_S, 3, slot_fraction=0.8)
+    assert sum(len(loan.nodes) for loan in site.client.list_loans()) == 2
+    check_gate(site)
+
+
+@contextlib.contextmanager
+def run_accounting(slurm, port):
+    """Run MariaDB and slurmdbd, and restart slurmctld with preemption by QOS."""
+    directory = slurm.directory
+    with contextlib.ExitStack() as stack:
+
+        def start_daemon(*argv):
+            stack.callback(stack.enter_context(subprocess.Popen(argv, cwd=directory)).kill)
+
+        options = ["--no-defaults", f"--datadir={directory}/database", "--user=root"]
+        run_slurm_command("mariadb-install-db", *options)
+        options += [f"--socket={directory}/database.sock", f"--port={port + 1}", "--bind-address=127.0.0.1"]
+        start_daemon("mariadbd", *options, "--skip-grant-tables")
+        wait_for((directory / "database.sock").exists)
+        (directory / "slurmdbd.conf").touch(0o600)
+        (directory / "slurmdbd.conf").write_text(
+            f"DbdHost=localhost\nDbdPort={port}\nPidFile={directory}/slurmdbd.pid\nSlurmUser=root\n"
+            f"AuthInfo=socket={directory}/munge.sock\nStorageType=accounting_storage/mysql\n"
+            f"StorageHost=127.0.0.1\nStoragePort={port + 1}\nStorageUser=root\n"
+        )
+        start_daemon("slurmdbd", "-D")
+        slurm.stop_controller()
+        new_lines = [
+            "PreemptType=preempt/qos",
+            "AccountingStorageType=accounting_storage/slurmdbd",
+            "AccountingStorageHost=localhost",
+            f"AccountingStoragePort={port}",
+            f"AccountingStoragePass={directory}/munge.sock",
+            "AccountingStorageEnforce=qos",
+        ]
+        lines = replace_config_lines(slurm.config_path.read_text().splitlines(), new_lines)
+        slurm.config_path.write_text("\n".join([*lines, ""]))
+        wait_for(lambda: subprocess.run(["sacctmgr", "list", "cluster"], capture_output=True).returncode == 0)
+        yield
+
+
+@pytest.mark.skipif(
+    not all(map(shutil.which, ("mariadbd", "slurmdbd"))),
+    reason="needs the packages mariadb-server and slurmdbd",
+)
+@pytest.mark.parametrize(("mode", "grace_s"), [("cancel", 60), ("requeue", 0)])
+def test_preemption_by_qos_loses_no_task(start_site, base_port, mode, grace_s):
+    site = start_site(starts_bridge=False, submit_options=["--qos=low"])
+    with run_accounting(site.slurm, base_port + 98):
+        for state_path in (site.slurm.directory / "state").iterdir():  # slurmdbd assigns the cluster's id.
+            state_path.unlink()
+        for arguments in (
+            f"add qos low PreemptMode={mode} GraceTime={grace_s}",
+            "add qos high Preempt=low",
+            "add cluster private",
+            "modify user root set qos=normal,low,high",
+        ):
+            run_slurm_command("sacctmgr", "--immediate", *arguments.split())
+        site.slurm.start_controller()
+        site.slurm.wait_until_idle()
+        site.start_bridge()
+        fill_pool(site)
+        holders = list_holders()
+        with site.workload.record_interruption(site.slurm.node_names):
+            site.workload.submit_slurm_job("slurm:big", 1, "--nodes=3", "--qos=high")
+            wait_for_probes(site, "slurm:big", 3)
+        assert len(holders.keys() - list_holders().keys()) == 3
+        wait_for(lambda: site.client.get_pilot("work").node_count == NODE_COUNT)
+        site.workload.wait_until_busy(TIMEOUT_S, NODE_COUNT)
+
+        call = site.workload.request_urgent(2, deadline_s=60)
+        assert call.status == "granted", call.reason
+        assert site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S).state == "succeeded"
+        assert 3 * 2 <= check_gate(site).requeued_task_count <= (3 + 2) * 2
