@@ -64,3 +64,21 @@ def test_interrupt_cancels_the_tasks(client, tmp_path):
         wait_until(lambda: list(tmp_path.glob("parts/*")), 120, "a running job")
         workflow.send_signal(signal.SIGINT)
     wait_until(lambda: client.get_task_summary("peers").counts["cancelled"] == 16, 120, "the cancellation")
+
+
+def test_job_ends_like_a_python_program(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+import atexit, pathlib
+open_files = []
+rule write:
+    output: "plain"
+    run:
+        open_files.append(open(output[0], "w"))
+        open_files[0].write("buffered")
+        atexit.register(pathlib.Path("handler").touch)
+"""
+    )
+    subprocess.run(COMMAND, check=True)
+    assert (tmp_path / "plain").read_text() == "buffered"
+    assert (tmp_path / "handler").exists()

@@ -3,6 +3,7 @@
 A request is the arguments of `python -m snakemake`, separated by NUL bytes.
 """
 
+import atexit
 import contextlib
 import gc
 import importlib
@@ -16,6 +17,8 @@ from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 PRELOADED_MODULES = ("snakemake.scheduling.job_scheduler", "smart_open")  # Snakemake imports them late.
+# Their globals may refer to a job's objects, such as a file that the Snakefile has left open.
+FINALIZED_PACKAGES = ("__main__", "builtins", "snakemake", "sys")
 
 
 def fork_for_each_request() -> list[str]:
@@ -50,12 +53,24 @@ def fork_for_each_request() -> list[str]:
         connection.send(bytes([exit_code]))
 
 
+def unregister_modules(modules: dict[str, object]) -> None:
+    """Keep the interpreter's exit from clearing `modules`, which after a fork copies all of their pages."""
+    for name in modules:
+        sys.modules.pop(name, None)
+
+
 def main() -> None:
+    libraries: dict[str, object] = {}
+    libraries[""] = libraries  # The cycle, which `gc.freeze` preserves, keeps them alive through the exit.
+    atexit.register(unregister_modules, libraries)  # It runs after the handlers that are registered later.
     cli = importlib.import_module("snakemake.cli")
     cli.get_argument_parser()  # Imports the plugins.
     for name in PRELOADED_MODULES:
         with contextlib.suppress(ImportError):
             importlib.import_module(name)
+    libraries |= {
+        name: sys.modules[name] for name in sys.modules if name.split(".")[0] not in FINALIZED_PACKAGES
+    }
     sys.argv = ["snakemake", *fork_for_each_request()]
     try:
         cli.main()
