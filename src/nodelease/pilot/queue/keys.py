@@ -1,9 +1,10 @@
-"""An index from idempotency keys to task ids or receipt numbers, at 10 bytes for each key.
+"""An index from idempotency keys to task ids or receipt numbers, at about 11 bytes for each key.
 
 It holds only hashes, so the caller compares each candidate with the key itself.
 """
 
-from collections import deque
+import struct
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from hashlib import blake2b
 from typing import NamedTuple
@@ -13,6 +14,7 @@ HASH_BYTES = 7
 VALUE_BYTES = 5
 ITEM_BYTES = HASH_BYTES + VALUE_BYTES
 _SHARD_ITEM_BYTES = ITEM_BYTES - SHARD_BYTES
+_ITEM = struct.Struct(f"!H{_SHARD_ITEM_BYTES}s")  # The number of its shard, and what the shard holds.
 
 
 class KeyBatch(NamedTuple):
@@ -36,22 +38,23 @@ def _hash_key(key: str) -> bytes:
 class KeyIndex:
     def __init__(self) -> None:
         self.unindexed_batches: deque[KeyBatch] = deque()  # `list_candidates` does not see them.
-        self._shards: dict[bytes, bytes] = {}
+        self._shards: defaultdict[int, bytearray] = defaultdict(bytearray)
 
     def index_batches(self) -> Iterator[int]:
         """Yield the approximate microseconds of each batch."""
         shards = self._shards
         while self.unindexed_batches:
             _, base, items, _, _ = self.unindexed_batches.popleft()
-            for start in range(0, len(items), ITEM_BYTES):
-                item = (int.from_bytes(items[start : start + ITEM_BYTES]) + base).to_bytes(ITEM_BYTES)
-                prefix = item[:SHARD_BYTES]
-                shards[prefix] = shards.get(prefix, b"") + item[SHARD_BYTES:]
-            yield 1 + len(items) // ITEM_BYTES
+            item_count = len(items) // ITEM_BYTES
+            # One addition of long integers adds `base` to every value.
+            total = int.from_bytes(items) + int.from_bytes(base.to_bytes(ITEM_BYTES) * item_count)
+            for prefix, item in _ITEM.iter_unpack(total.to_bytes(len(items))):
+                shards[prefix] += item
+            yield 1 + item_count // 2
 
     def list_candidates(self, key: str) -> list[int]:
         digest, values = _hash_key(key), []
-        shard, fingerprint = self._shards.get(digest[:SHARD_BYTES], b""), digest[SHARD_BYTES:]
+        shard, fingerprint = self._shards.get(int.from_bytes(digest[:SHARD_BYTES]), b""), digest[SHARD_BYTES:]
         start = shard.find(fingerprint)
         while start >= 0:
             if start % _SHARD_ITEM_BYTES == 0:
@@ -65,5 +68,5 @@ class KeyIndex:
             shard = self._shards.pop(prefix)
             items = [shard[i : i + _SHARD_ITEM_BYTES] for i in range(0, len(shard), _SHARD_ITEM_BYTES)]
             if kept := [item for item in items if is_kept(int.from_bytes(item[-VALUE_BYTES:]))]:
-                self._shards[prefix] = b"".join(kept)
+                self._shards[prefix] = bytearray().join(kept)
             yield
