@@ -154,6 +154,12 @@ def run_parsl_executor(run: Run) -> int:
     return run_parsl(run, NodeleaseExecutor(run.pilot))
 
 
+def run_parsl_threads(run: Run) -> int:
+    import parsl
+
+    return run_parsl(run, parsl.ThreadPoolExecutor(max_threads=run.slot_count))
+
+
 def run_parsl_provider(run: Run) -> int:
     import parsl
 
@@ -190,12 +196,20 @@ def run_dask_cluster(run: Run) -> int:
         return count_right_values(client.gather(futures))
 
 
-def run_snakemake(run: Run) -> int:
+def run_snakemake(run: Run, *options: str) -> int:
     Path("Snakefile").write_text(SNAKEFILE.format(count=run.count))
-    options = ["--executor", "nodelease", "--nodelease-pilot", run.pilot, "--jobs", str(2 * run.slot_count)]
-    options += ["--scheduler", "greedy", "--max-jobs-per-timespan", "10000/1s"]  # As advised for many jobs.
+    options += ("--scheduler", "greedy", "--max-jobs-per-timespan", "10000/1s")  # As advised for many jobs.
+    options += ("--scheduler-subsample", "500")
     subprocess.run([sys.executable, "-m", "snakemake", *options, "--quiet", "all"], check=True)
     return count_right_values(int(Path("out", str(index)).read_text()) for index in range(run.count))
+
+
+def run_snakemake_executor(run: Run) -> int:
+    return run_snakemake(run, "--executor", "nodelease", "--nodelease-pilot", run.pilot, "--jobs", "500")
+
+
+def run_snakemake_local(run: Run) -> int:
+    return run_snakemake(run, "--cores", str(run.slot_count))
 
 
 # By name: the function, and the peer's modules, whose import is not timed.
@@ -210,6 +224,9 @@ INTERFACES = {
     "parsl-provider": (run_parsl_provider, ["parsl"]),
     "dask-executor": (run_dask_executor, ["dask"]),
     "dask-cluster": (run_dask_cluster, ["distributed"]),
-    "snakemake": (run_snakemake, []),
+    "snakemake": (run_snakemake_executor, []),
+    # The peers alone, on the client's machine.
+    "parsl-threads": (run_parsl_threads, ["parsl"]),
+    "snakemake-local": (run_snakemake_local, []),
 }
-PEER_QUEUES = ("parsl-provider", "dask-cluster")
+PEER_QUEUES = ("parsl-provider", "dask-cluster", "parsl-threads", "snakemake-local")
