@@ -27,17 +27,24 @@ def serve_requests() -> None:
         _redirect_output(log_descriptor)
         os.close(log_descriptor)
         header, _, request = message.partition(b"\n")
-        _set_environment(environment | dict(item.partition(b"=")[::2] for item in header.split()))
+        set_attempt_variables(header)
         os.chdir(working_directory)
         result, exit_code = run_call(request)
         _redirect_output(null_descriptor)
         if os.getpid() != worker_pid:  # The function forked, and this is the child.
             os._exit(exit_code)
+        # The result and the answer follow each other at once, so that they wake the init only once.
+        must_exit = has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1
         with open(result_descriptor, "wb") as result_file:
             result_file.write(result)
-        if has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1:
+        if must_exit:
             os._exit(exit_code)  # The init kills what the call left running before it reports the outcome.
         connection.send(bytes([exit_code]))
+        _set_environment(environment)  # While the slot waits for its next call.
+
+
+def set_attempt_variables(header: bytes) -> None:
+    os.environb.update(item.partition(b"=")[::2] for item in header.split())
 
 
 def _redirect_output(descriptor: int) -> None:
