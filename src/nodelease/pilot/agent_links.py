@@ -40,6 +40,7 @@ class AgentLinks:
         self.handshakes = HandshakePool()
         self._links: dict[str, _Link] = {}
         self._connections: dict[str, Connection] = {}
+        self._unflushed_connections: list[Connection] = []
 
     def connect(self, node: str, address: str) -> None:
         link = self._links.get(node)
@@ -63,6 +64,13 @@ class AgentLinks:
         """Send `message`, or drop it if `node` is not connected."""
         if (connection := self._connections.get(node)) is not None:
             connection.send(message)
+            self._unflushed_connections.append(connection)
+
+    def flush(self) -> None:
+        """Write the sent messages now, not after the event loop's other work: slots wait for them."""
+        connections, self._unflushed_connections = self._unflushed_connections, []
+        for connection in connections:
+            connection.flush()
 
     def _close_link(self, node: str) -> None:
         self._links.pop(node).task.cancel()

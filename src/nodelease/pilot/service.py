@@ -104,6 +104,10 @@ class PilotService(PilotDriver):
     async def wait_until(self, condition: Callable[[], bool], timeout_s: float | None = None) -> bool:
         return await self._waiters.wait_until(condition, timeout_s)
 
+    def _advance(self) -> None:
+        super()._advance()
+        self._agents.flush()
+
     def _evaluate_waiters(self) -> None:
         self._waiters.evaluate()
 
