@@ -18,6 +18,7 @@ def run_loan(cluster, start_workload, stopped_roles):
     # Until it has tasks, the pilot stays at one node.
     workload.client.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1)
     workload.client.wait_for_pilot("borrower", timeout_s=60)
+    workload.client.get_task_summary("borrower")  # The window opens only once the pilot's process serves.
     for job_id, node_count, duration_s in (("first", 1, 600.0), ("wide", LOANED_NODE_COUNT + 1, 0.1)):
         command = workload.evidence.create_command(f"job:{job_id}", duration_s)
         workload.client.submit_job(command, nodes=node_count, walltime_s=LOAN_WINDOW_S, id=job_id)

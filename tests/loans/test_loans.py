@@ -26,6 +26,7 @@ POLICY = {"urgent_headroom_nodes": 0}
 def queue_big_job(client, command=("true",), window_s=WINDOW_S):
     """Make three nodes wait for job "big" once pilot "borrower" has its node."""
     client.wait_for_pilot("borrower", timeout_s=60)
+    client.get_task_summary("borrower")  # The window opens only once the pilot's process serves.
     blocker = client.request_urgent(
         ["sleep", "600"], nodes=1, deadline_s=30, walltime_s=window_s, id="blocker"
     )
