@@ -76,7 +76,10 @@ class StoreCluster:
 
     def _spawn_process(self, name, command):
         with (self.directory / f"{name}.log").open("ab") as log_file:
-            self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+            # With autogroup scheduling, each session gets the CPU share of one local cluster's daemon.
+            self.processes[name] = subprocess.Popen(
+                command, stdout=log_file, stderr=log_file, start_new_session=True
+            )
 
     def kill_members(self, *names):
         for name in names:
