@@ -92,8 +92,8 @@ def start_cluster(request, tmp_path):
 def start_default_cluster(start_cluster, monkeypatch, tmp_path):
     """Start a cluster with `REPLICA_COUNT` as the clients' default; `tmp_path` is the working directory."""
 
-    def start(node_count, slots):
-        cluster = start_cluster(node_count, slots, replicas=REPLICA_COUNT)
+    def start(node_count, slots, **options):
+        cluster = start_cluster(node_count, slots, replicas=REPLICA_COUNT, **options)
         monkeypatch.setenv(CONFIG_VARIABLE, str(cluster.client_config_path))
         monkeypatch.chdir(tmp_path)
         return cluster

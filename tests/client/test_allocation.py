@@ -23,7 +23,8 @@ os.kill(os.getpid(), signal.SIGSTOP)
 
 @pytest.fixture
 def cluster(start_default_cluster):
-    return start_default_cluster(2, 2)
+    # The tests count the reclaimed workers, so a stall must not make a handoff take a substitute node.
+    return start_default_cluster(2, 2, timeouts={"substitution_timeout_s": 60.0})
 
 
 def wait_for_running_ids(client, worker_count, first_id=1):
