@@ -64,5 +64,6 @@ def test_resubmit_explain_and_export(start_cluster, tmp_path, monkeypatch):
     run_command("task", "purge", "--pilot", "p", exit_code=2)
     assert json.loads(run_command("task", "purge", "--pilot", "p", "1-8", "--json"))["counts"]["failed"] == 0
     run_command("task", "wait", "--pilot", "p")
+    assert "2 purged" in run_command("task", "wait", "--pilot", "p", "6-7", "10", exit_code=1)
     assert run_command(*submit, "--wait", "--", "false", exit_code=1) == "1 failed\n"
     assert run_command("task", "purge", "--pilot", "p", "--all") == "remaining: no tasks\n"

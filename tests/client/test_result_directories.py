@@ -1,5 +1,6 @@
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -43,7 +44,7 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
     cluster = start_cluster(1, 1, replicas=REPLICA_COUNT)
     with Client(cluster.client_config_path) as client:
         client.start_pilot("p", 1)
-        client.submit_tasks("p", [["true"]], result_directory="out")
+        client.submit_tasks("p", [[Path("true")]], result_directory="out")
         client.wait_for_tasks("p", timeout_s=TIMEOUT_S)
         published_path = tmp_path / "out" / "1"
         published_path.rename("out/.attempts-p/1.1")  # The state after a crash that follows the commit.

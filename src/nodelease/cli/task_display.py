@@ -40,6 +40,8 @@ def describe_summary(pilot: str, summary: TaskSummary) -> str:
         text += (
             f"; the output of {summary.incomplete_output_count} is incomplete, and `task list` has the cause"
         )
+    if summary.purged_count:
+        text += f"; {summary.purged_count} purged, with unknown results"
     if summary.publication_error:
         text += f"; a result directory is not published yet: {summary.publication_error}"
     return text
@@ -78,7 +80,7 @@ def wait_and_report(
             f"`nodelease task list --pilot {pilot} --state failed` shows the failed tasks, "
             f"and `nodelease task logs --pilot {pilot} ID --stderr` their messages"
         )
-    if summary.counts.get("succeeded", 0) < sum(summary.counts.values()):
+    if summary.counts.get("succeeded", 0) < sum(summary.counts.values()) + summary.purged_count:
         raise typer.Exit(1)
 
 

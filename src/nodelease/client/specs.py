@@ -35,13 +35,17 @@ def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
 def create_command(
     command: Sequence[str], working_directory: PathLike | None, environment: Mapping[str, str] | None
 ) -> Command:
-    validate_command(command)
     return create_spec(
         Command,
-        argv=[os.fspath(argument) if isinstance(argument, os.PathLike) else argument for argument in command],
+        argv=create_argv(command),
         working_directory=resolve_directory(working_directory),
         environment=create_environment(environment),
     )
+
+
+def create_argv(command: Sequence[PathLike]) -> list[object]:
+    validate_command(command)
+    return [os.fspath(argument) if isinstance(argument, os.PathLike) else argument for argument in command]
 
 
 def validate_command(command: object) -> None:

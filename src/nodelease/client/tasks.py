@@ -14,10 +14,10 @@ from nodelease.client.pilots import PilotMethods
 from nodelease.client.specs import (
     DurationLike,
     PathLike,
+    create_argv,
     create_environment,
     create_spec,
     resolve_directory,
-    validate_command,
 )
 from nodelease.client.waiting import wait_until
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
@@ -243,8 +243,7 @@ def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSp
     if not isinstance(task, TaskSpec):
         if isinstance(task, str):
             raise InvalidInputError(f"tasks contains the string {task!r}; each task is a list of arguments")
-        validate_command(task)
-        return create_spec(TaskSpec, command=task)
+        return create_spec(TaskSpec, command=create_argv(task))
     if task.working_directory is None:
         return task
     directory = os.path.join(base_directory, os.path.expanduser(task.working_directory))

@@ -100,7 +100,10 @@ def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_
 
     running_count = sum(t.phase == "running" and is_selected(t.id) for t in queue.unfinished_tasks.values())
     counts |= {"queued": counts["queued"] - running_count, "running": running_count}
-    return TaskSummary(counts, is_pilot_active, sum(map(is_selected, queue.incomplete_output_ids)))
+    summary = TaskSummary(counts, is_pilot_active, sum(map(is_selected, queue.incomplete_output_ids)))
+    if selection.id_ranges is not None:
+        summary.purged_count = sum(last - first + 1 for first, last in id_ranges) - sum(counts.values())
+    return summary
 
 
 def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
