@@ -6,10 +6,12 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.cli.main import run_command
 from nodelease.client.config import load_client_config
 from nodelease.config import load_site_config
+from nodelease.deployment import doctor
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tokens import hash_token
 from nodelease.transport.tls import Identity, create_context
@@ -120,6 +122,19 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
     shutil.rmtree(tls_directory / "agent")
     result = subprocess.run(command, capture_output=True, check=False)
     assert "output_directory" in {finding["check"] for finding in json.loads(result.stdout)}
+
+
+@pytest.mark.parametrize(
+    ("programs", "expected_status"), [(["etcd"], "warning"), (["etcd", "etcdutl"], "ok")]
+)
+def test_doctor_looks_for_the_restore_program(site, tmp_path, monkeypatch, programs, expected_status):
+    for name in programs:
+        (tmp_path / name).touch(0o755)
+    monkeypatch.setenv("NODELEASE_ETCD", str(tmp_path / "etcd"))
+    monkeypatch.setattr(doctor, "_check_store", lambda _: [])
+    config = replace(load_site_config(EXAMPLE_PATH), tls_directory=str(site / "bundles/store1"), scheduler=[])
+    statuses = {finding.check: finding.status for finding in doctor.check_machine(config)}
+    assert statuses["restore program"] == expected_status
 
 
 @pytest.mark.parametrize(

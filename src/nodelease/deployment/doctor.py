@@ -26,6 +26,7 @@ from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE
 from nodelease.config import Hook, SchedulerReplica, SiteConfig
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.store.binary import find_restore_program
 from nodelease.store.credentials import find_certificate_name
 from nodelease.store.status import get_store_status
 from nodelease.store.versions import find_version_problem, is_outdated
@@ -58,6 +59,8 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
     if STORE_ROLE in roles:
         findings += _check_store(config)
+    if {member.name for member in config.store} & {p.stem for p in paths if p.parent.name == STORE_ROLE}:
+        findings.append(_check_restore_program())
     return findings
 
 
@@ -137,6 +140,14 @@ async def _check_scheduler(config: SiteConfig, replica: SchedulerReplica) -> Fin
     return Finding(
         check, status, f"reachable; the local wall clock's offset from it is {round(offset_s):+d} s"
     )
+
+
+def _check_restore_program() -> Finding:
+    """Only `store restore` runs it, so its absence would show after the loss of the store."""
+    try:
+        return Finding("restore program", "ok", str(find_restore_program()))
+    except NodeleaseError as error:
+        return Finding("restore program", "warning", f"`store restore` would fail: {error}")
 
 
 def _check_store(config: SiteConfig) -> Iterator[Finding]:
