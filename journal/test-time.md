@@ -45,7 +45,8 @@ The fault tests alone were 41% of the CPU time and may not be shortened, so the 
 scheduler leader, a stopped store leader, killed victims, a paused pilot, and loans with a node cut off and with every
 daemon stopped. Long outages and the series of random faults are left to the simulator there.
 
-With all of these, `make test` took 8 min 25 s for 946 tests, and 9 min 5 s for 1,027 after other work had added some.
+The last run of `make test` took **9 min 45 s**, and all 1,046 tests passed. The first installation adds 1 minute. Two
+earlier runs took 8 min 25 s for 946 tests and 9 min 5 s for 1,027, with the three failures that end the next table.
 
 ## Failures under load
 
