@@ -36,6 +36,14 @@ def _get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(list[message_type])
 
 
+def enable_keepalive(tcp_socket: socket.socket) -> None:
+    """Make the kernel close the connection if its peer is silent, or has closed it and the reset was lost."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, UNACKNOWLEDGED_TIMEOUT_S // 2)
+    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
+    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+
+
 @dataclass(frozen=True, slots=True)
 class Handler:
     """What one side does with a connection. `on_close` follows every `on_open` exactly once."""
@@ -106,12 +114,8 @@ class Connection(asyncio.Protocol):
         if handler is None:
             self._fail("its certificate is not authorized here")
             return
-        tcp_socket = transport.get_extra_info("socket")
         try:
-            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, UNACKNOWLEDGED_TIMEOUT_S // 2)
-            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
-            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+            enable_keepalive(transport.get_extra_info("socket"))
         except OSError as error:
             self._fail(str(error))
             return

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
-from nodelease.transport.connection import UNACKNOWLEDGED_TIMEOUT_S, Connection, Handler
+from nodelease.transport.connection import Connection, Handler, enable_keepalive
 from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, HandshakePool, TlsLayer
 
@@ -82,8 +82,7 @@ async def _connect_socket(address: str, timeout_s: float) -> socket.socket:
     tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
     try:
         tcp_socket.setblocking(False)
-        # A listener whose backlog is full drops the first data, and TCP's retries back off to minutes.
-        tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+        enable_keepalive(tcp_socket)  # The handshake's own timeout is minutes.
         async with asyncio.timeout(timeout_s):
             await loop.sock_connect(tcp_socket, (host, port))
     except BaseException:

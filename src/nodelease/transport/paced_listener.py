@@ -14,7 +14,9 @@ from nodelease.protocol.identifiers import split_address
 from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME
 from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, MAX_RECORD_BYTES, HandshakePool, TlsLayer
 
-ACCEPT_BATCH_SIZE = 64  # In one iteration of the event loop.
+# In one iteration of the event loop. The kernel's queue has no priorities and overflows, so this is several
+# times the handshakes of an iteration.
+ACCEPT_BATCH_SIZE = 256
 # A pilot's lease is short, and pilots are few. A request needs its client, and then only some of the agents.
 SERVICE_PRIORITY, CLIENT_PRIORITY, AGENT_PRIORITY = 0, 10, 20
 

@@ -6,6 +6,7 @@ that connect at once take up to a minute. OpenSSL releases the GIL, so threads d
 
 import asyncio
 import contextlib
+import functools
 import heapq
 import itertools
 import logging
@@ -63,12 +64,16 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of the application's protocol."""
 
     def __init__(self, context: ssl.SSLContext, server_name: str | None = None) -> None:
-        self._context = context
+        self._context, self._server_name = context, server_name
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server, server_name)
         self._is_reading_paused = False
         self._error: ssl.SSLError | None = None
+
+    @functools.cached_property
+    def _tls(self) -> ssl.SSLObject:
+        """The first step creates it, so that queuing a handshake is cheap."""
+        is_server = self._context.protocol == ssl.PROTOCOL_TLS_SERVER
+        return self._context.wrap_bio(self._incoming, self._outgoing, is_server, self._server_name)
 
     async def open(
         self,
