@@ -35,6 +35,9 @@ from nodelease.store.versions import (
 from nodelease.store.wal import DiskState, read_disk_state
 
 POLL_INTERVAL_S = 0.2
+# A loading etcd answers no survey for seconds. So before a start without a quorum, the other members get this
+# long to read the disk state, and then load at the same time.
+START_DELAY_S = 3 * POLL_INTERVAL_S
 CALL_TIMEOUT_S = 3.0
 OVERRIDE_FILE_NAME = "gate-override"
 
@@ -138,6 +141,7 @@ class StartGate:
                 return leader
             if reason is None or is_overridden:
                 _logger.info("starting without a quorum, at log position %s", disk.position)
+                await asyncio.sleep(START_DELAY_S)
                 return None
             if "unreachable" in states.values() and not disk.is_empty:
                 reason += (
