@@ -29,6 +29,7 @@ from nodelease.protocol.resources import ErrorBody, Pilot
 RESPONSE_TIMEOUT_S = 0.75  # Beyond the long poll. It doubles for a server each time that it expires.
 TIMEOUT_PER_BYTE_S = 1e-6  # The allowance for sending and committing a large submission.
 TIMEOUT_COOLDOWN_S = 0.5  # After a timeout the other replicas are asked first: they may be electing.
+FAILOVER_TIME_S = 1.25  # From the send that timed out. An earlier retry would wait for a dead leader again.
 NO_SERVER_TIMEOUT_S = 3.0  # Replaces `timeout_s` while no connection has ever been accepted.
 PILOT_OPEN_WAIT_S = 1.0  # The leader waits this long for a pilot's process to start.
 PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tried again.
@@ -48,7 +49,7 @@ class _Call:
     response_timeout_s: float
     deadline_s: float
     copy_numbers: Iterator[int] | None  # Of an ordered call.
-    timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, last time.
+    timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, next retry.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
 
@@ -184,9 +185,9 @@ class Session:
         return None
 
     async def _send_once(self, call: _Call, address: str, target: str) -> Response | None:
-        timeout_count, timed_out_at_s = call.timeouts.get(address, (0, -math.inf))
+        timeout_count, retry_at_s = call.timeouts.get(address, (0, -math.inf))
         now_s = read_clock_s()
-        if now_s < timed_out_at_s + TIMEOUT_COOLDOWN_S:
+        if now_s < retry_at_s:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
         try:
@@ -196,7 +197,8 @@ class Session:
                 self._refused_since_s = min(self._refused_since_s, now_s)
             if isinstance(error, TimeoutError):
                 self._refused_since_s = math.inf
-                call.timeouts[address] = (timeout_count + 1, read_clock_s())
+                retry_at_s = max(read_clock_s() + TIMEOUT_COOLDOWN_S, now_s + FAILOVER_TIME_S)
+                call.timeouts[address] = (timeout_count + 1, retry_at_s)
                 call.failures.setdefault(address, "timed out")
                 self._has_reached_server = True  # It may only be busy.
             elif isinstance(error, ssl.SSLCertVerificationError):
