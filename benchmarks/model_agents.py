@@ -32,7 +32,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import AgentHello, NodeDescription, SchedulerToAgent
-from nodelease.scheduler.service.garbage_collection import run_full_collections
+from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.leader_link import LeaderLink
@@ -204,7 +204,7 @@ def run_model_agents(
         asyncio.get_running_loop().set_exception_handler(exit_on_exception)
         agents = [ModelAgent(config, name, slots, writer) for name in addresses]
         await asyncio.gather(
-            finish_tasks(agents), run_full_collections(), *map(ModelAgent.run, agents, addresses.values())
+            finish_tasks(agents), run_collections(), *map(ModelAgent.run, agents, addresses.values())
         )
 
     run_daemon(serve_agents)

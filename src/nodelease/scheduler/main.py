@@ -14,7 +14,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.routes import SchedulerRoutes
-from nodelease.scheduler.service.garbage_collection import run_full_collections
+from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.replica import Replica
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
@@ -63,5 +63,5 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
                 ),
             ):
                 group.create_task(accept_connections(*listener))
-            group.create_task(run_full_collections())
+            group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
             await replica.run()
