@@ -10,6 +10,7 @@ from aiohttp import web
 from nodelease import AsyncClient, Client, NotFoundError, UnavailableError, WaitTimeoutError
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
+from nodelease.client.session import FAILOVER_TIME_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSummary
@@ -96,6 +97,21 @@ def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(moc
     redirect_count = len(redirects)
     assert client.list_nodes() == []
     assert len(redirects) == redirect_count > 0
+
+
+def test_silent_leader_is_not_retried_before_a_failover_can_end(mock_api, create_client):
+    arrival_times_s = []
+
+    async def read_clock(request):
+        arrival_times_s.append(read_clock_s())
+        await asyncio.sleep(0.6 if len(arrival_times_s) == 1 else 0)
+        raise NotFoundError("the test ends here")
+
+    client = create_client(mock_api.start_server(web.get("/v1/clock", read_clock)))
+    sent_at_s = read_clock_s()
+    with pytest.raises(NotFoundError):
+        client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1)
+    assert len(arrival_times_s) == 1 or arrival_times_s[1] >= sent_at_s + FAILOVER_TIME_S
 
 
 def test_unavailable_error_names_each_replica_and_its_failure(mock_api, create_client):

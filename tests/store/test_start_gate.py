@@ -1,12 +1,15 @@
 import asyncio
 import itertools
 import json
+import time
 
 import pytest
 
 from nodelease.store.gate import find_refusal_reason
+from nodelease.store.member import START_DELAY_S
 from nodelease.store.wal import DiskState, read_disk_state
 from nodelease.store.writer import acquire_writer
+from tests.store.harness import wait_until
 
 EMPTY, OLD, RECENT = DiskState(), DiskState(1, 1, (2, 900)), DiskState(1, 1, (3, 200))
 CASES = {  # Test ID: (disk, peer_states, expected_reason)
@@ -103,6 +106,13 @@ async def test_all_members_down(store, is_disk_empty):
     store.start_members("a", "c")
     await store.wait_for_log("c", "b did not respond")
     store.start_members("b")
+
+    async def has_started():
+        return store.is_etcd("b")
+
+    await wait_until(has_started)
+    *_, decision = (line for line in store.read_log("b").splitlines() if "without a quorum" in line)
+    assert time.time() >= json.loads(decision)["time"] + START_DELAY_S  # The others can survey it meanwhile.
     await assert_key_count(store, 200)
 
 

@@ -17,7 +17,7 @@ from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, is_connection_refused, maintain_connection
 from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
 from nodelease.transport.tls import Identity, create_context
-from nodelease.transport.tls_layer import MAX_HANDSHAKE_THREADS, STEPS_PER_THREAD, HandshakePool
+from nodelease.transport.tls_layer import MAX_HANDSHAKE_THREADS, STEPS_PER_THREAD, HandshakePool, TlsLayer
 from tests.waiting import poll_until
 
 SCHEDULER, AGENT = Identity("scheduler", "scheduler1"), Identity("agent", "node1")
@@ -183,3 +183,21 @@ def test_only_an_address_without_a_listener_refuses() -> None:
         assert uvloop.run(is_connection_refused(address, 60))
         tcp_socket.listen(0)  # Like a paused process it never accepts, so later connections time out.
         assert not any(uvloop.run(is_connection_refused(address, 0.1)) for _ in range(3))
+
+
+def test_a_dialer_has_keepalive_before_its_handshake(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    options: list[int] = []
+
+    async def record_option(_: TlsLayer, tcp_socket: socket.socket, *arguments: object) -> None:
+        options.append(tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+        tcp_socket.close()
+        raise ConnectionResetError
+
+    async def run_test() -> None:
+        async with start_listener(tmp_path) as listener:
+            listener.dial(AGENT)
+            await wait_until(lambda: options)
+
+    monkeypatch.setattr(TlsLayer, "open", record_option)
+    uvloop.run(run_test())
+    assert all(options)
