@@ -73,7 +73,7 @@ async def revoke_task(agent_user, prologue="", config_text=""):
     """Yield when the node is clean. Nothing that the agent postpones is due during the test."""
     prologue += """
 from nodelease.agent import ownership
-ownership.HANDOFF_DURATION_S = ownership.CLOSE_TIMEOUT_S = 600
+ownership.MAX_DEFERRAL_S = ownership.CLOSE_TIMEOUT_S = 600
 """
     async with open_site(agent_user) as site:
         site.config_path.write_text(site.config_path.read_text() + config_text)

@@ -15,8 +15,8 @@ from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankComma
 ORDERLY_END_LEAD_S = 0.1
 # A containment that was asked to close is destroyed after this long.
 CLOSE_TIMEOUT_S = 2.0
-# What a handoff does not need is postponed for this long, so that it competes for no core and no commit.
-HANDOFF_DURATION_S = 0.25
+# What a handoff does not need waits for the start of the next owner's command, but at most this long.
+MAX_DEFERRAL_S = 0.5
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
 
 

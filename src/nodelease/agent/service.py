@@ -21,7 +21,7 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
-from nodelease.agent.containment.pool import ContainmentPool
+from nodelease.agent.containment.pool import SPARE_DELAY_S, ContainmentPool
 from nodelease.agent.deferral import Deferral
 from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
@@ -38,6 +38,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
+from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
@@ -214,6 +215,8 @@ class AgentService:
                     if effect.queue_id:
                         self._deferral.end()  # The new owner waits for its `Attached`.
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
+                    else:
+                        self._deferral.end_within(SPARE_DELAY_S)
                     self._containment.send(effect)
                 case RunHooks():
                     self._start_hooks(effect)
@@ -226,7 +229,7 @@ class AgentService:
                     self._containment.send(effect)
                     # The spool of an agent in a batch job can end with the job.
                     if not self._is_stopping and self._witness is None:
-                        self._deferral.begin()
+                        self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
                 case _:

@@ -15,7 +15,7 @@ from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.effects import CloseContainment, StartProcess
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, HANDOFF_DURATION_S
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 
 
 class Containment:
@@ -160,7 +160,7 @@ class Containment:
             self._kill_init()
         else:
             self._is_empty.set()
-            self._loop.call_later(HANDOFF_DURATION_S, self._kill_init)
+            self._loop.call_later(MAX_DEFERRAL_S, self._kill_init)  # The next spare may come first.
 
     def _kill_init(self) -> None:
         if self._keeper is not None:

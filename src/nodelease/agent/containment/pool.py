@@ -10,7 +10,7 @@ from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
 # The next spare is created this long after a Grant: after its command has started, and before the kernel
 # timer of the previous containment kills the keeper that the spare reuses.
-SPARE_DELAY_S = 0.25
+SPARE_DELAY_S = 0.15
 
 
 class ContainmentPool:
