@@ -83,8 +83,9 @@ def test_call_leaves_no_state_and_shutdown_cancels(cluster, tmp_path):
             subprocess.run(["sh", "-c", "setsid sleep 1000 &"], stdout=writer, check=True)
 
     def change_state(_):
-        previous_state = os.environ.get("CHANGED"), os.getcwd()
-        os.environ["CHANGED"] = "1"
+        previous_state = os.environ.get("CHANGED"), os.environ["PATH"], os.getcwd()
+        os.environ["CHANGED"] = os.environ["PATH"] = "1"
+        del os.environ["PYTHONPATH"]  # Raises unless it was restored.
         os.chdir("/")
         return previous_state
 
@@ -92,7 +93,8 @@ def test_call_leaves_no_state_and_shutdown_cancels(cluster, tmp_path):
     executor.submit(start_descendant).result(TIMEOUT_S)
     assert os.read(reader, 1) == b""  # A live writer would raise BlockingIOError.
     os.close(reader)
-    assert set(executor.map(change_state, range(20), timeout=TIMEOUT_S)) == {(None, str(tmp_path))}
+    states = set(executor.map(change_state, range(20), timeout=TIMEOUT_S))
+    assert states == {(None, os.environ["PATH"], str(tmp_path))}
 
     futures = [executor.submit(time.sleep, 1000) for _ in range(300)]
     with Client() as client:

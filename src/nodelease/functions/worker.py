@@ -1,7 +1,7 @@
 """A worker process for Python functions. docs/python.md has its protocol with the containment's init."""
 
-import contextlib
 import os
+import posix
 import socket
 import sys
 import threading
@@ -27,7 +27,7 @@ def serve_requests() -> None:
         _redirect_output(log_descriptor)
         os.close(log_descriptor)
         header, _, request = message.partition(b"\n")
-        set_attempt_variables(header)
+        _set_environment(environment | parse_variables(header))
         os.chdir(working_directory)
         result, exit_code = run_call(request)
         _redirect_output(null_descriptor)
@@ -35,30 +35,35 @@ def serve_requests() -> None:
             os._exit(exit_code)
         # The result and the answer follow each other at once, so that they wake the init only once.
         must_exit = has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1
-        with open(result_descriptor, "wb") as result_file:
-            result_file.write(result)
+        unwritten = memoryview(result)
+        while unwritten:
+            unwritten = unwritten[os.write(result_descriptor, unwritten) :]
+        os.close(result_descriptor)
         if must_exit:
             os._exit(exit_code)  # The init kills what the call left running before it reports the outcome.
         connection.send(bytes([exit_code]))
-        _set_environment(environment)  # While the slot waits for its next call.
 
 
-def set_attempt_variables(header: bytes) -> None:
-    os.environb.update(item.partition(b"=")[::2] for item in header.split())
+def parse_variables(header: bytes) -> dict[bytes, bytes]:
+    return dict(item.partition(b"=")[::2] for item in header.split())
 
 
 def _redirect_output(descriptor: int) -> None:
     for stream in (sys.stdout, sys.stderr):
-        with contextlib.suppress(OSError, ValueError):
+        try:  # noqa: SIM105 (`contextlib.suppress` costs more than the flush)
             stream.flush()
+        except (OSError, ValueError):
+            pass
     os.dup2(descriptor, 1)
     os.dup2(descriptor, 2)
 
 
 def _set_environment(environment: dict[bytes, bytes]) -> None:
-    for name in os.environb.keys() - environment.keys():
+    current = posix.environ  # The dictionary behind `os.environb`, whose own iteration is slow.
+    for name in current.keys() - environment.keys():
         del os.environb[name]
-    os.environb.update(environment)
+    for name, value in environment.items() - current.items():
+        os.environb[name] = value
 
 
 def has_children() -> bool:

@@ -13,7 +13,7 @@ import socket
 import sys
 import threading
 
-from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children, set_attempt_variables
+from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children, parse_variables
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 PRELOADED_MODULES = ("snakemake.scheduling.job_scheduler", "smart_open")  # Snakemake imports them late.
@@ -44,7 +44,7 @@ def fork_for_each_request() -> list[str]:
             os.close(descriptor)
         if pid == 0:
             header, _, request = message.partition(b"\n")
-            set_attempt_variables(header)
+            os.environb.update(parse_variables(header))
             return os.fsdecode(request).split("\0")
         exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         exit_code = 128 - exit_code if exit_code < 0 else exit_code
