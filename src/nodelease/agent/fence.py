@@ -88,7 +88,6 @@ class Fence:
         self._kernel_kill_at_s = math.inf
         self._report_at_s = -math.inf
         self._effects: list[Effect] = []
-        self._waiting = []
         for queue_id, outcome in spooled_outcomes:
             self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
 
@@ -336,8 +335,7 @@ class Fence:
             if ownership.is_signalled:
                 return "ended"
             if (effect := ownership.start_attempt(command, now_s)) is None:
-                self._waiting.append(command)
-                return None
+                return "resources"
             self._effects.append(effect)
         return None
 
@@ -365,9 +363,6 @@ class Fence:
             elif outcome.kind == "exited":
                 ownership.exit_code = outcome.exit_code
                 self._request_report()
-        while self._waiting and (effect := ownership.start_attempt(self._waiting[0], 0.0)):
-            self._effects.append(effect)
-            del self._waiting[0]
         for peer, session_queue_id in self._sessions:
             if new_outcomes and session_queue_id == queue_id:
                 self._send(peer, AttemptsEnded(new_outcomes))

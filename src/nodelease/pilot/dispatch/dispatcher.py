@@ -248,7 +248,7 @@ class Dispatcher:
             session = self._add_session(record, now_s)
         if session.grant != grant:
             session.grant = grant
-            session.capacity = Capacity(2 * description.slots, description.memory_mb, description.gpus)
+            session.capacity = Capacity(description.slots, description.memory_mb, description.gpus)
             self.granted_sessions[node] = session
             self._mark_changed(session)
 
