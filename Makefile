@@ -63,7 +63,7 @@ lint: .venv/installed
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# About 25 minutes on 32 cores. NODES and REQUEST_NODES scale it; Slurm's figure needs root.
+# About 30 minutes on 32 cores. NODES and REQUEST_NODES scale it; Slurm's figure needs root.
 NODES ?= 1000
 REQUEST_NODES ?= $(shell echo $$((3 * $(NODES) / 10)))
 RESULTS := build/benchmark

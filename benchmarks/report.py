@@ -17,12 +17,18 @@ TARGETS_S = {  # Of the p99, or of the maximum of fewer than `MIN_P99_SAMPLE_COU
     "frozen-pilots": 1.0,
     "floods": 1.0,
     "silent-nodes": 2.0,
+    "node-death": 2.0,
+    "silent-scheduler": 5.0,
     "scheduler-death": 5.0,
+    "silent-store": 5.0,
     "store-death": 5.0,
+    "pilot-death": 1.0,
+    "service-host-death": 1.0,
     "refusal": 0.05,
     "regrowth": 1.0,
 }
-STORM_FIGURES = {*TARGETS_S, "concurrent"} - {"refusal", "regrowth"}  # They hand over the floor's nodes.
+# They hand over the floor's nodes.
+STORM_FIGURES = {*TARGETS_S, "no-fault", "concurrent"} - {"refusal", "regrowth"}
 MAX_FLOOR_RATIO = 2.0
 MIN_SLURM_RATIO = 10.0
 
