@@ -68,17 +68,48 @@ more than `node_timeout_s` for its handshakes, took the nodes that it had not re
 released them: **3,882 nodes were killed in vain**. Silence now does not count while handshakes are queued. The same
 run then lost none.
 
+## Second round: slack for the leases
+
+At 19,500 nodes a restart of all replicas had still cost 5 pilots their lease, and at 10,000 a restart of everything
+had renewed the last node after 25 s of 30. Both were repeated with model agents on 10 machines, 100 pilots on 4, and
+a store member and a replica on each of 3, all of 8 vCPUs. Each daemon was down for 1 s. The model agents logged what
+was left of their lease at each message. There were four causes, and only the first had been suspected.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The kernel's accept queue overflows, and has no priorities | The loop accepted 64 connections an iteration, and created an `SSLObject` for each at once | 256 an iteration; the object is created in the handshake's first step (`017d362`) |
+| Half-open connections | 113 agents were still away after 90 s. `ss` showed their sockets established since the kill, with the ClientHello acknowledged and no socket at the other end: the reset was lost. Keepalive began only after the handshake, whose timeout is 120 s | Keepalive from the dial on (`017d362`) |
+| The leader counted its own deafness | 9 leases expired exactly 10 s into the term | An unconnected pilot's lease runs from the last agent's first report, up to 60 s into the term (`8351905`) |
+| The store's members loaded one after the other | The first to pass its gate stopped answering surveys, so the second waited 5.8 s and then loaded for 4.4 s itself. The term began after 15.4 s | A member stays in its gate for 0.6 s after its decision (`c0ccab9`) |
+
+| Restart, in the order of the runs | Without | With |
+| --- | --- | --- |
+| Everything at 10,000 nodes: the new term | 6.5, 11.0 s | 6.3, 6.8, 8.3 s |
+| The same: the least lease that was left | 14.1, 9.1 s | 13.8, 11.8, 11.8 s |
+| Overflows of a replica's accept queue at 10,000 nodes | 3,000 to 8,000 | 0 in two restarts, up to 1,500 in a third |
+| All replicas at 19,500: pilots' leases that expired; nodes away after 76 s | 9; 113 | 0, 0; 0, 0 |
+| Everything at 19,500: the new term | 15.4 s | 11.8, 11.8 s |
+| The same: the least lease that was left | Expired | 4.0, 3.8 s |
+
+At 10,000 nodes the two versions alternated on one cluster whose store kept growing, and "without" lacks only the faster
+accepts and the gate's delay. At 19,500 it lacks all four, and is another run. The changes were not timed singly. The gate's delay
+costs 0.6 s when etcd loads quickly, and gains only once its log is large. The accept queue still overflows at 19,500 nodes, 25,000 to 33,000 times a
+restart instead of 45,000 to 63,000, so there the pilots depend on the held lease.
+
+What remains is work: etcd loads its log, the leader the ledger, and 100 pilots start and shake hands with their nodes.
+
+| Rejected | Why |
+| --- | --- |
+| A default `node_lease_s` of 60 | During a rolling upgrade an old pilot would requeue a task after 35 s, while a node that a new leader had renewed ran it for 60 |
+| An agent that extends its lease while no replica answers | It cannot tell an outage from its own partition |
+| Pilots on the HTTP port, which has its own accept queue | Firewalls that follow the manual would block them, and a flood of clients would delay them |
+| Handshake threads of a lower priority, to let etcd load | A preempted thread that holds the GIL would stop the leader |
+
 ## Loose ends
 
 - In the first run, 121 nodes stayed quarantined for 48 s after a plain failover. The likely cause is connections that
   an overflowing accept queue (4,096 here) had dropped, whose retransmissions had backed off. The dialer now sets
   `TCP_USER_TIMEOUT` before the handshake, and the listener drains its queue. It was not traced.
-- At 19,500 nodes, a restart of all replicas still cost 5 of 100 pilots their lease, though no task was killed, and 39
-  agents had not returned after 76 s. Each replica's kernel had counted over 100,000 overflows of its accept queue of
-  4,096, where no order applies. A larger `net.core.somaxconn` should cure it, but was not tried. A port of their own
-  for pilots would need no tuning.
-- When the store and the service hosts restarted with the replicas at 10,000 nodes, the new term began after 15 s, and
-  the last node was back after 25 s. No lease of 30 s expired, but the margin is small.
 - A busy leader completed 250 to 450 handshakes a second, and an idle one 500 to 850; 7 threads could do about 1,400.
   Each step needs two iterations of the event loop. With 6 steps in flight for each thread instead of 2, one run gave
   450 against 330, which is within the machines' variation.
