@@ -30,9 +30,8 @@ class Scenario:
     target: str
     sigma: float = 0.0  # Of log-normal durations.
     warm_up: float = 1.1
-    request_count: int = (
-        1  # Regrowth aligns the phases of equal tasks, so only one request is in steady state.
-    )
+    # Regrowth aligns the phases of equal tasks, so only one request is in steady state.
+    request_count: int = 1
     pause: float = 0.0  # From full regrowth to the next request.
     grace: float = 0.0
     start_after: float = 0.0

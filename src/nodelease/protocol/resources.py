@@ -32,9 +32,8 @@ class Principal(Struct, frozen=True):
     user: str
     role: Role
     urgent_node_quota: int | None = None  # Over all of the user's open urgent requests.
-    has_default_quota: bool = (
-        False  # The quota is half of the cluster, or the urgent headroom if that is more.
-    )
+    # The quota is half of the cluster, or the urgent headroom if that is more.
+    has_default_quota: bool = False
 
 
 class PilotSpec(Spec, frozen=True, kw_only=True):
@@ -45,9 +44,8 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     walltime_s: PositiveDuration = 12 * 3600.0
     priority: Priority = 0
     labels: dict[str, str] = {}
-    signal_number: Annotated[int, Meta(ge=1, le=64)] = (
-        DEFAULT_SIGNAL_NUMBER  # Sent `notice_s` before SIGKILL.
-    )
+    # Sent `notice_s` before SIGKILL.
+    signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = DEFAULT_NOTICE_S  # Shortened to the grace of the reclaim.
 
     @property

@@ -34,9 +34,8 @@ class SimulatedNode:
         description = NodeDescription(name, slots)
         self._fence = Fence(name, BOOT_ID, description, loop.scheduler.ledger.timeouts)
         self._owner, self._epoch = "", 0
-        self._start_times_s: dict[
-            tuple[int, AttemptId], float
-        ] = {}  # Of its processes, by epoch and attempt.
+        # Of its processes, by epoch and attempt.
+        self._start_times_s: dict[tuple[int, AttemptId], float] = {}
         self._timer_s = math.inf
         loop.scheduler.handle_agent_message(name, AgentHello(BOOT_ID, description), loop.now_s)
 
