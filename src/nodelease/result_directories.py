@@ -43,7 +43,7 @@ def require_writable_staging_directory(staging_directory: str) -> None:
 def list_staged_task_ids(staging_directory: str) -> list[int]:
     try:
         names = os.listdir(staging_directory)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError):
         return []
     except OSError as error:
         raise NodeleaseError(f"cannot list {staging_directory}: {error.strerror}") from None

@@ -3,8 +3,10 @@ import signal
 from pathlib import Path
 
 import pytest
+import typer
 
 from nodelease import Client, InvalidInputError, TaskSpec
+from nodelease.cli.task_display import wait_and_report
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import REPLICA_COUNT
 
@@ -64,6 +66,9 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
         client.submit_tasks("p", [["sh", "-c", obstruction]], result_directory="out")
         client.submit_tasks("p", [TaskSpec(command=("test", "-e", "out/3/image"), after=(3,))])
         assert "Directory not empty" in client.wait_for_tasks("p", [3], timeout_s=TIMEOUT_S).publication_error
+        assert client.wait_for_tasks("p", [1], timeout_s=TIMEOUT_S).publication_error is None
+        with pytest.raises(typer.Exit):
+            wait_and_report(client, "p", TIMEOUT_S, id_ranges=[(3, 3)])
         assert "result directory of a dependency" in client.get_task("p", 4).explanation
         os.rmdir("out/3/other")
         summary = client.wait_for_tasks("p", [3, 4], timeout_s=TIMEOUT_S)

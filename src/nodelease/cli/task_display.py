@@ -80,7 +80,8 @@ def wait_and_report(
             f"`nodelease task list --pilot {pilot} --state failed` shows the failed tasks, "
             f"and `nodelease task logs --pilot {pilot} ID --stderr` their messages"
         )
-    if summary.counts.get("succeeded", 0) < sum(summary.counts.values()) + summary.purged_count:
+    task_count = sum(summary.counts.values()) + summary.purged_count
+    if summary.counts.get("succeeded", 0) < task_count or summary.publication_error:
         raise typer.Exit(1)
 
 

@@ -10,6 +10,7 @@ import itertools
 import logging
 import os
 import sys
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -19,7 +20,7 @@ from nodelease.pilot.log.values import ValueStorage, load_value, store_value
 from nodelease.pilot.queue.records import Ended, Record
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import STAGING_VARIABLE
 
@@ -29,6 +30,8 @@ MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
 RETRY_INTERVAL_S = 2.0
 MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
+
+CommitWaiter = Callable[[], Awaitable[None]]
 
 _logger = logging.getLogger(__name__)
 
@@ -42,22 +45,14 @@ class Publisher:
         self._queue = queue
         self._user = user
         self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
+        self._unlisted_directories: list[str] = []  # Of the recovered list, until their listing succeeds.
         self._process: asyncio.subprocess.Process | None = None
         self._lock = asyncio.Lock()  # For one request and its reply.
 
     async def recover(self) -> None:
-        if (directories := await load_value(self._storage, LIST_NAME, list[str])) is None:
-            return
-        reply = await self._send_request(PublicationRequest(listed_directories=directories))
-        attempts = []
-        for directory, task_ids in reply.staged_task_ids.items():
-            for task_id in task_ids:
-                with contextlib.suppress(NotFoundError):
-                    task = await views.load_status(self._queue, task_id)
-                    is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
-                    if is_staged and task.phase == "succeeded":
-                        attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
-        await self._publish_attempts(attempts)
+        if directories := await load_value(self._storage, LIST_NAME, list[str]):
+            self._unlisted_directories, self._queue.unlisted_stop_id = directories, self._queue.next_id
+            await self._publish_staged_attempts(None)
 
     async def require_writable_directory(self, staging_directory: str) -> None:
         request = PublicationRequest(checked_directory=staging_directory)
@@ -67,15 +62,21 @@ class Publisher:
                 f"service host too, where {errors[0]}"
             )
 
-    async def retry_publications(self) -> None:
+    async def run_retries(self, wait_for_commit: CommitWaiter) -> None:
         while True:
             await asyncio.sleep(RETRY_INTERVAL_S)
-            unpublished = self._queue.unpublished_attempts
-            for task_id in list(itertools.islice(unpublished, MAX_RETRIED_ATTEMPT_COUNT)):
-                if self._queue.get_state(task_id) is None:
-                    del unpublished[task_id]
-            if attempts := list(itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)):
-                await self._publish_attempts(attempts)
+            with contextlib.suppress(UnavailableError):
+                await self.retry_publications(wait_for_commit)
+
+    async def retry_publications(self, wait_for_commit: CommitWaiter) -> None:
+        unpublished = self._queue.unpublished_attempts
+        for task_id in list(itertools.islice(unpublished, MAX_RETRIED_ATTEMPT_COUNT)):
+            if self._queue.get_state(task_id) is None:
+                del unpublished[task_id]
+        if attempts := list(itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)):
+            await self._publish_attempts(attempts)
+        if self._unlisted_directories:
+            await self._publish_staged_attempts(wait_for_commit)
 
     async def write_batch(self, records: list[Record]) -> None:
         attempts = []
@@ -90,6 +91,27 @@ class Publisher:
         await self._log.write_batch(records)
         if attempts:
             await self._publish_attempts(attempts)
+
+    async def _publish_staged_attempts(self, wait_for_commit: CommitWaiter | None) -> None:
+        """Publish what earlier incarnations left. Without `wait_for_commit`, every success is committed."""
+        reply = await self._send_request(PublicationRequest(listed_directories=self._unlisted_directories))
+        attempts = []
+        for directory, task_ids in reply.staged_task_ids.items():
+            for task_id in task_ids:
+                with contextlib.suppress(NotFoundError):
+                    task = await views.load_status(self._queue, task_id)
+                    is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
+                    if is_staged and task.phase == "succeeded":
+                        attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
+        if attempts:
+            if wait_for_commit is not None:
+                await wait_for_commit()
+            await self._publish_attempts(attempts)
+        self._unlisted_directories = [d for d in self._unlisted_directories if d not in reply.staged_task_ids]
+        if self._unlisted_directories:
+            self._queue.publication_error = reply.errors[0]
+        else:
+            self._queue.unlisted_stop_id = 0
 
     async def _publish_attempts(self, attempts: list[tuple[str, int, int]]) -> None:
         reply = await self._send_request(PublicationRequest(attempts))
@@ -107,6 +129,7 @@ class Publisher:
         self._used_times_s.update(dict.fromkeys(directories, now_s))
         if not is_stored:
             self._used_times_s |= {attempt[0]: now_s for attempt in self._queue.unpublished_attempts.values()}
+            self._used_times_s |= dict.fromkeys(self._unlisted_directories, now_s)
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
             await store_value(self._storage, LIST_NAME, list(self._used_times_s))
 

@@ -93,7 +93,7 @@ class TaskService:
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
         counts = self._service.get_dispatcher().queue.counts
         await self._service.wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
-        return self._add_publication_error(await self.summarize_tasks())
+        return self._add_publication_error(await self.summarize_tasks(), TaskSelection())
 
     async def wait_for_selection(self, selection: TaskSelection, timeout_s: float) -> TaskSummary:
         async with self.read_queue() as dispatcher:
@@ -103,16 +103,15 @@ class TaskService:
             summary = selections.summarize_selection(
                 dispatcher.queue, selection, is_pilot_active=dispatcher.is_active
             )
-        return self._add_publication_error(summary)
+        return self._add_publication_error(summary, selection)
 
-    def _add_publication_error(self, summary: TaskSummary) -> TaskSummary:
+    def _add_publication_error(self, summary: TaskSummary, selection: TaskSelection) -> TaskSummary:
         """Call it after the commit, which includes the renames of the results in `summary`."""
         queue = self._service.get_dispatcher().queue
-        return (
-            replace(summary, publication_error=queue.publication_error)
-            if queue.unpublished_attempts
-            else summary
-        )
+        id_ranges = [(1, queue.next_id)] if selection.id_ranges is None else selection.id_ranges
+        if queue.publication_error and queue.has_unpublished_task(id_ranges):
+            summary.publication_error = queue.publication_error
+        return summary
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}

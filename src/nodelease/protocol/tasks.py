@@ -119,5 +119,5 @@ class TaskSummary(Struct):
     counts: dict[TaskState, int]
     is_pilot_active: bool  # False: queued tasks wait until a pilot of this name is started.
     incomplete_output_count: int = 0  # Finished tasks whose output file could not be written.
-    publication_error: str | None = None  # In a wait, while the pilot cannot rename some result directory.
+    publication_error: str | None = None  # In a wait, while an awaited result directory is not published.
     purged_count: int = 0  # Selected tasks whose result no longer exists. They are in none of `counts`.

@@ -35,7 +35,9 @@ class Placement:
                 continue
             if self.is_allowed is not None and not self.is_allowed(session, rank[2]):
                 continue
-            if queue.unpublished_attempts and queue.has_unpublished_dependency(queue.tasks[rank[2]].entry):
+            if queue.publication_error and queue.has_unpublished_task(
+                queue.tasks[rank[2]].entry.dependencies
+            ):
                 continue
             if not self._ends_in_time(session, rank[2], now_s, clock_offset_s):
                 continue

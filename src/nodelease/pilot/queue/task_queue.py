@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Iterable
 from typing import Any, assert_never, get_args
 
 from nodelease.pilot.queue import states
@@ -72,6 +73,8 @@ class TaskQueue:
         self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
         # By task id: (staging directory, task id, attempt) whose rename has failed. `Publisher` derives it.
         self.unpublished_attempts: dict[int, tuple[str, int, int]] = {}
+        # While a staging directory cannot be listed, any success below this id may be unpublished.
+        self.unlisted_stop_id = 0
         self.publication_error = ""  # The latest.
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
@@ -223,12 +226,14 @@ class TaskQueue:
             return "failed" if code == states.FAILED else "cancelled"
         return "succeeded" if code == states.SUCCEEDED else None
 
-    def has_unpublished_dependency(self, entry: Entry) -> bool:
-        return any(
-            first <= task_id <= last
-            for first, last in entry.dependencies
-            for task_id in self.unpublished_attempts
-        )
+    def has_unpublished_task(self, id_ranges: Iterable[IdRange]) -> bool:
+        for first, last in id_ranges:
+            unlisted_ids = range(max(first, 1), min(last + 1, self.unlisted_stop_id))
+            if unlisted_ids and self.states.find_id(unlisted_ids, states.IS_SUCCEEDED) is not None:
+                return True
+            if any(first <= task_id <= last for task_id in self.unpublished_attempts):
+                return True
+        return False
 
     def get_next_rank(self, group: TaskGroup) -> Rank | None:
         """Return the lowest rank among the tasks of `group` that are queued and not admitted."""

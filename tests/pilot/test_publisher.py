@@ -1,0 +1,88 @@
+"""The pilot's side of result directories, with the publisher process's requests handled in this process."""
+
+import asyncio
+import errno
+import os
+
+import pytest
+
+from nodelease.agent.publisher import handle_request
+from nodelease.pilot.log.values import load_value, store_value
+from nodelease.pilot.publisher import LIST_NAME, Publisher
+from nodelease.pilot.queue.records import Admitted, Ended, Placed, Purged
+from nodelease.pilot.queue.submissions import append_tasks
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.attempts import AttemptId, Outcome
+from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.result_directories import STAGING_VARIABLE
+
+
+class MemoryStore(dict):
+    async def read_value(self, name):
+        return self.get(name)
+
+    async def write_value(self, name, value):
+        self[name] = value
+
+    async def write_batch(self, records):
+        pass
+
+
+class InProcessPublisher(Publisher):
+    async def _exchange_lines(self, request):
+        return handle_request(request)
+
+
+def append_success(queue, staging_directory):
+    task_id, spec = (
+        queue.next_id,
+        TaskSpec(command=("true",), environment={STAGING_VARIABLE: staging_directory}),
+    )
+    os.makedirs(f"{staging_directory}/{task_id}.1")
+    append_tasks(queue, Submission(key=str(task_id), tasks=[spec]))
+    queue.append(Admitted(task_id))
+    queue.append(Placed(task_id, "node", 1))
+    queue.append(Ended(Outcome(AttemptId(task_id, 1), 1, "exited", 0, 1.0)))
+
+
+def fail_listing(path):
+    raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), path)
+
+
+@pytest.fixture
+def recovered_pilot(tmp_path, monkeypatch):
+    """Task 1 has succeeded and is still staged, and the new incarnation could not list its directory."""
+    queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
+    append_success(queue, staging_directory)
+    queue.take_records()
+    publisher = InProcessPublisher(store, store, queue, "user")
+    asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "listdir", fail_listing)
+        asyncio.run(publisher.recover())
+    return publisher, queue, store
+
+
+def test_failed_listing_holds_dependents_of_earlier_successes_until_their_purge(recovered_pilot, tmp_path):
+    publisher, queue, store = recovered_pilot
+    assert "cannot list" in queue.publication_error
+    append_success(queue, str(tmp_path / "other/.attempts-p"))
+    asyncio.run(publisher.write_batch(queue.take_records()))
+    assert str(tmp_path / "out/.attempts-p") in asyncio.run(load_value(store, LIST_NAME, list[str]))
+    assert [queue.has_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [True, False]
+    queue.append(Purged([(1, 1)]))
+    assert not queue.has_unpublished_task([(1, 2)])
+
+
+def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_pilot, tmp_path):
+    publisher, queue, _ = recovered_pilot
+    append_success(queue, str(tmp_path / "out/.attempts-p"))
+    names_at_commit = []
+
+    async def wait_for_commit():
+        names_at_commit.append(os.listdir(tmp_path / "out"))
+
+    asyncio.run(publisher.retry_publications(wait_for_commit))
+    assert names_at_commit == [[".attempts-p"]]
+    assert sorted(os.listdir(tmp_path / "out")) == [".attempts-p", "1", "2"]
+    assert not queue.has_unpublished_task([(1, 2)])
