@@ -1,11 +1,15 @@
+import asyncio
+import socket
 from types import SimpleNamespace
 
 import pytest
 
+from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.protocol.message import ClockWitness
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.protocol.service_host import ServiceHello
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
+from nodelease.scheduler.service.replica import Replica
 from nodelease.store.election import Leadership
 from nodelease.transport.endpoints import MAX_BACKOFF_S
 
@@ -117,3 +121,14 @@ def test_wait_for_a_witness_ends_one_backoff_after_the_first_agent():
     assert outage.clock.needs_witness
     outage.now_s += MAX_BACKOFF_S
     assert not outage.clock.needs_witness
+
+
+def test_no_early_failover_until_the_need_for_a_witness_is_known():
+    with socket.socket() as bound_socket:  # It does not listen, so it refuses connections.
+        bound_socket.bind(("127.0.0.1", 0))
+        leader = SchedulerReplica("a", f"127.0.0.1:{bound_socket.getsockname()[1]}", "127.0.0.1:2")
+        config = SiteConfig(store=[], scheduler=[leader], tls_directory="", output_directory="")
+        replica = Replica(config, "b", None)
+        assert not asyncio.run(replica._has_replica_exited("a", 60.0))
+        replica._clock.track_heartbeat(Outage().payload)
+        assert asyncio.run(replica._has_replica_exited("a", 60.0))

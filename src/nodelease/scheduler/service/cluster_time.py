@@ -54,9 +54,13 @@ class ClusterClock:
         self._first_agent_hello_at_s = math.inf
 
     @property
+    def has_heartbeat(self) -> bool:
+        return bool(self._tracked_payload)
+
+    @property
     def needs_witness(self) -> bool:
         """Whether only the wall clock tells the downtime, and a peer that knows better may still connect."""
-        is_unbounded = bool(self._tracked_payload) and self._max_lag_s == math.inf and not self._witness_term
+        is_unbounded = self.has_heartbeat and self._max_lag_s == math.inf and not self._witness_term
         return is_unbounded and self._read_clock_s() < self._first_agent_hello_at_s + MAX_BACKOFF_S
 
     def record_hello(self, hello: Hello) -> None:
@@ -95,7 +99,7 @@ class ClusterClock:
         """Apply the heartbeat that was just read from the store."""
         now_s, clock_id = self._read_clock_s(), self.clock_id
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
-        is_live &= bool(self._tracked_payload)
+        is_live &= self.has_heartbeat
         self._record_heartbeat(payload, now_s, is_live=is_live)
         if is_live and self._was_live and clock_id == self.clock_id:
             self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
