@@ -82,11 +82,41 @@ The searches for repeated lines and unused names found none. All came from readi
 | `task resubmit` copied failed workers, which then ran outside their pool and its lease | A worker is a task |
 | An exception in a generator from `on_offer` ended the allocation | The generator ran after the handler had returned |
 
+## Defects that the third review found
+
+It read the containment, the store, the TLS layer, the waste simulation, the gate and the Slurm bridge, and the changes
+since 0.2.0 to the handoff, cluster time, ordered calls, the election and result directories. Each defect has a test that
+failed. All three are in new code, and on a path that only an error reaches.
+
+| Defect | Cause |
+| --- | --- |
+| A restarted pilot that could not list a staging directory never published its results, and started their dependents | The recovery dropped the reply's errors, and the next stored list dropped the directory. The listing is now repeated |
+| `task wait` exited with 0 while a result directory was missing, and named the errors of tasks that it did not await | Only the text had the error, and the error was the whole queue's |
+| A replica could claim the election without waiting for a witness, so a wrong wall clock could end pilots | The need is known only after the first tracked heartbeat, up to 0.37 s after the store returns, and the early failover claims after 0.15 s. The simulator tracks and polls in one loop, so it cannot show this |
+
+| Option while a directory cannot be listed | Result |
+| --- | --- |
+| Serve the queue only after the listing | One unreadable directory of an old run would stop every task. Not built |
+| Hold every dependent | The same for every new workflow, and a purge would not end it. Not built |
+| Store the failed renames | A new stored value, which still misses a crash between the commit and the rename. Not built |
+| Hold the dependents of unpurged successes that the recovered queue had an id for | Chosen. It needs one integer |
+
+These suspicions were wrong:
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| The emptied init could start a process after the proof | The agent reads the seccomp mode and the thread count before the children, and strict mode cannot be left |
+| A postponed outcome makes the pilot repeat a finished task | A session with attempts ends only by `Attached` or `OwnershipEnded`, which keep their order behind the outcomes, or after a node lease |
+| The early failover shortens the time in which a deposed leader stops renewing leases | `lease_margin_s` exceeds `authority_timeout_s` by itself, without the election's wait |
+| A request with another `clock_id` kills tasks before its refusal | Its cut-off precedes its arrival, and a claim checks that before it selects nodes |
+
 ## Left as it is
 
 | Finding | Reason |
 | --- | --- |
 | `agent/fence.py` (about 440 lines), `pilot/dispatch/dispatcher.py` (410), `scheduler/ledger.py` (390) | Each is one state machine. A split would spread its transitions over several files |
+| `pilot/queue/task_queue.py` (about 410 lines) | It applies the log's records, and has no second job of more than 30 lines |
+| A dependent that waits for a result directory also holds the later tasks of its shape | The launch window offers one task for each shape. To skip it, `ReadyIndex` would have to block a lane again |
 | `simulation/faults/agent.py` repeats the `match` over the fence's effects | Each arm is I/O or its model, and the order of steps is the fence's list of effects, which both run |
 | The simulator has its own campaign, and its own cancellation and purge calls | The campaign is mostly calls to etcd. `TaskService` reads the store's usage and output files, which are not modelled |
 | `agent/containment/output.py` calls `os.fsync` beside `files.sync_path` | It syncs descriptors that were opened before the init dropped its privileges. The helper opens a path |
