@@ -313,7 +313,7 @@ def test_async_calls_pass_blocked_calls_and_can_be_cancelled(mock_api):
         ("from nodelease import Client", {"asyncio", "aiohttp", "typer", "rich", "ClusterShell"}),
         (
             "from nodelease.cli import main, events, job, loan, node, pilot, status, task, token, urgent",
-            {"asyncio", "aiohttp", "grpc", "cryptography", "rich", "ClusterShell"},
+            {"asyncio", "aiohttp", "grpc", "cryptography", "logging", "rich", "ClusterShell"},
         ),
     ],
 )

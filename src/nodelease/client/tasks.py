@@ -1,7 +1,6 @@
 """The SDK's methods for tasks."""
 
 import contextlib
-import logging
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -225,6 +224,8 @@ class TaskMethods(PilotMethods):
             # The tasks are accepted in any case. A pilot that was just started again may not know that yet.
             with contextlib.suppress(NodeleaseError):
                 if (state := (await self.get_pilot(pilot)).state) in ("stopping", "ended"):
+                    import logging  # Costs 3 ms, which an urgent request must not pay.
+
                     logging.getLogger(__name__).warning(
                         "pilot %s is %s, so the tasks wait for `nodelease pilot start %s`",
                         pilot,
