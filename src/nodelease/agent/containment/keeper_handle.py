@@ -27,6 +27,7 @@ class KeeperHandle:
                 self._socket.close()
                 raise
         self._socket.setblocking(False)
+        self._is_killed = False
         self.init_pid = 0
         self._init_pidfd: int | None = None
 
@@ -48,11 +49,13 @@ class KeeperHandle:
                 raise OSError(answer.decode() or "the keeper was killed")
             self.init_pid = int(answer)
             previous_pidfd, self._init_pidfd = self._init_pidfd, open_pidfd(self.init_pid)
+            if previous_pidfd is not None:
+                os.close(previous_pidfd)
+            if self._is_killed:  # After its answer, by a timer that ran first. The init dies with it.
+                raise OSError("the keeper was killed")
         except BaseException:
             init_socket.close()
             raise
-        if previous_pidfd is not None:
-            os.close(previous_pidfd)
         return init_socket, self._init_pidfd
 
     def set_deadline(self, kill_at_s: float) -> None:
@@ -64,6 +67,7 @@ class KeeperHandle:
             pass
 
     def kill(self) -> None:
+        self._is_killed = True
         with contextlib.suppress(ProcessLookupError):
             signal_pidfd(self.pidfd, signal.SIGKILL)
         self.kill_init()
