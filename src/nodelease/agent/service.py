@@ -21,7 +21,7 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
-from nodelease.agent.containment.pool import SPARE_DELAY_S, ContainmentPool
+from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.deferral import Deferral
 from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
@@ -48,6 +48,9 @@ from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Pro
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
+# The next spare and the deferred work wait this long for the start of a Grant's command. By then the kernel
+# timer of the previous containment must not have killed the keeper that the spare reuses.
+COMMAND_START_DELAY_S = 0.25
 _TIMER_RESOLUTION_S = 0.001
 
 _logger = logging.getLogger(__name__)
@@ -210,13 +213,13 @@ class AgentService:
                 case DeleteOutcome():
                     self._spool.delete_outcome(effect.outcome)
                 case OpenContainment():
-                    self._containment = self._pool.take_containment()
+                    # A pilot waits for its `Attached`, and an urgent request may need the spare at any time.
+                    delay_s = 0.0 if effect.queue_id else COMMAND_START_DELAY_S
+                    self._deferral.end_within(delay_s)
+                    self._containment = self._pool.take_containment(delay_s)
                     self._grant = effect
                     if effect.queue_id:
-                        self._deferral.end()  # The new owner waits for its `Attached`.
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
-                    else:
-                        self._deferral.end_within(SPARE_DELAY_S)
                     self._containment.send(effect)
                 case RunHooks():
                     self._start_hooks(effect)

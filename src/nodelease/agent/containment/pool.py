@@ -8,10 +8,6 @@ from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
-# The next spare is created this long after a Grant: after its command has started, and before the kernel
-# timer of the previous containment kills the keeper that the spare reuses.
-SPARE_DELAY_S = 0.15
-
 
 class ContainmentPool:
     """`on_end` is called for each containment that `take_containment` has returned."""
@@ -42,11 +38,12 @@ class ContainmentPool:
             spare.task.result()  # Raises an unexpected exception.
         return spare.error
 
-    def take_containment(self) -> Containment:
+    def take_containment(self, spare_delay_s: float) -> Containment:
+        """The next spare is created after `spare_delay_s`."""
         containment, self._spare = self._spare or self._create_containment(), None
         if self._spare_timer is not None:
             self._spare_timer.cancel()
-        self._spare_timer = asyncio.get_running_loop().call_later(SPARE_DELAY_S, self._create_spare)
+        self._spare_timer = asyncio.get_running_loop().call_later(spare_delay_s, self._create_spare)
         return containment
 
     async def close(self) -> None:
