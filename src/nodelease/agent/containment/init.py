@@ -101,7 +101,6 @@ def run_init(
     with contextlib.suppress(PermissionError):
         linux.mount_private_proc()
     process_table = ProcessTable()
-    _run_dummy_grant(process_table, spool)
     keeper_socket.send(b"\0")  # Ready.
     if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
         return
@@ -115,19 +114,6 @@ def run_init(
     init = _Init(channel, commands[0], process_table, spool, output_directory)
     bind_to_keeper(keeper_socket)
     init.run(commands[1:])
-
-
-def _run_dummy_grant(process_table: ProcessTable, spool: Spool) -> None:
-    """Take the page faults of a start and a close while this init is still the spare."""
-    agent_end, init_end = socket.socketpair()
-    with agent_end, init_end:
-        agent, channel = Channel(agent_end, INIT_DECODER), Channel(init_end, INIT_DECODER)
-        agent.enqueue(OpenContainment(0, "root", "", os.devnull))
-        agent.enqueue(StartProcess(AttemptId(0, 0), Command((os.devnull,), "/", {"A": "b"}), 1e18))
-        agent.enqueue(CloseContainment("lost"))
-        agent.flush()
-        commands = channel.receive()
-        _Init(channel, commands[0], process_table, spool, "/").run(commands[1:])
 
 
 class _Init:
@@ -172,8 +158,7 @@ class _Init:
             self._finish_attempts()
             if self._closed_at_s is not None and not self._running and not self._ending:
                 self._close_files()
-                if self._grant.epoch:
-                    wait_in_strict_mode(self._channel)
+                wait_in_strict_mode(self._channel)
                 self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
             answered_attempts, has_child_signal = [], False
@@ -251,11 +236,6 @@ class _Init:
                 for attempt in self._running.values():
                     self._kill_main_process(attempt, command.kind)
                 self._process_table.kill_all_processes()
-                signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
-                for pid in self._running:
-                    os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
-                self._reap_children()
-                signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
             case ReadAttemptOutput():
                 self._channel.enqueue(OutputChunk(command.request_id, self._read_output(command)))
             case OpenContainment():

@@ -70,7 +70,7 @@ class RankLog:
             with contextlib.suppress(OSError):  # A missing file would count as a lost one.
                 self._descriptor = create_log_file(self._path)
         try:
-            if self._descriptor is not None and self._has_data and self._path != os.devnull:
+            if self._descriptor is not None and self._has_data:
                 os.fsync(self._descriptor)
         except OSError as error:
             self._report_error(error)

@@ -96,5 +96,5 @@ class LaunchWindow:
                 self._queue.append(Withdrawn(window.launchable.pop()[2]))
             self._queue.append(Admitted(rank[2]))
             window.uncommitted.append((self._queue.position, rank))
-            if window.launchable and rank[0] < window.launchable[-1][0]:
+            if window.launchable and rank < window.launchable[-1]:
                 self._overtaking_position = self._queue.position
