@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from nodelease.local.topology import Topology
-from tests.cluster.conftest import start_workload  # noqa: F401
+from tests.cluster.conftest import patch_daemons, start_workload  # noqa: F401
 from tests.fault_harness import network
 
 

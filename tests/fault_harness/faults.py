@@ -1,11 +1,15 @@
 """Faults of one control machine or of a few nodes. Each is a context manager that repairs it on exit."""
 
 import contextlib
+import errno
+import itertools
 import os
 import select
 import shutil
 import signal
 from pathlib import Path
+
+import pytest
 
 from nodelease.linux import open_pidfd
 from nodelease.verify.waiting import wait_until
@@ -58,6 +62,16 @@ def save_old_disks(cluster):
         if process.role == "store":
             with inject_fault(cluster, [process], signal.SIGSTOP):
                 shutil.copytree(process.data_directory, f"{process.data_directory}.old")
+
+
+@contextlib.contextmanager
+def fill_disk(directory):
+    path = Path(directory, "filler")
+    with path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        for _ in itertools.count():
+            file.write(bytes(2**20))
+    yield
+    path.unlink()
 
 
 def create_fault(cluster, processes, kind):

@@ -88,6 +88,21 @@ class RoutedCluster(LocalCluster):
         finally:
             run_ip_commands(f"rule delete {rule}" for rule in rules)
 
+    @contextlib.contextmanager
+    def refuse_connections(self, source_names, destination_host):
+        """Make the named daemons' machines answer for `destination_host`, on which nothing listens there."""
+
+        def change_address(verb):
+            for name in source_names:
+                with enter_namespace(self._namespaces[name]):
+                    run_ip_commands([f"address {verb} {destination_host}/32 dev lo"])
+
+        change_address("add")
+        try:
+            yield
+        finally:
+            change_address("delete")
+
     def _launch_daemons(self, daemons):
         for daemon in daemons:
             if daemon.name not in self._namespaces:

@@ -1,13 +1,9 @@
 """Floods, a full store quota and full disks. Latencies are printed; the deadline is what is asserted."""
 
-import contextlib
-import errno
-import itertools
 import os
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
@@ -16,6 +12,7 @@ from nodelease.protocol.errors import RefusedError
 from nodelease.verify.metrics import compute_percentile
 from tests.cluster.support import assert_gate_passes, assert_granted, inject_fault, wait_for_ranks
 from tests.cluster.test_faults import wait_for_progress, wait_for_store_members
+from tests.fault_harness.faults import fill_disk
 from tests.fault_harness.floods import FLOOD_KINDS, run_floods
 
 NODE_COUNT = 48
@@ -82,16 +79,6 @@ def test_full_store_quota_refuses_submissions_only(start_cluster, start_workload
         else:
             assert len(client.list_jobs()) == accepted_count
     assert_gate_passes(workload)
-
-
-@contextlib.contextmanager
-def fill_disk(directory):
-    path = Path(directory, "filler")
-    with path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-        for _ in itertools.count():
-            file.write(bytes(2**20))
-    yield
-    path.unlink()
 
 
 @pytest.mark.parametrize(

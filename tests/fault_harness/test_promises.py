@@ -6,6 +6,7 @@ import os
 import pickle
 import random
 import threading
+import traceback
 from collections import Counter
 
 import pytest
@@ -15,7 +16,7 @@ from nodelease.local import configuration
 from nodelease.protocol.errors import NotFoundError
 from nodelease.verify.waiting import start_thread
 from tests.fault_harness.faults import FAULTY_NODE_COUNT, save_old_disks
-from tests.fault_harness.promises import checks, cluster_users, corruptions, injection
+from tests.fault_harness.promises import checks, cluster_users, corruptions, delayed_calls, injection
 from tests.fault_harness.promises.interfaces import INTERFACES
 from tests.fault_harness.promises.record import HOOK_OWNER, Record, retry_call
 from tests.fault_harness.promises.task_users import PilotProfile, TaskUser
@@ -29,31 +30,38 @@ PROFILES = [
 ]
 WORKER_PILOT, FUNCTION_PILOT = "workers", "functions"
 # A request is feasible: each interface has one open at a time, no pilot has a minimum, loans and jobs never
-# exceed the two jobs' sizes, and only the nodes of the latest two faults can be out of service.
+# exceed the two jobs' sizes, and only the nodes of the latest two faults and one drained node can be
+# out of service.
 NODE_COUNT = (
-    len(INTERFACES) * cluster_users.MAX_REQUEST_NODE_COUNT
+    sum(cluster_users.MAX_REQUEST_NODE_COUNTS.values())
     + cluster_users.BLOCKER_NODE_COUNT
     + cluster_users.BIG_JOB_NODE_COUNT
     + 2 * FAULTY_NODE_COUNT
-    + 1
+    + 2
 )
 DRAIN_TIMEOUT_S = 180.0
+OUTPUT_DISK_MB = 128
+# Each scheduler starts under a new kernel boot id, as on a machine of its own.
+REBOOT_PATCH = """import pathlib, sys
+if any(argument.startswith("scheduler") for argument in sys.orig_argv):
+    reboot_schedulers_with_wall_clock_error(float(pathlib.Path({path!r}).read_text()))
+"""
 
 
-def configure_hook(monkeypatch, record):
-    """Give the next local cluster a hook that fails half of its runs."""
+def configure_site(monkeypatch, mount_tmpfs, record):
+    """Give the next local cluster a small output disk, and maybe a hook that fails half of its runs."""
     environment = ("env", f"NODELEASE_OWNER={HOOK_OWNER}", "NODELEASE_EPOCH=0")
     command = json.dumps([*environment, *record.create_command(HOOK_OWNER, "hook", 0.02, "flaky")])
+    hook = f'\n[[hook]]\nname = "flaky"\ncommand = {command}\ntimeout_s = 2\nretry_interval_s = 0.1\n'
     update_site_config = configuration.update_site_config
 
-    def append_hook(state, **sections):
+    def extend_site(state, **sections):
         update_site_config(state, **sections)
+        mount_tmpfs(state.path / "output", OUTPUT_DISK_MB)
         with state.site_config_path.open("a") as file:
-            file.write(
-                f'\n[[hook]]\nname = "flaky"\ncommand = {command}\ntimeout_s = 2\nretry_interval_s = 0.1\n'
-            )
+            file.write(hook if record.has_hook else "")
 
-    monkeypatch.setattr(configuration, "update_site_config", append_hook)
+    monkeypatch.setattr(configuration, "update_site_config", extend_site)
 
 
 def start_users(cluster, record, task_users, is_finished, is_healed):
@@ -69,11 +77,14 @@ def start_users(cluster, record, task_users, is_finished, is_healed):
     injectors = [
         start_seeded(injection.inject_node_faults, cluster, record, event=is_healed),
         start_seeded(injection.interrupt_pilots, cluster, record, task_users, event=is_healed),
+        start_seeded(injection.fill_output_disk, cluster, record, event=is_healed),
     ]
     users = [
         start(cluster_users.submit_jobs, config_path, record, is_finished),
         start(cluster_users.follow_events, config_path, record, is_finished),
-        start(cluster_users.observe_nodes, config_path, record, is_finished),
+        start(cluster_users.observe_cluster, config_path, record, is_finished),
+        start_seeded(cluster_users.run_expiring_pilots, config_path, record),
+        start_seeded(delayed_calls.send_delayed_calls, config_path, record),
         start_seeded(cluster_users.run_worker_pool, config_path, record, WORKER_PILOT),
         start_seeded(cluster_users.call_functions, config_path, record, FUNCTION_PILOT),
     ]
@@ -108,11 +119,21 @@ def read_final_state(client, record, task_users):
 
 def count_coverage(cluster, record):
     queues = record.queues.values()
+    results = [seen for queue in queues for seen, *_ in queue.results.values()]
+    notice_counts = Counter(kind for _, kind, _ in checks.list_due_signals(record))
+    delayed_counts = Counter(copy.verb for copy in record.delayed_copies)
     return {
         "tasks": sum(len(queue.accepted) for queue in queues),
         "purged_tasks": sum(len(queue.purged_ids) for queue in queues),
         "signalled_attempts": sum("signal" in e.times for e in record.executions),
         "attempts_on_loans": len(checks.list_judged_loans(record)),
+        **{f"{kind}_notices": notice_counts[kind] for kind in ("walltime", "loan")},
+        **{f"delayed_{verb}_calls": delayed_counts[verb] for verb in delayed_calls.ORDERED_VERBS},
+        "superseded_copies": sum(copy.http_status == 409 for copy in record.delayed_copies),
+        "incomplete_outputs": sum(
+            checks.is_output_incomplete(seen.result.task) for seen in results if seen.result
+        ),
+        "function_calls": len(record.function_attempts),
         "workers": len(record.worker_exit_times),
         "ownerships": len(record.node_histories),
         "segments": len(list(cluster.state_directory.glob("archive/*.segment*"))),
@@ -123,19 +144,22 @@ def count_coverage(cluster, record):
 
 
 @pytest.mark.timeout(1800)
-def test_promises_hold_under_concurrent_faults(start_routed_cluster, tmp_path, monkeypatch):
+def test_promises_hold_under_concurrent_faults(
+    mount_tmpfs, patch_daemons, start_routed_cluster, tmp_path, monkeypatch
+):
     print(f"FAULT_SEED={SEED}")
     policy = {"urgent_headroom_nodes": 0, "reclaim_grace_s": 1, "history_event_count": 100}
     record = Record(tmp_path / "record", has_hook=SEED % 2 == 1)
     (record.directory / "nodes").mkdir(parents=True)
-    if record.has_hook:
-        configure_hook(monkeypatch, record)
+    configure_site(monkeypatch, mount_tmpfs, record)
+    record.wall_clock_error_path.write_text("0")
+    patch_daemons(REBOOT_PATCH.format(path=str(record.wall_clock_error_path)))
     cluster = start_routed_cluster(NODE_COUNT, 2, policy=policy)
     client = Client(cluster.client_config_path)
     task_users = [TaskUser(cluster.client_config_path, record, profile) for profile in PROFILES]
     for user in task_users:
         user.start_pilot(client)
-    client.start_pilot(WORKER_PILOT, 2, max_nodes=4, notice_s=0.3)
+    client.start_pilot(WORKER_PILOT, 2, max_nodes=4, notice_s=cluster_users.LONG_NOTICE_S)
     client.start_pilot(FUNCTION_PILOT, 1, max_nodes=2)
     save_old_disks(cluster)
 
@@ -148,8 +172,9 @@ def test_promises_hold_under_concurrent_faults(start_routed_cluster, tmp_path, m
         errors = [thread.exception() for thread in injectors]
         is_finished.set()
         errors += [thread.exception(DRAIN_TIMEOUT_S) for thread in users]
-    if errors := list(filter(None, errors)):
-        raise ExceptionGroup("clients or injectors have failed", errors)
+    for error in filter(None, errors):
+        record.wrong_answers.append(f"a client or an injector has failed with {error!r}")
+        traceback.print_exception(error)
     read_final_state(client, record, task_users)
     (record.directory / "record.pickle").write_bytes(pickle.dumps(record))
 

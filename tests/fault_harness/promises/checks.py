@@ -5,11 +5,14 @@ import signal
 from collections import Counter, defaultdict
 from itertools import pairwise, zip_longest
 
+from nodelease.config import Timeouts
 from nodelease.result_directories import STAGING_VARIABLE
-from tests.fault_harness.promises.record import HOOK_OWNER
+from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S
+from tests.fault_harness.promises.record import HOOK_OWNER, INCOMPLETE_OUTPUT_REASON
 
 CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler or /proc states.
 SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its delay in transit.
+FAILOVER_TOLERANCE_S = 1.2  # A new leader's cluster time may be this far from its predecessor's.
 KILLED = ("reclaimed", -signal.SIGKILL)
 FAULT_DETECTION_S = 45.0  # A node's lease and its margin, with slack.
 
@@ -39,12 +42,23 @@ def _get_state(seen):
     return "cancelled" if seen.result is None else seen.result.task.state
 
 
-def _has_node_fault(record, node, start_time, end_time, kinds=None):
-    return any(
-        node in fault.names and fault.start_time <= end_time and start_time <= fault.end_time
+def _has_node_fault(record, node, start_time, end_time):
+    return bool(_list_node_faults(record, node, start_time, end_time))
+
+
+def _list_node_faults(record, node, start_time, end_time):
+    return [
+        fault
         for fault in record.faults
-        if fault.kind != "drain" and (kinds is None or (fault.target, fault.kind) in kinds)
-    )
+        if node in fault.names and fault.start_time <= end_time and start_time <= fault.end_time
+        if fault.kind != "drain"
+    ]
+
+
+def _list_faults(record, kind, start_time, end_time):
+    return [
+        f for f in record.faults if f.kind == kind and f.start_time <= end_time and start_time <= f.end_time
+    ]
 
 
 def _iterate_overlaps(executions, get_identity):
@@ -126,16 +140,54 @@ def check_true_result(record):
             yield f"{name} has {result.task}, but its last process is {last}"
         elif "signal" in last.times:
             yield f"{name} has the result of the signalled {last}"
-        elif (
-            not result.stdout.startswith(identity) or len(result.stdout) != len(identity) + task.output_bytes
+        elif not result.stdout.startswith(identity) or (
+            len(result.stdout) != len(identity) + task.output_bytes and not is_output_incomplete(result.task)
         ):
             yield f"{name} has {len(result.stdout)} bytes, {result.stdout[:40]}, instead of those of {last}"
         elif kind == "failure" and sum("failure" in e.times for e in executions) <= task.retries:
             yield f"{name} has failed with retries={task.retries} left: {executions}"
 
 
+def is_output_incomplete(task):
+    return INCOMPLETE_OUTPUT_REASON in (task.reason or "")
+
+
+def check_output_loss(record):
+    """Output is reported as incomplete if it is, and it is only while its disk is full."""
+    for name, _, seen, executions, _ in _iterate_results(record):
+        is_reported = seen.result is not None and is_output_incomplete(seen.result.task)
+        if is_reported and not _list_faults(record, "full", executions[-1].start_time, seen.seen_time):
+            yield f"{name} has {seen.result.task} although its disk had space"
+    for times in record.lost_values:
+        if not _list_faults(record, "full", *times):
+            yield f"a function's value is lost within {times} although its disk had space"
+    for call in record.urgent_calls:
+        for rank_index, log in call.logs.items():
+            rank = call.final_answer.ranks[rank_index]
+            is_complete = log == f"{call.id} 0 0\n".encode()
+            was_disk_full = _list_faults(record, "full", call.sent_time, call.final_answer.end_time)
+            if is_complete == bool(rank.output_error) or not (is_complete or was_disk_full):
+                yield f"{rank} of {call.id} has {log=}"
+
+
+def check_attempt_counts(record):
+    for name, _, seen, executions, _ in _iterate_results(record):
+        if seen.result and not len(executions) <= seen.result.task.attempt_count <= executions[-1].attempt:
+            yield f"{name} has {seen.result.task} after {executions}"
+
+
+def _may_lose_attempt(record, execution, successors):
+    """An agent that is killed or paused after the handoff has the attempt's outcome in its spool."""
+    faults = _list_node_faults(
+        record, execution.node, execution.last_time - 1, execution.last_time + FAULT_DETECTION_S
+    )
+    handoff_time = min((e.start_time for e in successors if e.epoch > execution.epoch), default=math.inf)
+    return any(fault.kind not in ("kill", "stop") or fault.start_time < handoff_time for fault in faults)
+
+
 def check_no_needless_attempt(record):
     """Without a fault of its node, no attempt is lost, and none is repeated that ended by itself."""
+    executions_by_node = _group_by(record.executions, lambda e: e.node)
     attempts = _group_attempts(record)
     ownerships = _group_by(record.executions, lambda e: (e.node, e.epoch))
     for pilot, queue in record.queues.items():
@@ -148,8 +200,8 @@ def check_no_needless_attempt(record):
             if STAGING_VARIABLE in task.spec.environment:
                 outcomes |= {a.attempt: "killed" for a in task.attempts if (a.outcome, a.exit_code) == KILLED}
             for number, execution in executions.items():
-                outcome, last_time = outcomes.get(number, "unrecorded"), execution.last_time
-                if _has_node_fault(record, execution.node, last_time - 1, last_time + FAULT_DETECTION_S):
+                outcome = outcomes.get(number, "unrecorded")
+                if _may_lose_attempt(record, execution, executions_by_node[execution.node]):
                     continue
                 neighbors = ownerships[execution.node, execution.epoch]
                 intact_time = max(0 if "signal" in e.times else e.times.get("success", 0) for e in neighbors)
@@ -188,12 +240,20 @@ def check_result_directories(record):
             yield f"{name} is {_get_state(seen)} with {seen.published_identity=}; {expected=}"
 
 
+def is_refused_for_clock(record, call):
+    """A request that is open while every scheduler restarts with another wall clock has no known deadline."""
+    faults = _list_faults(record, "step_wall_clock", call.sent_time, call.answered_time)
+    return "no two clocks agree" in (call.answer.reason or "") and any(
+        call.sent_time < fault.applied_time for fault in faults
+    )
+
+
 def check_urgent_answers(record):
     for call in record.urgent_calls:
         answer, final = call.answer, call.final_answer
         if call.answered_time > call.sent_time + call.deadline_s:
             yield f"late answer: {call}"
-        elif call.is_feasible and answer.status != "granted":
+        elif call.is_feasible and answer.status != "granted" and not is_refused_for_clock(record, call):
             yield f"feasible, but not granted: {call}"
         elif answer.status != "unavailable" and (
             final is None or (final.status, final.nodes) != (answer.status, answer.nodes)
@@ -217,11 +277,16 @@ def check_commands(record):
         is_granted = call.final_answer is not None and call.final_answer.status == "granted"
         ranks = {rank.node: rank for rank in call.final_answer.ranks} if is_granted else {}
         deadline_time = call.sent_time + call.deadline_s
+        commit_time = call.final_answer.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
         for node, execution in executions.items():
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
             # An init that is stopped between its check of the deadline and the spawn continues afterwards.
-            is_late &= not _has_node_fault(record, node, deadline_time, deadline_time, {("inits", "stop")})
+            # One that was stopped before the grant's commit has not reached that check.
+            is_late &= not any(
+                (fault.target, fault.kind) == ("inits", "stop") and fault.applied_time > commit_time
+                for fault in _list_node_faults(record, node, deadline_time, deadline_time)
+            )
             if node not in ranks or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
         for node, rank in ranks.items():
@@ -258,6 +323,67 @@ def check_loans(record):
             yield f"{execution} outlives {return_time=}"
 
 
+def _list_walltimes(record):
+    """Return each run of the expiring pilot as its listings: (answered_time, Pilot)."""
+    listings = [
+        (answered_time, pilot)
+        for _, answered_time, pilots in record.pilot_listings
+        for pilot in pilots
+        if pilot.name == EXPIRING_PILOT
+    ]
+    return list(_group_by(listings, lambda listing: listing[1].spec.walltime_s).values())
+
+
+def check_end_times(record):
+    """No failover and no wall clock moves the end of a walltime or a loan forward, or ends a pilot early."""
+    first_end_times = {}
+    stated_times = [
+        ((node.name, node.epoch), node.return_time)
+        for _, _, nodes in record.node_listings
+        for node in nodes
+        if node.owner and node.return_time
+    ]
+    for listings in _list_walltimes(record):
+        stated_times += [(p.spec.walltime_s, p.end_time) for _, p in listings if p.state == "running"]
+    for key, end_time in stated_times:
+        if end_time < first_end_times.setdefault(key, end_time) - FAILOVER_TOLERANCE_S:
+            yield f"the end of {key} has moved from {first_end_times[key]} to {end_time}"
+    for listings in _list_walltimes(record):
+        for answered_time, pilot in listings:
+            notice_time = first_end_times.get(pilot.spec.walltime_s, 0) - LONG_NOTICE_S
+            if pilot.state in ("stopping", "ended") and answered_time < notice_time - FAILOVER_TOLERANCE_S:
+                yield f"{pilot} precedes its {notice_time=} at {answered_time}"
+
+
+def list_due_signals(record):
+    """Return (execution, kind of end, time of the signal) for what ran into a notice period."""
+    executions = [e for e in record.executions if e.owner == f"pilot:{EXPIRING_PILOT}"]
+    ends = [
+        (execution, "loan", return_time - Timeouts().return_margin_s)
+        for execution, return_time in list_judged_loans(record)
+        if execution.owner == f"pilot:{EXPIRING_PILOT}" or execution.label == "worker"
+    ]
+    for listings in _list_walltimes(record):
+        if running := [(time, pilot.end_time) for time, pilot in listings if pilot.state == "running"]:
+            end_time = max(end_time for _, end_time in running)
+            start_time = end_time - listings[0][1].spec.walltime_s
+            ends += [(e, "walltime", end_time) for e in executions if start_time < e.start_time < end_time]
+    return [
+        (execution, kind, end_time - LONG_NOTICE_S)
+        for execution, kind, end_time in ends
+        if execution.last_time > end_time - LONG_NOTICE_S + FAILOVER_TOLERANCE_S
+        if not _has_node_fault(record, execution.node, execution.start_time, execution.last_time)
+    ]
+
+
+def check_end_notices(record):
+    for execution, kind, signal_time in list_due_signals(record):
+        if execution.times.get("signal", math.inf) > signal_time + FAILOVER_TOLERANCE_S:
+            yield f"{execution} lacks the signal at {signal_time} before the end of its {kind}"
+        elif execution.last_time > signal_time + LONG_NOTICE_S + FAILOVER_TOLERANCE_S:
+            yield f"{execution} outlives the notice at {signal_time} before the end of its {kind}"
+
+
 def check_workers(record):
     workers = [execution for execution in record.executions if execution.label == "worker"]
     for executions in _group_by(workers, lambda e: e.node).values():
@@ -268,6 +394,13 @@ def check_workers(record):
     for worker in workers:
         if worker.last_time > (exit_time := record.worker_exit_times.get(worker.task_id, math.inf)):
             yield f"{worker} outlives on_exit at {exit_time}"
+
+
+def check_function_values(record):
+    attempts = _group_attempts(record)
+    for key, attempt in record.function_attempts.items():
+        if (last := attempts[key][-1]).attempt != attempt or "success" not in last.times:
+            yield f"the future of {key} has the value of {attempt=}, but its last process is {last}"
 
 
 def check_history(record):
@@ -284,6 +417,10 @@ def check_history(record):
     )
     if followed != archived[: len(followed)]:
         yield f"the event log has changed: {next(p for p in zip_longest(followed, archived) if p[0] != p[1])}"
+
+
+def check_call_order(record):
+    yield from (f"{copy} has undone a later call" for copy in record.delayed_copies if copy.repeated_verbs)
 
 
 def check_client_answers(record):

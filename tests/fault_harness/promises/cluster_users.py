@@ -1,45 +1,61 @@
-"""The other users: urgent requests, batch jobs, a worker pool, Python functions and an observer."""
+"""The other users: urgent requests, batch jobs, short pilots, a worker pool, functions and an observer."""
 
 import contextlib
 import itertools
+import multiprocessing
+import os
 import time
+from concurrent.futures import ProcessPoolExecutor
 
-from nodelease import Allocation, Client, Executor
+from nodelease import Allocation, Client, Executor, TaskSpec
 from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import NotFoundError, UnavailableError
-from tests.fault_harness.promises.interfaces import INTERFACES
-from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, UrgentCall, retry_call
+from tests.fault_harness.promises.interfaces import time_urgent_request
+from tests.fault_harness.promises.record import (
+    INCOMPLETE_OUTPUT_REASON,
+    OUTAGE_TIMEOUT_S,
+    UrgentCall,
+    retry_call,
+)
 
-MAX_REQUEST_NODE_COUNT = 3
+# By interface. A silent node gets its substitute sooner in a request for five or more.
+MAX_REQUEST_NODE_COUNTS = {"sdk": 8, "async": 3, "cli": 3, "http": 3}
 FEASIBLE_DEADLINE_S = 40.0
 BLOCKER_NODE_COUNT, BIG_JOB_NODE_COUNT = 2, 8
 OVERSIZED_NODE_COUNT = 10_000
+EXPIRING_PILOT = "expiring"
+LONG_NOTICE_S = 3.0  # Above the default, so that the end of a loan is signalled too.
 
 
 def send_urgent_requests(config_path, record, interface_name, generator, is_finished):
     """Only the SDKs get deadlines that a fault can exceed: the other two cannot be timed from their send."""
-    interface, client = INTERFACES[interface_name](config_path), Client(config_path)
+    client, sender = Client(config_path), ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    max_node_count = MAX_REQUEST_NODE_COUNTS[interface_name]
     for index in itertools.count():
         if is_finished.wait(generator.uniform(0.2, 3.0)):
+            sender.shutdown()
             return
-        request_id, node_count = f"{interface_name}{index}", generator.randint(1, MAX_REQUEST_NODE_COUNT)
+        request_id, node_count = f"{interface_name}{index}", generator.randint(1, max_node_count)
         deadline_s, draw = FEASIBLE_DEADLINE_S, generator.random()
         if draw < 0.05:
             node_count = OVERSIZED_NODE_COUNT
         elif draw < 0.5 and interface_name in ("sdk", "async"):
             deadline_s = generator.uniform(1.0, 4.0)
-        is_feasible = deadline_s == FEASIBLE_DEADLINE_S and node_count <= MAX_REQUEST_NODE_COUNT
-        behavior = generator.choice(("plain", "leaves_daemon"))
+        is_feasible = deadline_s == FEASIBLE_DEADLINE_S and node_count <= max_node_count
+        behavior = generator.choice(("plain", "leaves_daemon", "leaves_forking_daemon"))
         command = record.create_command(f"urgent:{request_id}", request_id, generator.random(), behavior)
         options = {"nodes": node_count, "deadline_s": deadline_s, "grace_s": generator.choice((0, 0, 0.5, 2))}
         call = UrgentCall(request_id, node_count, deadline_s, is_feasible, time.time())
         if draw > 0.85:
             call.start_after_s = options["start_after_s"] = generator.uniform(0.5, 3.0)
         record.urgent_calls.append(call)
-        call.answer = interface.request_urgent(command, id=request_id, walltime_s=5, **options)
-        call.answered_time = time.time()
+        options |= {"id": request_id, "walltime_s": 5}
+        timing = sender.submit(time_urgent_request, interface_name, config_path, command, options)
+        call.sent_time, call.answer, call.answered_time = timing.result()
         with contextlib.suppress(NotFoundError):
-            retry_call(client.wait_for_urgent, request_id, timeout_s=OUTAGE_TIMEOUT_S)
+            ended = retry_call(client.wait_for_urgent, request_id, timeout_s=OUTAGE_TIMEOUT_S)
+            for rank in (rank.rank for rank in ended.ranks if rank.state == "exited"):
+                call.logs[rank] = retry_call(client.read_urgent_logs, request_id, rank=rank)
 
 
 def submit_jobs(config_path, record, is_finished):
@@ -59,6 +75,22 @@ def submit_jobs(config_path, record, is_finished):
             return
 
 
+def run_expiring_pilots(config_path, record, generator, is_finished):
+    """Start a pilot again whenever its walltime has ended. Its tasks understate their duration."""
+    client = Client(config_path)
+    command = record.create_command(f"pilot:{EXPIRING_PILOT}", "endless", 3600, "ignores_sigterm")
+    for index in itertools.count():
+        walltime_s = generator.uniform(4 * LONG_NOTICE_S, 6 * LONG_NOTICE_S)
+        options = {"max_nodes": 12, "walltime_s": walltime_s, "notice_s": LONG_NOTICE_S}
+        retry_call(client.start_pilot, EXPIRING_PILOT, 2, **options)
+        spec = TaskSpec(command=command, array=((1, 60, 1),), estimate_s=0.2)
+        retry_call(client.submit_tasks, EXPIRING_PILOT, [spec], key=f"k{index}")
+        while retry_call(client.get_pilot, EXPIRING_PILOT).state != "ended":
+            if is_finished.wait(0.5):
+                return
+        retry_call(client.cancel_tasks, EXPIRING_PILOT)
+
+
 def run_worker_pool(config_path, record, pilot, generator, is_finished):
     def record_exit(worker):
         record.worker_exit_times[worker.id] = time.time()
@@ -73,15 +105,32 @@ def run_worker_pool(config_path, record, pilot, generator, is_finished):
 
 
 def call_functions(config_path, record, pilot, generator, is_finished):
+    directory = str(record.directory / "nodes")
+
     def repeat_bytes(data, count):
-        return data * count
+        """Write the lines of recorder.pl, and return the attempt's identity with the value."""
+        names = ("NODE", "OWNER", "EPOCH", "TASK_ID", "ATTEMPT")
+        node, owner, epoch, task_id, attempt = (os.environ[f"NODELEASE_{name}"] for name in names)
+        identity = f"{time.time():.6f} {owner} function {epoch} {task_id} {attempt}"
+        with open(f"{directory}/{node}", "ab", buffering=0) as file:
+            for kind in ["start", *["alive"] * (count // 2), "success"]:
+                time.sleep(0.03 if kind == "alive" else 0)
+                file.write(f"\n{kind} {time.time():.6f} {identity} ;".encode())
+        return int(task_id), int(attempt), data * count
 
     with Executor(pilot, config_path, working_directory=record.directory) as executor:
         while not is_finished.wait(0.5):
             calls = [(generator.randbytes(generator.choice((8, 20_000))), count) for count in range(12)]
+            sent_time = time.time()
             futures = [executor.submit(repeat_bytes, *arguments) for arguments in calls]
             for (data, count), future in zip(calls, futures, strict=True):
-                if future.result(2 * OUTAGE_TIMEOUT_S) != data * count:
+                notes = getattr(future.exception(2 * OUTAGE_TIMEOUT_S), "__notes__", [])
+                if INCOMPLETE_OUTPUT_REASON in "".join(notes):
+                    record.lost_values.append((sent_time, time.time()))
+                    continue
+                task_id, attempt, value = future.result()
+                record.function_attempts[pilot, task_id] = attempt
+                if value != data * count:
                     record.wrong_answers.append(f"a function with {count=} has returned another value")
 
 
@@ -97,9 +146,11 @@ def follow_events(config_path, record, is_finished):
         read_events(client, record.followed_events)
 
 
-def observe_nodes(config_path, record, is_finished):
+def observe_cluster(config_path, record, is_finished):
     client = Client(config_path, timeout_s=1.0)
     while not is_finished.wait(0.25):
         with contextlib.suppress(UnavailableError):
             sent_time, nodes = time.time(), client.list_nodes()
             record.node_listings.append((sent_time, time.time(), nodes))
+            sent_time, pilots = time.time(), client.list_pilots()
+            record.pilot_listings.append((sent_time, time.time(), pilots))

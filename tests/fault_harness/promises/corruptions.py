@@ -1,8 +1,17 @@
-"""One change of a clean record for each check, which that check must detect."""
+"""Changes of a clean record for each check, which that check must detect."""
 
+import math
 import pickle
+from functools import partial
+from itertools import pairwise
 
-from tests.fault_harness.promises.checks import CHECKS, list_judged_loans
+from tests.fault_harness.promises.checks import (
+    CHECKS,
+    is_output_incomplete,
+    list_due_signals,
+    list_judged_loans,
+)
+from tests.fault_harness.promises.record import Fault
 
 
 def _find_success(record):
@@ -56,30 +65,99 @@ def _prolong_loan(record):
     execution.last_time = return_time + 0.01
 
 
+def _hide_output_loss(record):
+    for queue in record.queues.values():
+        for seen, *_ in queue.results.values():
+            if seen.result and is_output_incomplete(seen.result.task):
+                seen.result.task.reason = None
+
+
+def _truncate_rank_log(record):
+    call = next(c for c in record.urgent_calls if c.logs and not c.final_answer.ranks[0].output_error)
+    call.logs[0] = b""
+
+
+def _forget_faults(record):
+    record.faults.clear()
+
+
+def _uncount_attempt(record):
+    queue, task_id, _ = _find_success(record)
+    queue.results[task_id][0].result.task.attempt_count = 0
+
+
+def _refuse_without_clock_step(record):
+    call = next(call for call in record.urgent_calls if call.is_feasible and call.answer.status == "granted")
+    call.answer.status, call.answer.reason, call.answer.secured_node_count = (
+        "refused",
+        "no two clocks agree",
+        0,
+    )
+    call.final_answer = call.answer
+    record.faults = [fault for fault in record.faults if fault.start_time > call.answered_time]
+
+
+def _start_late_in_stopped_init(record):
+    """The init was stopped before the request was sent, so its own check must have refused the start."""
+    execution = next(e for e in record.executions if e.owner.startswith("urgent:"))
+    execution.times["spawn"] += 60
+    record.faults.append(Fault("inits", "stop", [execution.node], 0.0, 0.0, math.inf))
+
+
+def _shorten_loan(record):
+    listings = [nodes for _, _, nodes in record.node_listings]
+    for previous_nodes, nodes in pairwise(listings):
+        for previous, node in zip(previous_nodes, nodes, strict=False):
+            if node.owner and node.return_time and (previous.name, previous.epoch) == (node.name, node.epoch):
+                node.return_time -= 60
+                return
+
+
+def _end_pilots_early(record):
+    for _, _, pilots in record.pilot_listings[1::2]:
+        for pilot in pilots:
+            pilot.state = "ended"
+
+
+def _return_earlier_values(record):
+    record.function_attempts = {key: attempt - 1 for key, attempt in record.function_attempts.items()}
+
+
+def _drop_signal(kind, record):
+    del next(execution for execution, end, _ in list_due_signals(record) if end == kind).times["signal"]
+
+
 CORRUPTIONS = {
-    "check_one_owner": _prolong_executions,
-    "check_hooks": _drop_hook_runs,
-    "check_one_attempt": _prolong_executions,
-    "check_task_accounting": _drop_result,
-    "check_one_result": _prolong_executions,
-    "check_true_result": _signal_success,
-    "check_no_needless_attempt": lambda record: record.faults.clear(),
-    "check_dependencies": _cancel_success,
-    "check_result_directories": _unpublish_result,
-    "check_urgent_answers": _delay_answer,
-    "check_commands": _forget_grants,
-    "check_loans": _prolong_loan,
-    "check_workers": _prolong_executions,
-    "check_history": lambda record: record.archived_events.pop(10),
-    "check_client_answers": lambda record: record.wrong_answers.append("planted"),
+    "check_one_owner": [_prolong_executions],
+    "check_hooks": [_drop_hook_runs],
+    "check_one_attempt": [_prolong_executions],
+    "check_task_accounting": [_drop_result],
+    "check_one_result": [_prolong_executions],
+    "check_true_result": [_signal_success, _hide_output_loss],
+    "check_output_loss": [_forget_faults, _truncate_rank_log],
+    "check_attempt_counts": [_uncount_attempt],
+    "check_no_needless_attempt": [_forget_faults],
+    "check_dependencies": [_cancel_success],
+    "check_result_directories": [_unpublish_result],
+    "check_urgent_answers": [_delay_answer, _refuse_without_clock_step],
+    "check_commands": [_forget_grants, _start_late_in_stopped_init],
+    "check_loans": [_prolong_loan],
+    "check_end_times": [_shorten_loan, _end_pilots_early],
+    "check_end_notices": [partial(_drop_signal, "walltime"), partial(_drop_signal, "loan")],
+    "check_workers": [_prolong_executions],
+    "check_function_values": [_return_earlier_values],
+    "check_history": [lambda record: record.archived_events.pop(10)],
+    "check_call_order": [lambda record: record.delayed_copies[0].repeated_verbs.append("drain")],
+    "check_client_answers": [lambda record: record.wrong_answers.append("planted")],
 }
 
 
 def list_undetected(record):
-    """Return the names of the checks that pass on their corrupted copy of `record`."""
-    encoded, names = pickle.dumps(record), []
+    """Return each check that passes on a corrupted copy of `record`, with the corruption."""
+    encoded, undetected = pickle.dumps(record), []
     for name, check in CHECKS.items():
-        CORRUPTIONS[name](copy := pickle.loads(encoded))
-        if next(check(copy), None) is None:
-            names.append(name)
-    return names
+        for corrupt_record in CORRUPTIONS[name]:
+            corrupt_record(copy := pickle.loads(encoded))
+            if next(check(copy), None) is None:
+                undetected.append((name, corrupt_record))
+    return undetected

@@ -1,6 +1,7 @@
-"""Three concurrent sequences of faults: of the control machines, of nodes, and of single pilots."""
+"""Concurrent sequences of faults: of the control machines, of nodes, of single pilots and of the output."""
 
 import contextlib
+import math
 import os
 import signal
 import time
@@ -12,17 +13,28 @@ from nodelease import Client
 from nodelease.protocol.errors import ConflictError
 from tests.cluster.support import inject_fault
 from tests.cluster.test_faults import wait_for_store_members
-from tests.fault_harness.faults import FAULTS, RECOVERY_TIMEOUT_S, create_fault, select_processes
+from tests.fault_harness.faults import (
+    FAULTS,
+    FAULTY_NODE_COUNT,
+    RECOVERY_TIMEOUT_S,
+    create_fault,
+    fill_disk,
+    select_processes,
+)
 from tests.fault_harness.promises.record import Fault, retry_call
 
 CONTROL_FAULTS = [fault for fault in FAULTS if fault[0] != "nodes"] + [
-    (target, kind) for target in ("all_scheduler", "all_store") for kind in ("kill", "stop")
+    *((target, kind) for target in ("all_scheduler", "all_store") for kind in ("kill", "stop")),
+    *[("all_scheduler", "step_wall_clock"), ("scheduler_leader", "pause_and_refuse")] * 3,
 ]
 NODE_FAULTS = [fault for fault in FAULTS if fault[0] == "nodes"] + [
     *((target, kind) for target in ("keepers", "inits") for kind in ("kill", "stop")),
     ("nodes", "drain"),
     ("nodes", "remove"),
+    ("nodes", "lose_with_pilots"),
+    *[("granted_nodes", "kill"), ("granted_nodes", "stop")] * 2,
 ]
+WALL_CLOCK_STEPS_S = (50_000.0, -50_000.0, 8.0, -8.0)  # Beyond a pilot's walltime, and within a loan.
 LONG_FAULT_S = 13.0  # Longer than the pilot lease and the node timeout.
 
 
@@ -37,9 +49,10 @@ def inject_control_faults(cluster, record, generator):
             processes = select_processes(cluster, target, generator)
         with (
             contextlib.suppress(ProcessLookupError),
-            _record_fault(record, target, kind, processes),
-            create_fault(cluster, processes, kind),
+            _record_fault(record, target, kind, processes) as fault,
+            _create_control_fault(cluster, record, generator, processes, kind),
         ):
+            fault.applied_time = time.time()
             time.sleep(duration_s)
         time.sleep(pause_s)
 
@@ -51,11 +64,14 @@ def inject_node_faults(cluster, record, generator, is_finished):
             if is_finished.wait(generator.uniform(0.5, 3.0)):
                 return
             agents, duration_s = select_processes(cluster, "nodes", generator), _draw_duration(generator)
+            if target == "granted_nodes":
+                agents = _wait_for_granted_agents(cluster, record) or agents
             with (
                 contextlib.suppress(ProcessLookupError),
-                _record_fault(record, target, kind, agents),
+                _record_fault(record, target, kind, agents) as fault,
                 _create_node_fault(cluster, client, agents, target, kind),
             ):
+                fault.applied_time = time.time()
                 time.sleep(duration_s)
 
 
@@ -84,6 +100,24 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
                     time.sleep(_draw_duration(generator) if kind == "stop" else 0)
 
 
+def fill_output_disk(cluster, record, generator, is_finished):
+    while not is_finished.wait(generator.uniform(15, 40)):
+        with _record_fault(record, "output", "full", []), fill_disk(cluster.state_directory / "output"):
+            time.sleep(_draw_duration(generator))
+
+
+def _wait_for_granted_agents(cluster, record):
+    """Return agents of the next grant at once: they have just killed tasks, and not yet told their pilots."""
+    agents = {process.name: process for process in cluster.list_processes() if process.role == "agent"}
+    start_time = time.time()
+    while time.time() < start_time + 5:
+        for call in record.urgent_calls[-20:]:
+            if start_time < call.answered_time < math.inf and call.answer.nodes:
+                return [agents[name] for name in call.answer.nodes[:FAULTY_NODE_COUNT]]
+        time.sleep(0.002)
+    return []
+
+
 def _draw_duration(generator):
     return LONG_FAULT_S if generator.random() < 0.1 else generator.uniform(0.2, 4.0)
 
@@ -93,7 +127,7 @@ def _record_fault(record, target, kind, processes):
     record.faults.append(fault := Fault(target, kind, [p.name for p in processes], time.time()))
     print(f"{fault.start_time:.2f} {target} {kind} {fault.names}")
     try:
-        yield
+        yield fault
     finally:
         fault.end_time = time.time()
 
@@ -113,6 +147,30 @@ def _list_children(processes):
 
 
 @contextlib.contextmanager
+def _create_control_fault(cluster, record, generator, processes, kind):
+    if kind == "pause_and_refuse":
+        # The followers take the leader for exited, and it resumes while it still has its authority.
+        hosts, leader_name = cluster.list_hosts("scheduler"), processes[0].name
+        with cluster.refuse_connections(hosts.keys() - {leader_name}, hosts[leader_name]):
+            with create_fault(cluster, processes, "stop"):
+                time.sleep(generator.uniform(0.3, 0.8))
+            yield
+        return
+    if kind == "step_wall_clock":
+        path, kind = record.wall_clock_error_path, "kill"
+        path.write_text(str(float(path.read_text()) + generator.choice(WALL_CLOCK_STEPS_S)))
+    with create_fault(cluster, processes, kind):
+        yield
+
+
+def _kill_pilots(cluster):
+    for process in cluster.list_processes():
+        if process.role == "pilot":
+            with contextlib.suppress(ProcessLookupError), inject_fault(cluster, [process], signal.SIGKILL):
+                pass
+
+
+@contextlib.contextmanager
 def _create_node_fault(cluster, client, agents, target, kind):
     names = [agent.name for agent in agents]
     if kind == "drain":
@@ -127,8 +185,14 @@ def _create_node_fault(cluster, client, agents, target, kind):
                 retry_call(client.remove_nodes, names)
         if remaining := [node.name for node in retry_call(client.list_nodes) if node.name in names]:
             retry_call(client.resume_nodes, remaining)
+    elif kind == "lose_with_pilots":  # Attempts that no log names are lost, and the pilots fail over twice.
+        _kill_pilots(cluster)
+        with create_fault(cluster, agents, "empty_disk"):
+            yield
+        time.sleep(1)
+        _kill_pilots(cluster)
     else:
         keepers = _list_children(agents)
-        processes = {"nodes": agents, "keepers": keepers, "inits": _list_children(keepers)}[target]
+        processes = {"keepers": keepers, "inits": _list_children(keepers)}.get(target, agents)
         with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
             yield

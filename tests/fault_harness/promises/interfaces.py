@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import http.client
 import itertools
 import ssl
@@ -71,14 +72,15 @@ class HttpInterface:
 
     def request_urgent(self, command, **options):
         sent_at_s = time.monotonic()
-        cluster_time_s = self._send_request("GET", "/v1/clock", None, dict)["cluster_time_s"]
+        reading = self._send_request("GET", "/v1/clock", None, dict)
         body = {
             **options,
             "command": {"argv": command, "environment": {"PATH": "/usr/bin:/bin"}},
-            "sent_cluster_time_s": cluster_time_s - (time.monotonic() - sent_at_s),
+            "sent_cluster_time_s": reading["cluster_time_s"] - (time.monotonic() - sent_at_s),
         }
+        target = f"/v1/urgent?wait=1&clock_id={reading['clock_id']}"
         while True:
-            answer = self._send_request("POST", "/v1/urgent?wait=1", msgspec.json.encode(body), UrgentRequest)
+            answer = self._send_request("POST", target, msgspec.json.encode(body), UrgentRequest)
             if answer.status != "pending":
                 return answer
 
@@ -103,3 +105,14 @@ def _decode_body(body, result_type):
 
 
 INTERFACES = {"sdk": Client, "async": AsyncInterface, "cli": CommandLineInterface, "http": HttpInterface}
+
+
+@functools.cache
+def open_interface(name, config_path):
+    return INTERFACES[name](config_path)
+
+
+def time_urgent_request(name, config_path, command, options):
+    """Return (sent_time, answer, answered_time). It needs its own process: other threads would delay it."""
+    interface = open_interface(name, config_path)
+    return time.time(), interface.request_urgent(command, **options), time.time()

@@ -13,6 +13,7 @@ from nodelease.protocol.tasks import TaskResult
 
 OUTAGE_TIMEOUT_S = 120.0
 HOOK_OWNER = "hook"
+INCOMPLETE_OUTPUT_REASON = "output is incomplete"
 
 
 @dataclass
@@ -67,6 +68,15 @@ class UrgentCall:
     answered_time: float = math.inf
     answer: UrgentRequest | None = None
     final_answer: UrgentRequest | None = None  # None if the scheduler has no such request.
+    logs: dict[int, bytes] = field(default_factory=dict)  # By rank, of those that have exited.
+
+
+@dataclass
+class DelayedCopy:
+    verb: str
+    delivered_time: float
+    http_status: int
+    repeated_verbs: list[str]  # Of the calls whose effect was back after the delivery.
 
 
 @dataclass
@@ -75,6 +85,7 @@ class Fault:
     kind: str
     names: list[str]
     start_time: float
+    applied_time: float = math.inf  # The fault took effect between `start_time` and this.
     end_time: float = math.inf
 
 
@@ -86,6 +97,10 @@ class Record:
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
+    pilot_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Pilot])
+    delayed_copies: list[DelayedCopy] = field(default_factory=list)
+    lost_values: list = field(default_factory=list)  # (sent_time, answered_time) of function calls
+    function_attempts: dict = field(default_factory=dict)  # By (pilot, task id): whose value was returned.
     worker_exit_times: dict[int, float] = field(default_factory=dict)
     node_histories: list = field(default_factory=list)  # (Execution, NodeHistory at its start)
     followed_events: list = field(default_factory=list)  # Read as they happened.
@@ -97,6 +112,11 @@ class Record:
     def create_command(self, owner, label, duration_s, behavior="plain", output_bytes=0, required_path=""):
         arguments = (self.directory / "nodes", owner, label, f"{duration_s:.3f}", behavior, output_bytes)
         return ("perl", str(Path(__file__).with_name("recorder.pl")), *map(str, (*arguments, required_path)))
+
+    @property
+    def wall_clock_error_path(self):
+        """Each scheduler reads the error of its wall clock from it when it starts."""
+        return self.directory / "wall_clock_error_s"
 
     def get_result_directory(self, pilot):
         return self.directory / "results" / pilot

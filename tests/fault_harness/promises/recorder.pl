@@ -23,11 +23,15 @@ write_line("start");
 write_line("spawn", time - (read_fields("/proc/uptime"))[0] + (read_fields("/proc/self/stat"))[21] / 100) unless $task_id;
 write_line("wrong_owner") if $ENV{NODELEASE_OWNER} ne $owner;
 write_line("missing_input") if $required_path && !-e $required_path;
-if ($behavior eq "leaves_daemon" && !(fork // die "fork: $!")) {
+if ($behavior =~ /^leaves_/ && !(fork // die "fork: $!")) {
     setpgrp;
     $SIG{TERM} = "IGNORE";
     exit 0 if fork // die "fork: $!";
-    while (1) { write_line("alive"); sleep $HEARTBEAT_INTERVAL_S }
+    while (1) {
+        write_line("alive");
+        sleep $HEARTBEAT_INTERVAL_S;
+        exit 0 if $behavior eq "leaves_forking_daemon" && fork;  # Its pid changes with each heartbeat.
+    }
 }
 while (time < $start_time + $duration_s) { sleep $HEARTBEAT_INTERVAL_S; write_line("alive") }
 my $identity = "$label $task_id $attempt\n";

@@ -13,7 +13,14 @@ from nodelease.protocol.tasks import TaskSpec
 from tests.fault_harness.promises.interfaces import INTERFACES
 from tests.fault_harness.promises.record import AcceptedTask, SeenResult, retry_call
 
-BEHAVIOR_WEIGHTS = {"plain": 70, "flaky": 10, "fails": 4, "leaves_daemon": 8, "ignores_sigterm": 8}
+BEHAVIOR_WEIGHTS = {
+    "plain": 66,
+    "flaky": 10,
+    "fails": 4,
+    "leaves_daemon": 6,
+    "leaves_forking_daemon": 6,
+    "ignores_sigterm": 8,
+}
 # None, inline, inline and near the limit, and a file. Inline output fills the log, so snapshots are frequent.
 OUTPUT_SIZE_WEIGHTS = {0: 30, 200: 20, 3900: 45, 9000: 5}
 PURGE_DELAY_S = 20.0  # A purge frees keys, so no copy of their submission may still be in transit.
@@ -68,7 +75,9 @@ class TaskUser:
             specs = [spec for spec, _ in entries]
             receipt = submit(specs, key)
             if generator.random() < 0.3:
-                if (repeated := submit(specs, key)) != replace(receipt, is_duplicate=True):
+                repeated = submit(specs, key)
+                # The pilot may have been stopped or started between the two calls.
+                if repeated != replace(receipt, is_duplicate=True, is_pilot_active=repeated.is_pilot_active):
                     self._record.wrong_answers.append(f"{self._pilot} {key}: {receipt}, then {repeated}")
                 with contextlib.suppress(ConflictError):
                     changed = submit([replace(specs[0], retries=9), *specs[1:]], key)
@@ -153,8 +162,14 @@ class TaskUser:
             is_found = True
         except NotFoundError:
             is_found = False
-        if is_found == is_purged:
-            self._record.wrong_answers.append(f"{self._pilot} {task_id=}: {is_purged=} and {is_found=}")
+        summary = retry_call(client.wait_for_tasks, self._pilot, [task_id])
+        if is_found == is_purged or (summary.purged_count, sum(summary.counts.values())) != (
+            is_purged,
+            is_found,
+        ):
+            self._record.wrong_answers.append(
+                f"{self._pilot} {task_id=}: {is_purged=}, {is_found=}, {summary}"
+            )
 
     def _purge_tasks(self, client, generator, finished_ids):
         old_ids = sorted(
