@@ -148,6 +148,13 @@ def never_report_settled_queue(monkeypatch):
     )
 
 
+def kill_at_signal_time(monkeypatch):
+    def apply_revoke(original, fence, revoke, now_s):
+        original(fence, replace(revoke, kill_at_s=revoke.signal_at_s), now_s)
+
+    wrap_function(monkeypatch, Fence, "_apply_revoke", apply_revoke)
+
+
 def ignore_clock_witnesses(monkeypatch):
     monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello: None)
 
@@ -167,6 +174,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
+    (kill_at_signal_time, "none", {"notice_period"}),
     (refuse_when_victims_need_time, "none", {"feasible_request"}),
     (never_report_settled_queue, "none", {"liveness"}),
 ]

@@ -1,6 +1,7 @@
 """The safety checks. Each runs in the step that could break its promise, and raises `ViolationError`."""
 
 import math
+import signal
 from collections import Counter, defaultdict
 
 from nodelease.agent.ownership import ORDERLY_END_LEAD_S
@@ -19,7 +20,9 @@ TaskKey = tuple[str, int]  # (owner, task id)
 
 
 class Checker:
-    def __init__(self, loop: EventLoop, timeouts: Timeouts, *, allows_lost_attempts: bool) -> None:
+    def __init__(
+        self, loop: EventLoop, timeouts: Timeouts, *, allows_lost_attempts: bool, are_pilots_healthy: bool
+    ) -> None:
         self.counts: Counter[str] = Counter()  # How often each situation occurred.
         self.occupants: dict[str, list[Execution]] = defaultdict(list)  # By node; the processes that exist.
         self.ledger = LedgerChecker(loop, self.counts, self.occupants)
@@ -27,10 +30,12 @@ class Checker:
         self.results: dict[str, Task] = {}  # As clients saw them, by task key.
         self.answers: dict[str, list[str]] = {}  # The granted nodes by owner; none for a refusal.
         self._loop, self._timeouts, self._allows_lost_attempts = loop, timeouts, allows_lost_attempts
+        self._are_pilots_healthy = are_pilots_healthy  # Only a pilot renews a lease in a notice period.
         self._executions: dict[str, list[Execution]] = defaultdict(list)  # By key.
         self._attempts: dict[TaskKey, list[Execution]] = defaultdict(list)
         self._declared_lost: set[Execution] = set()
         self._end_times_s: dict[GrantKey, float] = {}  # On the agent's clock, from the first Grant.
+        self._true_end_times_s: dict[GrantKey, float] = {}
         self._cluster_offset_s = math.inf  # Cluster time minus true time, in the latest term.
 
     def record_term(self, cluster_time_s: float) -> None:
@@ -81,15 +86,21 @@ class Checker:
     def record_stop(self, execution: Execution) -> None:
         self._loop.log(execution.node, "stopped", execution, execution.exit_code, execution.signal_kind)
         self.counts[f"{execution.signal_kind or 'completed'}_processes"] += 1
-        return_time_s = self.ledger.return_times_s.get((execution.node, execution.epoch))
+        key = (execution.node, execution.epoch)
+        return_time_s = self.ledger.return_times_s.get(key)
         if return_time_s is not None and self._loop.now_s > return_time_s:
             raise ViolationError("loan_return", f"{execution} ran after {return_time_s=}")
-        # After a committed revocation the kill is due, and the lease carries it out if no Revoke arrives.
-        is_due = self.ledger.is_revoked(execution.node, execution.epoch)
+        # Once a committed revocation is due, the lease carries it out if no Revoke arrives.
+        is_due = self._loop.now_s >= self.ledger.signal_times_s[key]
         if execution.signal_kind == "lost" and not (self._allows_lost_attempts or is_due):
             raise ViolationError(
                 "outage_kills_nothing", f"{execution} was killed without a fault of its node"
             )
+        is_killed = (execution.signal_kind, execution.exit_code) == ("reclaimed", -signal.SIGKILL)
+        if is_killed and self._are_pilots_healthy:
+            kill_time_s = min(self.ledger.kill_times_s[key], self._true_end_times_s[key])
+            if self._loop.now_s < kill_time_s - MAX_CLOCK_JUMP_S:
+                raise ViolationError("notice_period", f"{execution} was killed before {kill_time_s=}")
 
     def record_reaping(self, execution: Execution) -> None:
         self.occupants[execution.node].remove(execution)
@@ -99,6 +110,7 @@ class Checker:
         key = (machine.name, grant.epoch)
         margin_s = self._timeouts.return_margin_s if grant.is_loan else 0.0
         self._end_times_s.setdefault(key, grant.end_by_s - margin_s - ORDERLY_END_LEAD_S)
+        self._true_end_times_s[key] = machine.get_true_time_s(self._end_times_s[key])
         return_time_s = self.ledger.return_times_s.get(key, math.inf)
         if machine.get_true_time_s(grant.end_by_s - margin_s) > return_time_s:
             raise ViolationError("loan_return", f"{grant} on {machine.name} outlasts {return_time_s=}")

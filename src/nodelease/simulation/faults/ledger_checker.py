@@ -1,5 +1,6 @@
 """Checks of what the store has committed against what pilots were told and what runs on the nodes."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
@@ -17,12 +18,16 @@ class LedgerChecker:
     ) -> None:
         self.owners: dict[GrantKey, str] = {}  # Every committed grant.
         self.return_times_s: dict[GrantKey, float] = {}  # Of loans, in true time.
+        # The earliest times that a committed revocation of the grant has stated, in true time.
+        self.signal_times_s: dict[GrantKey, float] = defaultdict(lambda: math.inf)
+        self.kill_times_s: dict[GrantKey, float] = defaultdict(lambda: math.inf)
         # What allows a loan or a command to end early.
         self.abandoned_grants: set[GrantKey] = set()  # Released by the pilot, or ended by the agent.
         self.dead_boot_ids: set[str] = set()
         self.cancelled_owners: set[str] = set()
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
+        self._latest_grants: dict[str, GrantKey] = {}  # By node.
         self._confirmed_nodes: dict[str, list[str]] = {}  # By offer id, as are the next two.
         self._accepted_nodes: dict[str, set[str]] = defaultdict(set)
         self._rescinded_nodes: dict[str, set[str]] = defaultdict(set)
@@ -35,9 +40,6 @@ class LedgerChecker:
                 self._record_node(record, cluster_offset_s)
             elif isinstance(record, OfferRecord):
                 self._record_confirmation(record)
-
-    def is_revoked(self, node: str, epoch: int) -> bool:
-        return node in self._nodes and self._nodes[node].epoch > epoch
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):
@@ -72,7 +74,11 @@ class LedgerChecker:
             if previous.owner is not None:
                 self._check_firm_ownership(previous, record)
         if record.owner is not None:
-            self.owners[key] = record.owner
+            self.owners[key], self._latest_grants[record.name] = record.owner, key
+        elif (revoked := self._latest_grants.get(record.name)) is not None:
+            signal_times_s, kill_times_s = self.signal_times_s, self.kill_times_s
+            signal_times_s[revoked] = min(signal_times_s[revoked], record.signal_time_s - cluster_offset_s)
+            kill_times_s[revoked] = min(kill_times_s[revoked], record.kill_time_s - cluster_offset_s)
         if record.loan_id is not None and (previous is None or previous.loan_id != record.loan_id):
             self._counts["loan_extensions" if key in self.return_times_s else "loaned_nodes"] += 1
             self.return_times_s[key] = record.end_time_s - cluster_offset_s

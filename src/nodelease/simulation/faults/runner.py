@@ -77,7 +77,12 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     profile = draw_profile(loop)
     config, network = _create_config(loop, profile, seed), Network(loop)
     loop.log("faults", profile, config.timeouts, config.policy)
-    checker = Checker(loop, config.timeouts, allows_lost_attempts=profile == "mixed")
+    checker = Checker(
+        loop,
+        config.timeouts,
+        allows_lost_attempts=profile == "mixed",
+        are_pilots_healthy=profile in ("none", "scheduler"),
+    )
     site = Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S)
     if seed % 3 == 2:
         site.wall_clock_errors_s = WALL_CLOCK_ERRORS_S
