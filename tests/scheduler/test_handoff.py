@@ -268,3 +268,14 @@ def test_starting_pilot_gets_the_size_of_a_resize(node_count):
     grants = [event for event in cluster.view.list_events(None, 100, None) if event.kind == "granted"]
     assert (grants[-1].owner, len(grants[-1].nodes)) == ("pilot:b", node_count)
     assert len(cluster.list_nodes_of("pilot:b")) == node_count
+
+
+@pytest.mark.parametrize(("has_reported_start", "expected_state"), [(True, "timed_out"), (False, "lost")])
+def test_walltime_of_a_silent_rank_is_no_timeout_before_its_start(has_reported_start, expected_state):
+    cluster = Cluster(1)
+    [agent] = cluster.agents.values()
+    run_id = cluster.request_urgent(1, walltime_s=5, start_after_s=1.0)
+    cluster.advance_time(1.5 if has_reported_start else 0.5)
+    agent.is_muted = True
+    cluster.advance_time(7)
+    assert [rank.state for rank in cluster.get_run(run_id).ranks] == [expected_state]

@@ -191,7 +191,9 @@ def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
             if is_inherited and silent_time_s > ledger.now_s:
                 silent_times_s.append(silent_time_s)
             else:
-                end_rank(ledger, run, node, "timed_out")
+                # Without a reported start, the Grant may never have reached the node.
+                is_started = run.record.rank_states[run.ranks[node.name]] == "running"
+                end_rank(ledger, run, node, "timed_out" if is_started else "lost")
         if silent_times_s:
             ledger.set_timer(key, min(silent_times_s), end_at_walltime)
 
