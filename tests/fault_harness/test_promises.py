@@ -24,7 +24,7 @@ from tests.fault_harness.promises.task_users import PilotProfile, TaskUser
 # The seed fixes the workloads' draws and the order of the faults, but not the timing of the processes.
 SEED = int(os.environ.get("FAULT_SEED") or random.randrange(2**32))
 PROFILES = [
-    PilotProfile("burst", 9, "sdk", 0.02, 100, notice_s=0.0, has_result_directory=False),
+    PilotProfile("burst", 12, "sdk", 0.02, 100, notice_s=0.0, has_result_directory=False),
     PilotProfile("graph", 6, "async", 0.4, 30, notice_s=0.3, has_result_directory=True),
     PilotProfile("slow", 3, "cli", 2.0, 10, notice_s=1.5, has_result_directory=True),
 ]

@@ -7,7 +7,7 @@ from itertools import pairwise, zip_longest
 
 from nodelease.config import Timeouts
 from nodelease.result_directories import STAGING_VARIABLE
-from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S
+from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S, URGENT_WALLTIME_S
 from tests.fault_harness.promises.record import HOOK_OWNER, INCOMPLETE_OUTPUT_REASON
 
 CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler or /proc states.
@@ -267,6 +267,15 @@ def check_urgent_answers(record):
             yield f"the refusal states no shortage: {call}"
 
 
+def _is_grant_undeliverable(record, rank, commit_time):
+    """The leader was cut from the nodes from the commit until the walltime had ended, and reports so."""
+    return rank.state == "lost" and any(
+        fault.end_time > commit_time + URGENT_WALLTIME_S
+        for fault in _list_faults(record, "cut_from_nodes", commit_time, commit_time + 2 * CLOCK_TOLERANCE_S)
+        if fault.target == "scheduler_leader"
+    )
+
+
 def check_commands(record):
     commands = _group_by(record.executions, lambda e: e.owner)
     for owner, executions in commands.items():
@@ -297,6 +306,7 @@ def check_commands(record):
                 not has_succeeded
                 and call.is_feasible
                 and not _has_node_fault(record, node, call.sent_time - 1, call.final_answer.end_time)
+                and (node in executions or not _is_grant_undeliverable(record, rank, commit_time))
             ):
                 yield f"{rank} of {call.id} has not completed, without a fault of its node"
 

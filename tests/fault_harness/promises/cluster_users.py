@@ -21,6 +21,7 @@ from tests.fault_harness.promises.record import (
 # By interface. A silent node gets its substitute sooner in a request for five or more.
 MAX_REQUEST_NODE_COUNTS = {"sdk": 8, "async": 3, "cli": 3, "http": 3}
 FEASIBLE_DEADLINE_S = 40.0
+URGENT_WALLTIME_S = 5.0
 BLOCKER_NODE_COUNT, BIG_JOB_NODE_COUNT = 2, 8
 OVERSIZED_NODE_COUNT = 10_000
 EXPIRING_PILOT = "expiring"
@@ -49,7 +50,7 @@ def send_urgent_requests(config_path, record, interface_name, generator, is_fini
         if draw > 0.85:
             call.start_after_s = options["start_after_s"] = generator.uniform(0.5, 3.0)
         record.urgent_calls.append(call)
-        options |= {"id": request_id, "walltime_s": 5}
+        options |= {"id": request_id, "walltime_s": URGENT_WALLTIME_S}
         timing = sender.submit(time_urgent_request, interface_name, config_path, command, options)
         call.sent_time, call.answer, call.answered_time = timing.result()
         with contextlib.suppress(NotFoundError):
