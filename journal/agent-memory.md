@@ -37,6 +37,7 @@ the product; the others were applied by a wrapper script, which replaced shutil 
 | `gc.freeze` before the first fork | 38.8 | 44.8 | **Kept**, because of the next two rows |
 | One forced full collection | 44.4 | 50.2 | It writes to every container, which copies the shared pages |
 | The same after `gc.freeze` | 38.8 | 44.8 | |
+| Filling the allocator's free blocks before the first fork, so that children allocate on new pages | | | No gain: an init still copied 2.1 MB, and the agent grew by 0.25 MB |
 | No typer, shutil or difflib, with `-OO`, the trim, the early imports and the freeze | 35.8 | 41.6 | Still far from 30 |
 | `MADV_DONTNEED` on the libraries' code, once after the start | 33.1 | 43.0 | No: the pages stay in the page cache, so only the figure falls, until the next use |
 

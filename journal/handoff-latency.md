@@ -112,7 +112,7 @@ itself moves with the host: the same `sleep` floor took 0.057 and 0.081 s on the
 0.151 s once on the 32 cores. It therefore runs just before each storm, and with the storm's probes, because
 `sleep` is not what the storm kills.
 
-## The final runs
+## The runs of release 0.2.0
 
 Alternating on the baseline's machine. All six passed the gate, with every request granted.
 
@@ -136,7 +136,7 @@ from 2.9 to 2.6 because the floor was slower (0.130 s against 0.120 s), not beca
   and passed the gate (p50 0.39 s, max 0.48 s). That rate may explain both timeouts, but `tail.py` prints no
   progress, so a slowdown in long runs is not ruled out.
 
-## What remains
+## What remained in 0.2.0
 
 The p99 is 2.6 to 2.9 times the floor, not 2, and the median is 9 times faster than Slurm's, not 10. The later exit,
 the delayed report and the shared session each gained too little to close these gaps.
@@ -168,3 +168,89 @@ Considered and not built:
   about 6 MB more for each of 2,000 keepers in a local cluster.
 - The CLI's 0.17 s of imports are spread out: Typer 35 ms, `http.client` 28 ms, the SDK 33 ms, the rest the
   standard library. Disabling garbage collection during the imports gained nothing.
+
+## Third round: what need not be on the critical path
+
+A profile of 0.2.0 (96 of 320 nodes on 10 cores of a busy machine) gave these CPU milliseconds a node for the kill
+step: probes 6.0, inits 7.0 (3.7 in their exit), pilots with gRPC and etcd 7.6, agents 2.5. The pilots were a surprise.
+A requeued task outranks the launchable ones, which makes a commit due at once, so each node's outcomes cost a commit.
+
+The variants were switches in one commit. Each row is one run on the baseline's machine, whose host was sometimes
+overloaded, so differences below 0.02 s mean little. The first table adds changes to `51f4f6a`, with 16 requests a run.
+
+| Variant | Kill step, p50 | Start latency, p50 | Regrowth, p50 |
+| --- | --- | --- | --- |
+| None | 194 ms | 0.300 s | 0.45 s |
+| Paced commits of requeued tasks | 178 ms | 0.300 s | 0.46 s |
+| And the agent postpones its messages to pilots | 149 ms | 0.259 s | 0.36 s |
+| And one wait for all exits of a close | 142 ms | 0.253 s | 0.39 s |
+| And a dummy grant in the spare | 162 ms | 0.268 s | 0.52 s |
+| The row above, without the agent's log lines | 150 ms | 0.241 s | 0.51 s |
+| The same row, without waiting for the init's exit | 102 ms | 0.204 s | 0.51 s |
+
+The second table changes one thing in the kept design, with 20 requests a run.
+
+| Variant | Kill step, p50 | Start latency, p50 | Max | Regrowth, p50 |
+| --- | --- | --- | --- | --- |
+| Kept design, two runs | 110, 108 ms | 0.208, 0.205 s | 0.256, 0.258 s | 0.35, 0.31 s |
+| Without the proof by strict mode | 147 ms | 0.245 s | 0.277 s | 0.40 s |
+| Without the postponed messages and log lines | 131 ms | 0.234 s | 0.304 s | 0.32 s |
+| The spare after 0.15 s instead of 0.25 s | 106 ms | 0.200 s | 0.225 s | 0.31 s |
+| With paced commits* | 121 ms | 0.236 s | 0.314 s | 0.38 s |
+| With one wait* | 115 ms | 0.216 s | 0.483 s | 0.41 s |
+| With a dummy grant* | 200 ms | 0.302 s | 0.538 s | 0.63 s |
+| Without creating the rank's log* | 126 ms | 0.225 s | 0.456 s | 0.47 s |
+
+\* The vCPUs waited 44 or 107 s for the host in each pair of these runs, against 3 to 7 s.
+
+### Kept: a proof by seccomp's strict mode (`da440c4`), 0.04 s
+
+The exit of an init unmaps 5,000 pages in 260 mappings, which costs as much as the exits of its seven tasks. `7fd7463`
+had skipped it on the init's word. The question was how the kernel could vouch instead.
+
+| Option | Verdict |
+| --- | --- |
+| A process outside the namespace that shares the init's address space, so that the exit frees nothing | It keeps the old proof. But Python would run on a foreign stack after `clone(CLONE_VM)`, root would share memory with the owner's account, and a parent in `vfork` counts toward the load average. Not built |
+| Tasks in a nested namespace with a small pid 1 | A second fork and an exec for each grant, and orphans would no longer be the init's children. Not built |
+| A smaller init from a new interpreter | Half of the gain by estimate, and its heap is shared with nothing. Not built |
+| The agent stops the init and reads its children | SIGCONT undoes it, and the agent must poll for the stop. Not built |
+| **The init enters strict mode, and the agent reads that and the children from `/proc`** | Irreversible, one system call, and no further wake-up |
+
+If Python makes a forbidden call, the kernel kills it, and its exit is the old proof. Each other failure ends there
+too. The check adds about 0.1 ms to the agent. Its cost is that a process with the former owner's uid, which can only
+read and write its own pipes and socket and the agent's log, exists for up to 0.5 s more. A hook could look for one, so an agent
+with hooks waits for the exit. One node alone gains only those 3.5 ms.
+
+**The floor is unchanged, and still waits for the exit of its own Python init.** With the same technique it would
+probably be about 0.03 s lower, and the ratio correspondingly higher.
+
+### Kept: postponed messages to pilots (`da440c4`), 0.03 s
+
+To a pilot it is a network delay of at most 0.5 s, and the outcomes are in the spool meanwhile. It also removes the
+confirmations from the agent's path, and the pilots' commits from the store while the scheduler commits the grant.
+
+### Kept: cheaper grants (`44be39c`)
+
+The scheduler's step before the second commit took 11 ms, while all nodes were idle. Folding 300 names with `NodeSet`
+took 5.1 ms, and takes 2.0 ms when it gets one pattern. `pathlib` formatted 300 log paths. "Commit and first start" fell from
+28 to 32 ms to 20 to 22 ms. This gain does not depend on the nodes sharing a machine.
+
+### When the postponed work runs
+
+- The first version waited 0.25 s from the kill. In a slower storm it then began during the starts, and made that
+  storm slower still. It now waits for the next grant (`7b7416b`).
+- 0.15 s after the grant was best on a quiet machine, but had the same fault under load: with tasks of 3.4 s the
+  slowest starts took 0.28 to 0.48 s instead of 0.10 s, and on a busy machine the slowest requests had 4 to 6 ms a node
+  in the keepers. It is 0.25 s again.
+- In the slowest of 70 profiled requests, keepers had 2.7 ms a node instead of 0.4: they were still forking the spares
+  of the regrowth. A pilot's grant now gets its spare at once (`81ee642`), which moves that cost into the regrowth.
+  These last two changes were timed only together, in the final runs.
+
+### Removed (`d120dcd`)
+
+- **A dummy grant in the spare** takes 260 copy-on-write faults early: the init's start falls from 2.9 to 1.6 ms.
+  With the single wait, 70 requests had a p50 of 0.187 s against 0.209 s. But the 90th percentile rose from 0.230 to
+  0.262 s and the regrowth from 0.32 to 0.46 s, because the spares were late, and each spare would hold 1 MB more.
+- **One wait for all exits** saves about 0.6 ms a node, but a process in state D would hold back the others' outcomes.
+- **Paced commits of requeued tasks** add nothing once the outcomes are postponed: 0.272 s with and without, with
+  tasks of 3.4 s. They would let other tasks pass a requeued one for 0.1 s.
