@@ -6,6 +6,7 @@ requests. A request that is not granted has an infinite latency. A run that fail
 
 import argparse
 import contextlib
+import gc
 import math
 import random
 import signal
@@ -160,6 +161,7 @@ def collect_steps(workload: Workload, scenario: str, calls: list[UrgentCall]) ->
 
 def measure_tail(options: argparse.Namespace) -> bool:
     """Print the figures, and return whether every feasible request was granted."""
+    gc.disable()  # The history only grows, and a collection would count as a request's latency.
     task_duration_s = parse_duration("--task-duration", options.task_duration)
     with start_busy_cluster(options, task_duration_s) as (cluster, workload):
         samples = {
