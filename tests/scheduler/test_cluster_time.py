@@ -100,9 +100,29 @@ def test_witnesses_bound_the_downtime(wall_clock_error_s, witnesses, expected_er
     outage = Outage(wall_clock_error_s)
     for term, lag_s in witnesses:
         outage.connect_witness(term, lag_s)
-    assert outage.clock.needs_witness == (not witnesses)
+    assert outage.clock.needs_witness == (expected_clock_id != 0)
     assert outage.start_term(outage.clock, 4) == pytest.approx(expected_error_s, abs=0.002)
     assert outage.clock.clock_id == expected_clock_id
+
+
+def test_late_witness_does_not_end_the_wait_for_one_that_agrees():
+    outage = Outage()
+    outage.connect_witness(3, 5.0)
+    assert outage.clock.needs_witness
+    outage.connect_witness(3, 0.2)
+    assert not outage.clock.needs_witness
+
+
+def test_follower_is_its_own_witness_after_a_new_clock_id():
+    outage = Outage()
+    leader, follower = outage.clock, outage.create_clock("c", 3600.0)
+    outage.start_term(leader, 4)
+    for _ in range(4):
+        outage.now_s += TRACKING_INTERVAL_S
+        follower.track_heartbeat(leader.encode_heartbeat())
+    outage.start_term(outage.create_clock("d", 0.0), 9)
+    outage.now_s += 5.0
+    assert outage.start_term(follower, 10) == pytest.approx(0.0, abs=0.002)
 
 
 def test_clock_id_outlives_its_term():

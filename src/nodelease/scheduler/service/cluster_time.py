@@ -33,6 +33,9 @@ class Heartbeat(msgspec.Struct, array_like=True):
     clock_id: int = 0
 
 
+_decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
+
+
 class ClusterClock:
     def __init__(
         self,
@@ -59,18 +62,27 @@ class ClusterClock:
 
     @property
     def needs_witness(self) -> bool:
-        """Whether only the wall clock tells the downtime, and a peer that knows better may still connect."""
-        is_unbounded = self.has_heartbeat and self._max_lag_s == math.inf and not self._witness_term
-        return is_unbounded and self._read_clock_s() < self._first_agent_hello_at_s + MAX_BACKOFF_S
+        """Whether no two clocks agree on the downtime, and a peer that knows better may still connect."""
+        now_s = self._read_clock_s()
+        is_unbounded = self.has_heartbeat and self._max_lag_s == math.inf
+        if not is_unbounded or now_s >= self._first_agent_hello_at_s + MAX_BACKOFF_S:
+            return False
+        # The first witness may be far behind, because the announcement that it got was delayed.
+        wall_estimate_s = self._estimate_by_wall_clock(_decode_heartbeat(self._tracked_payload))
+        return abs(wall_estimate_s - self._witness_estimate.convert_time(now_s)) > MAX_LAG_AFTER_TWO_CHANGES_S
 
     def record_hello(self, hello: Hello) -> None:
         now_s, witness = self._read_clock_s(), hello.witness
         if isinstance(hello, AgentHello):
             self._first_agent_hello_at_s = min(self._first_agent_hello_at_s, now_s)
-        if witness is not None and witness.term >= self._witness_term:
-            if witness.term > self._witness_term:
-                self._witness_term, self._witness_estimate = witness.term, PeerClock()
-            self._witness_estimate.record_reading(witness.cluster_time_s, now_s)
+        if witness is not None:
+            self._record_witness(witness.term, witness.cluster_time_s, now_s)
+
+    def _record_witness(self, term: int, cluster_time_s: float, now_s: float) -> None:
+        if term > self._witness_term:
+            self._witness_term, self._witness_estimate = term, PeerClock()
+        if term == self._witness_term:
+            self._witness_estimate.record_reading(cluster_time_s, now_s)
 
     def read_time_s(self) -> float:
         """Return the cluster time. It is valid from `start_term` on."""
@@ -113,11 +125,13 @@ class ClusterClock:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
-            wall_estimate_s = heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
-            if not self._apply_downtime(wall_estimate_s, now_s):
+            if not self._apply_downtime(self._estimate_by_wall_clock(heartbeat), now_s):
                 self.clock_id = leadership.writer.term
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
+
+    def _estimate_by_wall_clock(self, heartbeat: Heartbeat) -> float:
+        return heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
 
     def _apply_downtime(self, wall_estimate_s: float, now_s: float) -> bool:
         """Move the estimate on by its lag, and return whether the result is verified.
@@ -136,8 +150,12 @@ class ClusterClock:
         return is_warm or (has_witness and abs(lag_s) <= max_lag_s)
 
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
-        heartbeat = msgspec.msgpack.decode(payload, type=Heartbeat)
+        heartbeat = _decode_heartbeat(payload)
         if heartbeat.clock_id != self.clock_id:  # Its writer's time may be behind the earlier heartbeats.
+            if self._max_lag_s < math.inf:
+                # Connected peers send no new hello, so this replica's own estimate is the witness.
+                cluster_time_s = self._estimate.convert_time(received_at_s)
+                self._record_witness(heartbeat.clock_id - 1, cluster_time_s, received_at_s)
             self.clock_id, self._estimate, self._max_lag_s = heartbeat.clock_id, PeerClock(), math.inf
         if heartbeat.kernel_boot_id == self._kernel_boot_id:
             received_at_s, self._max_lag_s = heartbeat.clock_s, 0.0  # The writer read our own clock.
