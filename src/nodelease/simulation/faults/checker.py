@@ -1,7 +1,6 @@
 """The safety checks. Each runs in the step that could break its promise, and raises `ViolationError`."""
 
 import math
-import signal
 from collections import Counter, defaultdict
 
 from nodelease.agent.ownership import ORDERLY_END_LEAD_S
@@ -96,7 +95,7 @@ class Checker:
             raise ViolationError(
                 "outage_kills_nothing", f"{execution} was killed without a fault of its node"
             )
-        is_killed = (execution.signal_kind, execution.exit_code) == ("reclaimed", -signal.SIGKILL)
+        is_killed = execution.signal_kind == "reclaimed" and execution.kill_kind in ("reclaimed", "lost")
         if is_killed and self._are_pilots_healthy:
             kill_time_s = min(self.ledger.kill_times_s[key], self._true_end_times_s[key])
             if self._loop.now_s < kill_time_s - MAX_CLOCK_JUMP_S:

@@ -112,6 +112,7 @@ class Containment:
     def _kill_process(self, execution: Execution, kind: OutcomeKind) -> None:
         if execution.is_running:
             execution.exit_code, execution.signal_kind = -signal.SIGKILL, execution.signal_kind or kind
+            execution.kill_kind = kind
             self._site.checker.record_stop(execution)
             max_delay_s = 14.0 if self._loop.is_drawn(self._site.slow_exit_probability) else 0.02
             self._loop.call_later(

@@ -27,6 +27,7 @@ class Execution:
     start_time_s: float
     exit_code: int | None = None  # Set when it stops running. After SIGKILL it may hold the node for longer.
     signal_kind: OutcomeKind | None = None  # Why it was first signalled.
+    kill_kind: OutcomeKind | None = None  # Why it got SIGKILL.
 
     @property
     def is_running(self) -> bool:
