@@ -5,6 +5,7 @@ array of messages. Messages that are sent in one iteration of the event loop sha
 """
 
 import asyncio
+import itertools
 import logging
 import math
 import socket
@@ -24,6 +25,8 @@ MAX_FRAME_BYTES = 256 * 2**20
 MAX_QUEUED_MESSAGES = 100_000
 READ_BUDGET_INTERVAL_S = 0.1
 UNACKNOWLEDGED_TIMEOUT_S = 15  # The kernel closes a connection whose peer's machine is silent this long.
+
+SERIAL_NUMBERS = itertools.count()
 
 _PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
 _LENGTH = struct.Struct("!I")
@@ -62,6 +65,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, select_handler: Callable[[Identity], Handler | None]) -> None:
         """`select_handler` authorizes the peer: it returns None to refuse the connection."""
         self.peer = Identity("", "")
+        self.serial_number = next(SERIAL_NUMBERS)  # A server draws it before it answers the TLS handshake.
         self.closed = asyncio.Event()
         self._select_handler = select_handler
         self._handler: Handler | None = None

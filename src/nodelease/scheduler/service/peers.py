@@ -100,6 +100,9 @@ class Peers:
         hello = self._hellos.get(connection)
         if hello is None and isinstance(message, Hello):
             if previous := self._connections.get(_get_key(connection, message)):
+                if previous.serial_number > connection.serial_number:
+                    connection.close()  # A delayed hello, perhaps of a dead process, replaces no successor.
+                    return
                 self._handle_close(previous)
                 previous.close()
             self._clock.record_hello(message)

@@ -10,7 +10,7 @@ import msgspec
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import Grant, RenewNode, Revoke
 from nodelease.simulation.faults.event_loop import EventLoop, Process
-from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.connection import SERIAL_NUMBERS, Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, MIN_BACKOFF_S
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity
@@ -50,6 +50,7 @@ class Socket:
         self, network: Network, process: Process, peer: Identity, handler: Handler, *, is_server: bool
     ) -> None:
         self.peer, self.process = peer, process
+        self.serial_number = next(SERIAL_NUMBERS)
         self.remote = self
         self.is_closed = False
         self.on_close: Callable[[], None] = lambda: None
