@@ -17,6 +17,16 @@ pydantic to convert each option, which it does from version 0.29.
 The newer versions also omit the rejected value from usage errors. So Typer is pinned below 0.29. With 0.28.0,
 `status --json` against a cluster took 0.20 to 0.27 s in seven runs. If the pin becomes a burden, move to Click.
 
+### What is left of it
+
+Of 124 ms of imports (the minimum of 12 runs for each module), Typer with its standard modules takes 48, `http.client`
+with `ssl` 23, the interpreter's start with `re` and `typing` 19, msgspec 10, and our own modules about 15. No import of ours
+is above 2 ms, so there was no large one to cut. Two costs were not imports: the garbage collector ran 60 times during them
+and again at the exit, and Typer inspected all seven verbs. Both are gone.
+@CLI@
+
+Without Typer the libraries would load 23 ms sooner, but that takes a second parser or a rewrite of every command.
+
 ## Frozen servers
 
 A stopped process still completes TCP handshakes, so only a timeout detects it. One long timeout uses up an

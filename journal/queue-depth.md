@@ -83,3 +83,11 @@ tasks of the same array that a user had cancelled before.
   loaded machine. Sorted runs of fingerprints in the segments could be searched as they are.
 - The snapshot lists every page. At some 100 million unpurged tasks that list should become pages itself.
 - The record of an ended pilot, and its last snapshot, stay in the store for ever.
+
+## Indexing keys in place
+
+Each key copied its whole shard, which has 1.5 kB at 10 million keys. Shards are now `bytearray`s, and one addition of
+long integers gives a batch its base. Indexing 10 million keys alone took 12.7, 10.9 and 13.7 s before and 5.8, 6.7 and
+5.6 s after (an idle VM, alternating), for one more byte a key. What remains is cache misses: with 4,096 shards instead of
+65,536 it halves again, but a look-up takes 10 µs instead of 2.6 at 5 million keys (shared machine).
+@DEPTH@

@@ -29,6 +29,40 @@ hold more intermediate results in memory, and was not tried.
 Reading the interface's source also showed that it empties its list of active jobs during each status check, so Ctrl-C
 at that moment cancelled nothing. The executor now keeps its own set.
 
+## How much is ours
+
+At 10,000 jobs the rate was still 33 a second, and we assumed that the jobs were the limit. They are only for small
+workflows.
+
+**The main process.** With 10,000 ready jobs it spent 88% of its time in Snakemake's job selection, and at most 4% in
+this plugin. The greedy selector reads every ready job for each one that it selects. A larger `--jobs` makes that worse:
+with `unlimited`, no job had finished after 70 s. `--scheduler-subsample 500` bounds it, and is now the advice.
+@TENK@
+
+**A job**, in CPU time on one core of a shared machine:
+
+| Part | Time | Whose |
+| --- | --- | --- |
+| The interpreter's exit. It clears every module, which after a fork copies every page | 70 to 85 ms | Ours |
+| Parsing the arguments. ConfigArgParse scans all 160 options twice for each of them | About 45 ms | Snakemake's, under any remote executor |
+| The fork, the Snakefile, the DAG and the shell | About 50 ms | Mostly Snakemake's |
+
+| Option, in one series of runs | A job | Page faults | Verdict |
+| --- | --- | --- | --- |
+| Before | 193 to 204 ms | 13,000 | |
+| Remove the preloaded libraries from `sys.modules` at the exit | 154 to 160 ms | 7,700 | Chosen |
+| Snakemake's own modules too | 127 to 133 ms | 7,200 | A Snakefile's globals are those of `snakemake.workflow`, so a file that it leaves open would lose its buffer |
+| `os._exit` | 100 to 118 ms | 4,600 | The same |
+| The chosen one, and warm the parser and the tokenizer before the fork | 145 to 178 ms | 7,800 | No clear gain |
+
+Not built: replacing Snakemake's parser at run time, and running a rule's shell command without Snakemake. The second
+could reach the local executor's rate, but it would repeat Snakemake's handling of environments, shadow directories and
+incomplete outputs.
+
+1,500 jobs with `--jobs unlimited`, 16 slots on 8 cores of an idle VM, alternating: 28, 37 and 30 a second before (each
+stopped at 40 s), and 38, 38 and 39 after. Snakemake's local executor, which starts no Snakemake for a job, ran 90, 104
+and 90.
+
 ## One failure in 13 runs
 
 The reclaim test failed once while the adapter was written, and its log was lost. **The cause is not found.** What was

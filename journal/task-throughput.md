@@ -90,7 +90,7 @@ believe, the interpreter's memory makes that slower than in `hq worker`.
 0.47, 0.37 and 0.35 s against 0.32, 0.38 and 0.33 s; regrowth p50 0.61, 0.56 and 0.53 s against 0.39, 0.46 and
 0.39 s.
 
-## Not built: a queue on the node
+## Not shipped: a queue on the node
 
 A slot waits for one round trip to the pilot, and each task costs a frame in each direction. The TCP send is the
 largest item in the pilot's profile (40% of its samples), and a frame's round trip costs 21 µs in a hot loop but
@@ -98,3 +98,34 @@ several times that with cold caches. Launches that wait on the node would batch 
 figures we estimate a gain of 15% for empty commands, and more for empty functions on few slots. It would need
 a way to take tasks back from behind a long one, and attempts that are running for the pilot but not for the
 victim costs. A task of 0.4 s already loses only 1% to the round trip.
+
+## Functions on 8 workers
+
+A slot's cycle took 2.1 ms, at 3,700 calls a second on 32 idle cores. A call cost 0.25 ms of CPU in the worker, 0.18 in
+the init, 0.21 in the agent and 0.19 in the pilot, and 0.25 ms of waiting for a core after its six wake-ups. The rest is
+queueing: the pilot was 70% busy, and each agent 40%. In the agent and the init the largest items are the sends, which
+wake the next process, so their Python was left alone.
+
+Each change on 2 nodes of 4 slots, in three rounds of two runs of 8,000 calls:
+
+| Change | Calls a second | Mean | Verdict |
+| --- | --- | --- | --- |
+| None | 3,513 to 4,013 | 3,785 | |
+| The worker resets its environment after its answer (`3bc64b6`) | 3,698 to 3,895 | 3,799 | Replaced |
+| The pilot writes launches at once, not in the loop's next iteration (`5680989`) | 3,781 to 4,526 | 4,085 | Kept |
+| Both | 3,798 to 4,273 | 3,974 | |
+| Both, and results are read every 0.1 s, more often as the backlog ends | 3,852 to 4,187 | 4,011 | Dropped |
+| Both, and the window is refilled in steps of 1/32 | 3,906 to 4,269 | 4,114 | Dropped: within the noise |
+| Both, and submissions of 2,000 calls | 3,782 to 4,067 | 3,882 | Dropped |
+| Both, and one more launch for each slot waits in the agent (`88ecab3`) | 5,242 to 5,992 | 5,675 | See below |
+
+- **A wrong guess: work after the answer is free.** It gained nothing, probably because the kernel wakes the init on the
+  worker's core. Removing that work did gain: `529e0a4` compares plain dictionaries and opens no file object, which takes
+  the worker from 0.25 to 0.19 ms. A draft, with the pilot's change and one to the client's lock, ran 4,228 to 4,826 against 3,520 to 3,969. The
+  earlier trial, above, had found no gain from much the same trimming, at rates at which the pilot is the limit.
+  @FINAL@
+- **The queue on the node gains 43%**, to about 2.4 times Dask's rate, and is the next step. The prototype only has the
+  rate. A complete one must return a waiting launch on `Cancel`, `Revoke` and `Attach`, and after a few milliseconds behind
+  a long call, and must keep it out of the victim costs. One promise it cannot keep: when a node is lost, the pilot cannot
+  know whether a waiting launch had started, so it would count as a lost attempt. Today that holds only for a launch in
+  flight.
