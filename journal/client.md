@@ -23,7 +23,13 @@ Of 124 ms of imports (the minimum of 12 runs for each module), Typer with its st
 with `ssl` 23, the interpreter's start with `re` and `typing` 19, msgspec 10, and our own modules about 15. No import of ours
 is above 2 ms, so there was no large one to cut. Two costs were not imports: the garbage collector ran 60 times during them
 and again at the exit, and Typer inspected all seven verbs. Both are gone.
-@CLI@
+
+| Medians of 12 alternating requests, in three runs on an idle VM | 0.2.0 | Now |
+| --- | --- | --- |
+| Until the command runs | 149, 161, 168 ms | 143, 152, 156 ms |
+| Until the CLI has exited | 173, 188, 198 ms | 153, 165, 169 ms |
+
+An interpreter that only imports the libraries took 101, 114 and 107 ms in those runs.
 
 Without Typer the libraries would load 23 ms sooner, but that takes a second parser or a rewrite of every command.
 

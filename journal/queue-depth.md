@@ -90,4 +90,7 @@ Each key copied its whole shard, which has 1.5 kB at 10 million keys. Shards are
 long integers gives a batch its base. Indexing 10 million keys alone took 12.7, 10.9 and 13.7 s before and 5.8, 6.7 and
 5.6 s after (an idle VM, alternating), for one more byte a key. What remains is cache misses: with 4,096 shards instead of
 65,536 it halves again, but a look-up takes 10 µs instead of 2.6 at 5 million keys (shared machine).
-@DEPTH@
+
+The failover still misses 10 s: on 4 cores of a shared machine it took 16.7 s at 10 million keys and 4.2 s at 3 million,
+one run each. Another run, while that machine was overloaded, failed its gate, because the 40th urgent request was refused.
+Its reason was not kept. The benchmark has two nodes, so two earlier commands that start slowly would explain it.

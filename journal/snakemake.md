@@ -36,8 +36,9 @@ workflows.
 
 **The main process.** With 10,000 ready jobs it spent 88% of its time in Snakemake's job selection, and at most 4% in
 this plugin. The greedy selector reads every ready job for each one that it selects. A larger `--jobs` makes that worse:
-with `unlimited`, no job had finished after 70 s. `--scheduler-subsample 500` bounds it, and is now the advice.
-@TENK@
+with `unlimited`, no job had finished after 70 s. `--scheduler-subsample 500` bounds it, and is now the advice. On 4 cores of a shared
+machine, 640 jobs had then finished after 50 s, against 226 after 45 s, with the 3 slots as the likely limit (one run each).
+A whole run of 10,000 with it was not timed.
 
 **A job**, in CPU time on one core of a shared machine:
 

@@ -120,10 +120,11 @@ Each change on 2 nodes of 4 slots, in three rounds of two runs of 8,000 calls:
 | Both, and one more launch for each slot waits in the agent (`88ecab3`) | 5,242 to 5,992 | 5,675 | See below |
 
 - **A wrong guess: work after the answer is free.** It gained nothing, probably because the kernel wakes the init on the
-  worker's core. Removing that work did gain: `529e0a4` compares plain dictionaries and opens no file object, which takes
-  the worker from 0.25 to 0.19 ms. A draft, with the pilot's change and one to the client's lock, ran 4,228 to 4,826 against 3,520 to 3,969. The
-  earlier trial, above, had found no gain from much the same trimming, at rates at which the pilot is the limit.
-  @FINAL@
+  worker's core. `529e0a4` removes that work instead: it compares plain dictionaries and opens no file object.
+- **A draft's gain did not return.** It had such a worker (0.19 ms a call), the pilot's change and one to the
+  [client's lock](python-workers.md#the-parsl-executors-slow-submission), and ran 4,228 to 4,826 against 3,520 to 3,969.
+  What shipped runs 3,554 to 4,013 against 3,303 to 3,712 for 0.2.0, six runs each: 6% in the mean, with overlapping
+  ranges. The lock was never timed alone on this workload, so it is the first suspect. The other is the later commits.
 - **The queue on the node gains 43%**, to about 2.4 times Dask's rate, and is the next step. The prototype only has the
   rate. A complete one must return a waiting launch on `Cancel`, `Revoke` and `Attach`, and after a few milliseconds behind
   a long call, and must keep it out of the victim costs. One promise it cannot keep: when a node is lost, the pilot cannot
