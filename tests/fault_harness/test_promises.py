@@ -159,7 +159,9 @@ def test_promises_hold_under_concurrent_faults(
     task_users = [TaskUser(cluster.client_config_path, record, profile) for profile in PROFILES]
     for user in task_users:
         user.start_pilot(client)
-    client.start_pilot(WORKER_PILOT, 2, max_nodes=4, notice_s=cluster_users.LONG_NOTICE_S)
+    client.start_pilot(
+        WORKER_PILOT, 2, max_nodes=cluster_users.MAX_WORKER_COUNT, notice_s=cluster_users.LONG_NOTICE_S
+    )
     client.start_pilot(FUNCTION_PILOT, 1, max_nodes=2)
     save_old_disks(cluster)
 

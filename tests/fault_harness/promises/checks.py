@@ -165,7 +165,7 @@ def check_output_loss(record):
         for rank_index, log in call.logs.items():
             rank = call.final_answer.ranks[rank_index]
             is_complete = log == f"{call.id} 0 0\n".encode()
-            was_disk_full = _list_faults(record, "full", call.sent_time, call.final_answer.end_time)
+            was_disk_full = _list_faults(record, "full", call.sent_time, call.ended_answer.end_time)
             if is_complete == bool(rank.output_error) or not (is_complete or was_disk_full):
                 yield f"{rank} of {call.id} has {log=}"
 
@@ -286,7 +286,8 @@ def check_commands(record):
         is_granted = call.final_answer is not None and call.final_answer.status == "granted"
         ranks = {rank.node: rank for rank in call.final_answer.ranks} if is_granted else {}
         deadline_time = call.sent_time + call.deadline_s
-        commit_time = call.final_answer.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
+        ended = call.ended_answer or call.final_answer
+        commit_time = ended.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
         for node, execution in executions.items():
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
@@ -305,7 +306,7 @@ def check_commands(record):
             elif (
                 not has_succeeded
                 and call.is_feasible
-                and not _has_node_fault(record, node, call.sent_time - 1, call.final_answer.end_time)
+                and not _has_node_fault(record, node, call.sent_time - 1, ended.end_time)
                 and (node in executions or not _is_grant_undeliverable(record, rank, commit_time))
             ):
                 yield f"{rank} of {call.id} has not completed, without a fault of its node"

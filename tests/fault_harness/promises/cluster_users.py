@@ -24,6 +24,7 @@ FEASIBLE_DEADLINE_S = 40.0
 URGENT_WALLTIME_S = 5.0
 BLOCKER_NODE_COUNT, BIG_JOB_NODE_COUNT = 2, 8
 OVERSIZED_NODE_COUNT = 10_000
+MAX_WORKER_COUNT = 12
 EXPIRING_PILOT = "expiring"
 LONG_NOTICE_S = 3.0  # Above the default, so that the end of a loan is signalled too.
 
@@ -55,6 +56,7 @@ def send_urgent_requests(config_path, record, interface_name, generator, is_fini
         call.sent_time, call.answer, call.answered_time = timing.result()
         with contextlib.suppress(NotFoundError):
             ended = retry_call(client.wait_for_urgent, request_id, timeout_s=OUTAGE_TIMEOUT_S)
+            call.ended_answer = ended
             for rank in (rank.rank for rank in ended.ranks if rank.state == "exited"):
                 call.logs[rank] = retry_call(client.read_urgent_logs, request_id, rank=rank)
 
@@ -99,7 +101,7 @@ def run_worker_pool(config_path, record, pilot, generator, is_finished):
     command = record.create_command(f"pilot:{pilot}", "worker", 3600, "leaves_daemon")
     with Allocation(pilot, command, config_path, min_loan_s=3, on_exit=record_exit) as allocation:
         while not is_finished.wait(generator.uniform(1, 4)):
-            allocation.set_worker_count(generator.randint(1, 4))
+            allocation.set_worker_count(generator.randint(1, MAX_WORKER_COUNT))
             if workers := allocation.list_workers():
                 with contextlib.suppress(UnavailableError):
                     allocation.stop_worker(generator.choice(workers).id)

@@ -68,6 +68,8 @@ class UrgentCall:
     answered_time: float = math.inf
     answer: UrgentRequest | None = None
     final_answer: UrgentRequest | None = None  # None if the scheduler has no such request.
+    # Read as soon as it has ended. Each later failover can shift the times that the scheduler states.
+    ended_answer: UrgentRequest | None = None
     logs: dict[int, bytes] = field(default_factory=dict)  # By rank, of those that have exited.
 
 
