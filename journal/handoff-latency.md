@@ -133,8 +133,8 @@ from 2.9 to 2.6 because the floor was slower (0.130 s against 0.120 s), not beca
 - With frozen pilots, at `c88a672`, a run of 300 requests was ended by its timeout of 450 s, without output. The
   vCPUs waited 419 s for the host, and 16 cores were busy on average, so it was probably slow and not hung. A second
   run, at `b0fc1ac` on another 32-core machine, exceeded 520 s too. There, 40 requests took 96 s with the cluster's start
-  and passed the gate (p50 0.39 s, max 0.48 s). That rate may explain both timeouts, but `tail.py` prints no
-  progress, so a slowdown in long runs is not ruled out.
+  and passed the gate (p50 0.39 s, max 0.48 s). That rate explains both timeouts; see
+  [failover-latency.md](failover-latency.md).
 
 ## What remained in 0.2.0
 

@@ -118,11 +118,31 @@ and the p99 of 300 requests. That is an estimate.
 Growth is measured by `sys.getallocatedblocks`. The resident size was rejected: it does not fall after a collection, so each
 limit would be a quarter above the last.
 
+### A deposed leader, and frozen objects (`d2c7435`)
+
+The next run at 19,500 nodes had no request above 0.48 s in its first 202, by the leader's timeline. But in the one after it the
+leader stalled for over a second during request 217, and was deposed without a fault. Collections were not logged, so
+the cause is inferred: a full one took 0.47 to 0.57 s on an idle leader of that size, these machines' speeds vary
+twofold, and the heap had grown enough to trigger one. Either way the hourly collection used half of `leader_timeout_s`.
+
+So `gc.freeze`, rejected in the first round, is now used. A collection every 1 to 4 s examines the objects that are not
+frozen, and freezes the survivors if it took 20 ms. The objection was that frozen cycles stay for ever. A follower
+therefore still runs full collections, and a leader defers its own for at most a day.
+
+| 19,500 model agents, 300 requests, one run each | First (`02ac797`) | With both changes |
+| --- | --- | --- |
+| Start latency: p50, p99, max | 0.29, 1.05, 1.25 s | 0.30, 0.53, 0.58 s |
+| The leader's collections during the requests | Not logged | None above 0.1 s; the 30 that were read took 20 to 44 ms |
+| The leader's memory | 831 MiB | 835 MiB before the requests, 852 MiB after |
+
+The runs were on different machines and not alternated. The cost is the objects that are in use at a freeze and die in a cycle later. To count them,
+`endurance.py` ran with a freeze at every collection, and an unfreeze after each 100. Each freeze had kept 13 to 17
+objects. At one freeze in 4 s that would be 370,000 objects in the day before a full collection. The leader went from 65 to 74 MiB
+over 2,310 handoffs, as its history filled (release 0.2.0: 69 to 79 MiB). No run lasted a day.
+
 ## Missed
 
 - **20,000 nodes.** The machines' hard descriptor limit was 20,000 and could not be raised, so the largest run has 19,500.
-- **The tail at 19,500 nodes**: p99 1.05 s against a median of 0.29 s. Full garbage collections are the likely cause,
-  but they were traced only at 4,000 nodes, and the run was not repeated after their change.
 - **The idle agent's 30 MB**: see [agent-memory.md](agent-memory.md).
 
 ## What would break at 100,000 nodes
@@ -131,7 +151,7 @@ By extrapolation from the runs up to 19,500, in the order in which they would ap
 
 1. **Heartbeats.** They cost about 11% of a core for each 10,000 nodes, so the leader saturates near 80,000. Relays
    that send a rack's heartbeats as one message would fix that; the relay that was built did not batch them.
-2. **A full garbage collection**, 0.3 s at 10,000 nodes, exceeds `leader_timeout_s` above about 30,000.
+2. **A full garbage collection**, 0.3 s at 10,000 nodes, exceeds `leader_timeout_s` above about 30,000: a failover a day.
 3. **Choosing victims** takes 0.3 to 0.5 s, the whole latency target. It needs an index, or a sample of the nodes.
 4. **A restart of everything** needs minutes of handshakes, longer than `node_lease_s`. This too needs relays.
 5. **A failover** decodes the whole ledger in one call, and a plan with a waiting job (0.4 s) nearly fills its interval.
