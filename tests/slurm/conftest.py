@@ -50,5 +50,6 @@ def start_site(base_port):
 
 def print_logs(site):
     holder_paths = sorted((site.cluster.state_directory / "output" / "holders").glob("*"))
-    for path in (site.bridge_log_path, *holder_paths, site.slurm.controller_log_path):
+    bridge_paths = [site.bridge_log_path] if site.bridge else []  # A skipped test starts no bridge.
+    for path in (*bridge_paths, *holder_paths, site.slurm.controller_log_path):
         print(f"--- {path.name}", *path.read_text().splitlines()[-20:], sep="\n")
