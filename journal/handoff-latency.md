@@ -254,3 +254,39 @@ took 5.1 ms, and takes 2.0 ms when it gets one pattern. `pathlib` formatted 300 
 - **One wait for all exits** saves about 0.6 ms a node, but a process in state D would hold back the others' outcomes.
 - **Paced commits of requeued tasks** add nothing once the outcomes are postponed: 0.272 s with and without, with
   tasks of 3.4 s. They would let other tasks pass a requeued one for 0.1 s.
+
+### The final runs
+
+Series 1 alternated three versions on one VM. Every run passed the gate, with every request granted.
+
+| | Baseline, 3 requests a run | `51f4f6a`, 30 a run | `98782a5`, 100 a run |
+| --- | --- | --- | --- |
+| Start latency, p50 | 1.41, 0.98, 1.03 s | 0.416, 0.294, 0.279 s | 0.238, 0.252, 0.216 s |
+| Start latency, max | 1.90, 1.04, 1.08 s | 2.668, 0.428, 0.332 s | 0.830, 0.526, 0.297 s |
+| Regrowth, p50 | 1.52, 1.18, 1.09 s | 0.549, 0.445, 0.400 s | 0.475, 0.465, 0.395 s |
+| One pilot's tasks a second | | 5,357, 15,611, 15,864 | 15,298, 14,759, 15,558 |
+| Floor, p50 of 5 | | | 0.508, 0.117, 0.122 s |
+| Slurm, p50 of 3 | | | 2.57 s, not run, 2.37 s |
+| Time that the vCPUs waited for the host | With the next column | 375, 39, 2 s | 247, 188, 17 s |
+
+Its p99 of 0.600 s misses the target of 0.5 s. Because of the host's overload, `98782a5` ran again alone on another VM, and
+both series are reported. Series 2 had medians of 0.223, 0.199 and 0.211 s, maxima of 0.419, 0.262 and 0.443 s, floors of 0.174, 0.141
+and 0.129 s, and waits of 83, 10 and 24 s. No run of this version had a quiet host, as 0.2.0 had with waits of 2 to 3 s.
+
+The gains cost nothing visible in regrowth or throughput. The idle agent, with all its library pages, has 39.1 MB when free,
+45.4 MB under a pilot and 46.5 MB after work, against 38.7, 44.8 and 43.7 MB for 0.2.0. That is one run each, and includes
+the other changes since 0.2.0.
+
+**The p99 is still above twice the floor.** In a profile of 70 requests, before the last change of the spare's timing, the
+median one took these milliseconds of a core for each node:
+
+| Part | ms | In the floor too |
+| --- | --- | --- |
+| Exits and starts of the probes | 7.1 | Yes |
+| The init: statuses, outcomes, the spool, the account, page faults | 4.9 | Its exit instead, about 3.5 |
+| Idle: three serial commits, two scheduler steps, the last nodes of each step | 5.5 | Partly |
+| The agent with TLS, and its keepers | 2.5 | Little |
+| etcd, the scheduler, pilots and the client | 1.5 | No |
+
+The init also creates a rank's log before it starts the command, so a slow shared file system delays the start. It needs
+root for that, and regaining root after the start would clear its parent-death signal while the command runs.
