@@ -16,7 +16,14 @@ from nodelease.local import configuration
 from nodelease.protocol.errors import NotFoundError
 from nodelease.verify.waiting import start_thread
 from tests.fault_harness.faults import FAULTY_NODE_COUNT, save_old_disks
-from tests.fault_harness.promises import checks, cluster_users, corruptions, delayed_calls, injection
+from tests.fault_harness.promises import (
+    checks,
+    cluster_users,
+    corruptions,
+    delayed_calls,
+    injection,
+    time_checks,
+)
 from tests.fault_harness.promises.interfaces import INTERFACES
 from tests.fault_harness.promises.record import HOOK_OWNER, Record, retry_call
 from tests.fault_harness.promises.task_users import PilotProfile, TaskUser
@@ -120,13 +127,13 @@ def read_final_state(client, record, task_users):
 def count_coverage(cluster, record):
     queues = record.queues.values()
     results = [seen for queue in queues for seen, *_ in queue.results.values()]
-    notice_counts = Counter(kind for _, kind, _ in checks.list_due_signals(record))
+    notice_counts = Counter(kind for _, kind, _ in time_checks.list_due_signals(record))
     delayed_counts = Counter(copy.verb for copy in record.delayed_copies)
     return {
         "tasks": sum(len(queue.accepted) for queue in queues),
         "purged_tasks": sum(len(queue.purged_ids) for queue in queues),
         "signalled_attempts": sum("signal" in e.times for e in record.executions),
-        "attempts_on_loans": len(checks.list_judged_loans(record)),
+        "attempts_on_loans": len(time_checks.list_judged_loans(record)),
         **{f"{kind}_notices": notice_counts[kind] for kind in ("walltime", "loan")},
         **{f"delayed_{verb}_calls": delayed_counts[verb] for verb in delayed_calls.ORDERED_VERBS},
         "superseded_copies": sum(copy.http_status == 409 for copy in record.delayed_copies),

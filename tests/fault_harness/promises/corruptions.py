@@ -5,13 +5,9 @@ import pickle
 from functools import partial
 from itertools import pairwise
 
-from tests.fault_harness.promises.checks import (
-    CHECKS,
-    is_output_incomplete,
-    list_due_signals,
-    list_judged_loans,
-)
+from tests.fault_harness.promises.checks import CHECKS, is_output_incomplete
 from tests.fault_harness.promises.record import Fault
+from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
 
 
 def _find_success(record):
