@@ -76,5 +76,73 @@ seeds are too few. At `b0fc1ac` those 10,000 passed, and so did 10,000 new ones.
 | New draws in the simulator | Yes: 14 of the 15 planted bugs are caught by seed 9. The rarest fails 44 of the 300 seeds that its test tries |
 | Loans instead of reclaimable offers in the race; waits for a rank's lock and the backlog; distinct job ids and no redirects in the floods | Yes, or stricter |
 | The simulated operator resumes its node again after healing | Yes: the checks are unchanged |
-| `outage_kills_nothing` allows a loss after a committed revocation | Wider than needed: a notice period that is cut short would pass. Without the renewal during a notice, neither form failed in 400 seeds; `notice_period_outlasts_the_node_lease` covers that case |
-| The promise check exempts an init that is stopped at the deadline | Narrower than before: it also exempts an init that was stopped before its own check of the deadline |
+| `outage_kills_nothing` allows a loss after a committed revocation | Wider than needed: a notice period that is cut short would pass. Tightened for 0.3.0, below |
+| The promise check exempts an init that is stopped at the deadline | No: it also exempted an init that was stopped before its own check of the deadline. Tightened for 0.3.0, below |
+
+## The check of 0.3.0
+
+0.3.0 added clock witnesses, an early failover, earlier substitutes, a signal before a walltime's or a loan's end,
+ordered calls, reported output loss, and a proof of emptiness that does not wait for the init's exit. The checker had
+none of them: its schedulers shared one kernel boot id, so no failover ever had to estimate cluster time.
+
+| Addition | Check |
+| --- | --- |
+| Each scheduler has its own boot id, and all restart with a stepped wall clock | `end_times`: no stated end moves earlier, and no pilot ends early. A feasible request may be refused only if it was open at that restart |
+| The leader is paused for less than its timeout while its address refuses the followers, so it is replaced while it still has authority | The existing ones |
+| Requests for up to 8 nodes, since a substitute comes sooner only from 5 on | The existing ones |
+| A pilot whose tasks outlast its walltime and its loans | `end_notices` |
+| A transport that holds back 40% of the copies of ordered calls, and delivers them rounds later | `call_order` |
+| A full output disk | `output_loss`, and `true_result` accepts a short output only if it is reported |
+| Nodes lost between two failovers of every pilot | `attempt_counts` |
+| Agents killed or stopped within milliseconds of a grant, while they defer their messages; daemons that fork every 30 ms | `no_needless_attempt` no longer excuses an agent's kill or pause after the next owner has started |
+| Function calls write heartbeats | `function_values`, and the checks of overlaps |
+
+A corrupted record shows only that a check can fail. So one run had six bugs planted in the system: no order of copies,
+no end notice, no report of a task's or of a rank's lost output, a wall clock that overrides the witnesses, and an
+uncounted attempt. It found the first five. The sixth needs a lost attempt that no log names, and only the simulator's
+check and a unit test cover it. Launches are not queued on nodes, so nothing checks that.
+
+### Findings
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| Simulator seeds 8203508, 8206160 and 8207243, of 10,010: a failover moved cluster time by the whole error of a wall clock | A follower that saw a new `clock_id` discarded its estimate. Its peers had connected long before, so it had no witness and waited for none | Its former estimate becomes a witness |
+| Simulator seed 8207733: with correct wall clocks, a loan's grant outlasted its return time | The first witness had got its announcement 5 s late. It ended the wait and ruled out the wall clock, so cluster time lost the 3 s of downtime | The wait ends early only when a witness agrees with the wall clock. A wrong wall clock now costs up to 2 s more |
+| Simulator seed 8200525: a running command was ended | The delayed hello of a dead agent replaced the connection of its successor | A hello replaces only a connection that was accepted before its own |
+| Seed 308: a granted command never ran, and its rank was `timed_out` | The leader was cut from the nodes 0.16 s before the commit, within the age of the node's proof, and for longer than the walltime of 5 s | The rank is `lost`, and the manual states the limit. The check accepts only that state, in only that fault. Counting the walltime from the start was rejected: the plan needs the end time at the commit |
+| Simulator seed 8203218: `notice_period` failed | The task was cancelled during its notice | The new check was wrong, and now reads the cause of the SIGKILL |
+| Seed 90211: a repeated receipt differed | `is_pilot_active` is new, and the pilot was stopped in between | The check was wrong, and ignores that field |
+| Seeds 300 and 301: a future raised `UnpicklingError` | The output disk was full, as the error's note says | None. The check accepts it only with that note and a full disk |
+| Seeds 302, 303 and 310: answers up to 1.8 s late, a harness that found no leader while one was serving, and a process that had written its last line but was not reaped for 3.4 s | Presumably CPU starvation: other test runs shared the cores, at load averages of 40 to 240. Seed 310's other task on that node took 1.7 s to start | Urgent requests are sent and timed in processes of their own. The checks are unchanged, and need idle cores |
+
+The three bugs had rates of 1 to 3 in 10,000 seeds, and had passed every run of 200.
+
+### Results
+
+All at `f2a1239`, on the first attempt.
+
+| Run | Result |
+| --- | --- |
+| `promises_hold`, seeds 730418 and 615907, on 6 cores each | Passed: 60,398 tasks, 2,205 function calls, 496 urgent requests, 213 faults, 494 delayed copies, 164 attempts in an end notice and 178 incomplete outputs |
+| The 15 other small fault tests | Passed: all 2,117 feasible requests were granted |
+| `three_failures`, on 1,000 nodes | Passed, with a start latency of 0.51 s for all three together |
+| The simulator | The 10,010 seeds above and 20,000 new ones passed |
+
+On virtual machines with kernel 7.3, the harness's router answered no ARP request of the nodes, so no routed cluster
+started. The cause is unknown. A plain local cluster ran there.
+
+### Review of changed fault tests
+
+| Change | As strict? |
+| --- | --- |
+| A simulated pilot's walltime grows by its notice period | Yes, and needed despite the cap at a quarter: the time before the signal is what the whole walltime was. Without it 5 of 1,200 seeds fail `liveness`, each with less than 10 s for a task of 10 s |
+| The planted bugs patch the real drivers instead of their models | Yes, or stricter: the same bugs and expected checks, and one more |
+| A forced election waits for a clock witness | Yes: no real replica can claim in that wait, and a warm follower still deposes a healthy leader |
+| A third of the seeds have wrong wall clocks; the checks `cluster_time` and `attempt_count` | Stricter |
+| The coverage test skips seeds that cannot supply its last count | Yes: the same assertion |
+| `tests/slow.py` | Yes for `.ci/run`, which runs both sets |
+| One replica below 8 cores | Yes: no such test fails a store member or a scheduler. Small machines cover less replication |
+| Loan tests wait until the pilot serves; allocation tests take no substitutes | Yes: stronger preconditions, and the same assertions |
+| `outage_kills_nothing` | Tightened: a loss is allowed only from the revocation's signal time on. A notice that is cut short is `reclaimed`, so neither form could see it. The new check `notice_period` does: without the renewal during a notice, it fails at seed 58 of the profile `none` |
+| The exemption of a stopped init | Tightened: only a stop that began after the grant's commit. A corruption tests the other case |
+
