@@ -124,9 +124,16 @@ All at `f2a1239`, on the first attempt.
 | Run | Result |
 | --- | --- |
 | `promises_hold`, seeds 730418 and 615907, on 6 cores each | Passed: 60,398 tasks, 2,205 function calls, 496 urgent requests, 213 faults, 494 delayed copies, 164 attempts in an end notice and 178 incomplete outputs |
+| The same source, seeds 204573 and 881442, after the checks were split into three files | 204573 passed. **881442 failed** `commands` for one request, and nothing else |
 | The 15 other small fault tests | Passed: all 2,117 feasible requests were granted |
 | `three_failures`, on 1,000 nodes | Passed, with a start latency of 0.51 s for all three together |
 | The simulator | The 10,010 seeds above and 20,000 new ones passed |
+
+Seed 881442 is open. Every store member was killed within 5 ms of a grant's commit, so the leader never sent it. The next
+leader did, 4.75 s later. The command started before its deadline, with 0.13 s left of its 5 s walltime, and was
+reported as `timed_out`. The cause is that of seed 308: a walltime counts from the commit. The check is unchanged, so
+it fails whenever an outage meets a commit in this way. A fix would move the end time when a node first reports the
+start, which also moves the planned start of a job that waits for the node. It is not built.
 
 On virtual machines with kernel 7.3, the harness's router answered no ARP request of the nodes, so no routed cluster
 started. The cause is unknown. A plain local cluster ran there.
