@@ -390,3 +390,18 @@ def test_signal_precedes_the_end_of_a_grant_by_its_notice(grants, expected_time_
         signals += [(driver.now_s, effect.signal_number) for effect in driver.select_effects(SignalProcesses)]
     assert signals == ([] if expected_time_s is None else [(pytest.approx(expected_time_s), 10)])
     assert driver.now_s == pytest.approx(expected_time_s + 10 if expected_time_s else 98.9)
+
+
+@pytest.mark.parametrize(
+    ("now_s", "expected_kill_at_s", "expected_delay_s"),
+    [(0.9, 5.0, 0.0), (4.75, 9.75, 4.75), (8.0, 13.0, 8.0)],
+)
+def test_delayed_grant_keeps_its_walltime(now_s, expected_kill_at_s, expected_delay_s):
+    fence = Fence("node1", "boot", NodeDescription("", 1), Timeouts())
+    rank = RankCommand(COMMAND, 60.0, "", granted_at_s=0.0, walltime_s=5.0)
+    effects = fence.handle_scheduler_message(
+        Grant(1, 0, "boot", "urgent:u", "user", 5.0, rank_command=rank), now_s
+    )
+    assert SetKillTimer(expected_kill_at_s) in effects
+    [report] = [e.report for e in fence.handle_rank_start(True, now_s) if isinstance(e, SendReport)]
+    assert (report.state, report.start_delay_s) == ("owned", expected_delay_s)

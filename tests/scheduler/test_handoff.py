@@ -279,3 +279,20 @@ def test_walltime_of_a_silent_rank_is_no_timeout_before_its_start(has_reported_s
     agent.is_muted = True
     cluster.advance_time(7)
     assert [rank.state for rank in cluster.get_run(run_id).ranks] == [expected_state]
+
+
+def test_walltime_counts_from_a_late_start_also_after_an_extension(cluster):
+    request_id = cluster.request_urgent(2, walltime_s=5, grace_s=0)
+    run = cluster.scheduler.get_run("urgent", request_id)
+    name = run.record.nodes[0]
+    report = cluster.agents[name].build_report(cluster.now_s)
+    report.start_delay_s = 4.0
+    for walltime_s in (5, 7):
+        cluster.scheduler.extend_run(run, walltime_s, cluster.now_s)
+        cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+        expected_end_time_s = pytest.approx(run.record.start_time_s + 4.5 + walltime_s)
+        assert [node.record.end_time_s for node in run.nodes.values()] == 2 * [expected_end_time_s]
+    cluster.advance_time(11)
+    assert run.record.state == "running"
+    cluster.advance_time(1)
+    assert run.record.state == "failed"

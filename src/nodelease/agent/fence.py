@@ -267,6 +267,8 @@ class Fence:
         self._ownership = ownership
         rank = grant.rank_command
         is_late = rank is not None and now_s > rank.start_by_s
+        if rank is not None and not is_late:
+            ownership.apply_start_delay(rank, now_s)
         ownership.end_reason = "start_missed" if is_late else _get_expiry_reason(ownership, now_s)
         if ownership.end_reason is not None:
             ownership.is_empty = True
@@ -435,7 +437,7 @@ class Fence:
         if (ownership := self._ownership) is not None:
             # The result of the Grant's command stays in the report until the next Grant.
             report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
-            report.output_error = ownership.output_error
+            report.output_error, report.start_delay_s = ownership.output_error, ownership.start_delay_s
             if not ownership.is_revoked:
                 report.version, report.end_reason = ownership.version, ownership.end_reason
             if report.state != "clean":

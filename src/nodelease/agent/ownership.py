@@ -17,6 +17,7 @@ ORDERLY_END_LEAD_S = 0.1
 CLOSE_TIMEOUT_S = 2.0
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
 MAX_DEFERRAL_S = 0.5
+MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
 
 
@@ -38,6 +39,7 @@ class Ownership:
         self.lease_until_s = math.inf if grant.lease_until_s is None else grant.lease_until_s
         self.running: dict[AttemptId, RunningAttempt] = {}
         self.is_started = False
+        self.start_delay_s = 0.0
         self.exit_code: int | None = None
         self.output_error = ""
         self.end_reason: EndReason | None = None
@@ -125,6 +127,12 @@ class Ownership:
         if launch.array_index is not None:
             variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
         return StartProcess(launch.attempt_id, self._add_variables(launch.command, variables, attempt))
+
+    def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
+        """Give a command its whole walltime if an outage has delayed its Grant."""
+        if rank.granted_at_s is not None and now_s > rank.granted_at_s + MAX_CHARGED_START_DELAY_S:
+            self.start_delay_s = now_s - rank.granted_at_s
+            self.end_by_s = max(self.end_by_s, now_s + rank.walltime_s)
 
     def start_rank(self, rank: RankCommand, now_s: float) -> StartProcess:
         attempt = RunningAttempt(now_s, self._node.slots, 0, tuple(range(self._node.gpus)))

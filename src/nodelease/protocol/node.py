@@ -59,6 +59,7 @@ class NodeReport(Message):
     detail: str = ""
     leave_at_s: float | None = None  # A holder's agent kills every process then. It only moves earlier.
     output_error: str = ""  # Why a part of the output of the Grant's command is missing.
+    start_delay_s: float = 0.0  # From `granted_at_s`, if the command's walltime counts from its late start.
 
 
 class RankCommand(Part, frozen=True):
@@ -70,6 +71,9 @@ class RankCommand(Part, frozen=True):
     rank: int = 0
     node_count: int = 1
     node_list: str = ""
+    # If it starts long after this time, the commit's, the agent moves `end_by_s` to give it `walltime_s`.
+    granted_at_s: float | None = None
+    walltime_s: float = 0.0
 
 
 class Grant(Message):

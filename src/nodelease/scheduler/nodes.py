@@ -192,13 +192,16 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.notice_s = holder.record.spec.get_end_notice_s(is_loan=grant.is_loan)
         grant.signal_number = holder.record.spec.signal_number
     elif (rank := holder.ranks.get(node.name)) is not None:
+        walltime_s = holder.record.spec.walltime_s
         grant.rank_command = RankCommand(
             holder.record.spec.command,
-            convert_time(min(ledger.get_start_by_time(holder), record.end_time_s)),
+            convert_time(min(ledger.get_start_by_time(holder), ledger.now_s + walltime_s)),
             ledger.get_output_path(holder, rank),
             rank,
             len(holder.record.nodes),
             holder.node_list,
+            convert_time(holder.record.start_time_s or 0.0),
+            walltime_s,
         )
     return grant
 

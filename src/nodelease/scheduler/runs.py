@@ -16,6 +16,7 @@ from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
+START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 OPEN_RANK_STATES = ("starting", "running")
 
 
@@ -210,22 +211,37 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
         raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
     if claimant := next((n.record.claimant for n in run.nodes.values() if n.record.claimant), None):
         raise ConflictError(f"{walltime_s=} cannot be granted: {claimant} waits for nodes of {run.owner}")
-    if any(node.leave_time_s < record.start_time_s + walltime_s for node in run.nodes.values()):
+    end_time_s = (record.end_time_s or 0.0) + walltime_s - record.spec.walltime_s
+    if any(node.leave_time_s < end_time_s for node in run.nodes.values()):
         raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
-    record.end_time_s = record.start_time_s + walltime_s
+    _move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
+
+
+def _move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
+    run.record.end_time_s = end_time_s
     for node in run.nodes.values():
-        node.record.end_time_s = record.end_time_s
+        node.record.end_time_s = min(end_time_s, node.leave_time_s)
         ledger.update_node_terms(node)
     ledger.mark_run(run)
-    ledger.record_event("extended", run.owner, detail=f"{walltime_s=}")
+    ledger.record_event("extended", run.owner, detail=detail)
     _set_walltime_timer(ledger, run)
+
+
+def _apply_start_delay(ledger: Ledger, run: Run, start_delay_s: float) -> None:
+    """Count the walltime of every rank from the latest start, which its agent has already done."""
+    record = run.record
+    end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
+    if end_time_s > (record.end_time_s or 0.0):
+        _move_end_time(ledger, run, end_time_s + START_DELAY_MARGIN_S, f"{start_delay_s=:.1f}")
 
 
 def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
     rank = run.ranks.get(node.name)
     if rank is None:
         return
+    if report.start_delay_s:
+        _apply_start_delay(ledger, run, report.start_delay_s)
     if report.is_started:
         _set_rank_state(ledger, run, rank, "running")
     if report.output_error:  # Agents repeat it to a new leader, so it is stored with the run's next change.
