@@ -129,11 +129,25 @@ All at `f2a1239`, on the first attempt.
 | `three_failures`, on 1,000 nodes | Passed, with a start latency of 0.51 s for all three together |
 | The simulator | The 10,010 seeds above and 20,000 new ones passed |
 
-Seed 881442 is open. Every store member was killed within 5 ms of a grant's commit, so the leader never sent it. The next
+In seed 881442 every store member was killed within 5 ms of a grant's commit, so the leader never sent it. The next
 leader did, 4.75 s later. The command started before its deadline, with 0.13 s left of its 5 s walltime, and was
-reported as `timed_out`. The cause is that of seed 308: a walltime counts from the commit. The check is unchanged, so
-it fails whenever an outage meets a commit in this way. A fix would move the end time when a node first reports the
-start, which also moves the planned start of a job that waits for the node. It is not built.
+reported as `timed_out`. The cause is that of seed 308: the walltime counted from the commit.
+
+| Option | Verdict |
+| --- | --- |
+| The leader moves the end when it sends a Grant again | It misses a slow commit and a stalled connection |
+| The leader moves the end when a start is reported | A late report looks like a late start, and 0.13 s is a race |
+| **An agent that gets its Grant over 1 s late counts the walltime from then, and reports the delay** | Chosen. The ledger moves the end of every rank, as for an extension |
+
+On real processes, `sleep 3` with a walltime of 5 s now succeeds after delays of 4 to 9.4 s. Before, it timed out after 0.35 to 0.86 s
+or never started. `sleep 30` ends 5.3 s after its late start. The first version failed 4 of 10,400 simulator seeds, because it
+could move a holder's end earlier, and it reported a command that an agent of 0.2.0 never started as `timed_out`. A delay that exceeds
+the walltime within one term still loses the rank, as in seed 308.
+
+**Simulator seed 9103213 is open**, and fails without that change too. With correct wall clocks, a new leader lost 1.1 s of cluster
+time, presumably because a lagging witness ruled its wall clock out. It then sent a loan's Grant again, whose end was that much later. That exceeds
+the simulator's `return_margin_s` of 1 s; the default is 2 s. 0.2.0 would have trusted the wall clock. Two untried remedies: an agent raises a loan's
+end only for an extension or within the drift allowance; a wall clock that is ahead by less than a connection's timeout wins over a witness.
 
 On virtual machines with kernel 7.3, the harness's router answered no ARP request of the nodes, so no routed cluster
 started. The cause is unknown. A plain local cluster ran there.

@@ -221,7 +221,7 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
 def _move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
     run.record.end_time_s = end_time_s
     for node in run.nodes.values():
-        node.record.end_time_s = min(end_time_s, node.leave_time_s)
+        node.record.end_time_s = max(node.record.end_time_s, min(end_time_s, node.leave_time_s))
         ledger.update_node_terms(node)
     ledger.mark_run(run)
     ledger.record_event("extended", run.owner, detail=detail)
@@ -250,7 +250,7 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         run.record.exit_codes[rank] = report.exit_code
         end_rank(ledger, run, node, "exited")
     elif report.end_reason == "end_time":
-        end_rank(ledger, run, node, "timed_out")
+        end_rank(ledger, run, node, "timed_out" if report.is_started else "not_started")
     elif report.end_reason == "start_missed":
         end_rank(ledger, run, node, "not_started")
 
