@@ -12,7 +12,7 @@ from nodelease.pilot import views
 from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (
     Receipt,
@@ -93,6 +93,9 @@ class TaskRoutes:
         try:
             with self._service.track_call():
                 return await endpoint.call_function(request)
+        except ConflictError:
+            await self._service.wait_for_commit()  # A replaced incarnation may have a stale worker pool.
+            raise
         finally:
             self._open_body_bytes -= body_bytes
 

@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
 from nodelease.output_files import format_loss_notice, read_output_file
 from nodelease.protocol import resources
-from nodelease.protocol.errors import NodeleaseError, NotFoundError, RefusedError, UnavailableError
+from nodelease.protocol.errors import (
+    InvalidInputError,
+    NodeleaseError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+)
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
@@ -115,8 +121,8 @@ class SchedulerRoutes:
             else:
                 await self._wait_for_admission(request, get_body_bytes(endpoint, request))
                 response = await self._admission.run_call(endpoint.call_function(request, call))
-        except NotFoundError:
-            await call.leader.wait_for_commit()  # A deposed leader does not know what is missing.
+        except (InvalidInputError, RefusedError):
+            await call.leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
             raise
         await call.leader.wait_for_commit()
         return response
