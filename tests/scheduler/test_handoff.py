@@ -5,7 +5,7 @@ from nodelease.config import Hook
 from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotResize
-from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
+from tests.scheduler.harness import COMMAND, TIMEOUTS, Cluster, ModelAgent
 
 
 @pytest.fixture
@@ -270,15 +270,38 @@ def test_starting_pilot_gets_the_size_of_a_resize(node_count):
     assert len(cluster.list_nodes_of("pilot:b")) == node_count
 
 
-@pytest.mark.parametrize(("has_reported_start", "expected_state"), [(True, "timed_out"), (False, "lost")])
-def test_walltime_of_a_silent_rank_is_no_timeout_before_its_start(has_reported_start, expected_state):
+@pytest.mark.parametrize(
+    ("has_reported_start", "silence_s", "expected_state"),
+    [(True, 7, "timed_out"), (False, 44, "starting"), (False, 46, "lost")],
+)
+def test_silent_rank_ends_at_its_walltime_only_after_its_start(
+    has_reported_start, silence_s, expected_state, monkeypatch
+):
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, node_timeout_s=15))
     cluster = Cluster(1)
     [agent] = cluster.agents.values()
-    run_id = cluster.request_urgent(1, walltime_s=5, start_after_s=1.0)
+    run_id = cluster.request_urgent(1, deadline_s=30, walltime_s=5, start_after_s=1.0)
     cluster.advance_time(1.5 if has_reported_start else 0.5)
     agent.is_muted = True
-    cluster.advance_time(7)
-    assert [rank.state for rank in cluster.get_run(run_id).ranks] == [expected_state]
+    cluster.advance_time(silence_s)
+    run = cluster.get_run(run_id)
+    assert [rank.state for rank in run.ranks] == [expected_state]
+    assert ("started" in run.timeline) == has_reported_start
+
+
+def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
+    cluster = Cluster(1)
+    [(name, agent)] = cluster.agents.items()
+    run_id = cluster.request_urgent(1, deadline_s=30, walltime_s=5, start_after_s=1.0)
+    deadline_time_s = cluster.scheduler.get_run("urgent", run_id).deadline_time_s
+    cluster.advance_time(0.5)
+    agent.is_muted = True
+    cluster.advance_time(20)
+    agent.is_muted = False
+    cluster.connect_agent(name)
+    cluster.advance_time(0.1)
+    assert agent.grant.rank_command.start_by_s == pytest.approx(deadline_time_s, abs=0.01)
+    assert [rank.state for rank in cluster.get_run(run_id).ranks] == ["running"]
 
 
 def test_walltime_counts_from_a_late_start_also_after_an_extension(cluster):

@@ -6,6 +6,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
 from nodelease.scheduler import core
+from nodelease.scheduler.nodes import build_node_message
 from tests.scheduler.harness import Cluster
 
 
@@ -60,6 +61,17 @@ def test_loan_stays_firm_when_the_blocker_ends_early():
     assert loans.items() <= cluster.get_loans().items()
     cluster.advance_time(12)
     assert cluster.get_run(cluster.big_job).start_time <= planned_start_time
+
+
+def test_terms_of_a_loan_get_no_later_end_after_an_outage_of_unverified_duration():
+    cluster = create_waiting_cluster(7)
+    name = next(iter(cluster.get_loans()))
+    cluster.elect_leader(clock_id=2)
+    ledger = cluster.scheduler.ledger
+    assert build_node_message(ledger, ledger.nodes[name]).end_by_s <= cluster.now_s
+    cluster.scheduler.extend_run(cluster.scheduler.get_run("urgent", cluster.blocker), 1500, cluster.now_s)
+    cluster.advance_time(0.1)
+    assert cluster.agents[name].grant.end_by_s == pytest.approx(cluster.get_loans()[name], abs=1)
 
 
 def test_loan_is_extended_within_its_epoch_when_the_plan_moves_later():

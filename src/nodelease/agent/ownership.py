@@ -130,7 +130,8 @@ class Ownership:
 
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
         """Give a command its whole walltime if an outage has delayed its Grant."""
-        if rank.granted_at_s is not None and now_s > rank.granted_at_s + MAX_CHARGED_START_DELAY_S:
+        max_delay_s = min(MAX_CHARGED_START_DELAY_S, rank.walltime_s / 2)
+        if rank.granted_at_s is not None and now_s > rank.granted_at_s + max_delay_s:
             self.start_delay_s = now_s - rank.granted_at_s
             self.end_by_s = max(self.end_by_s, now_s + rank.walltime_s)
 

@@ -385,6 +385,7 @@ class Ledger:
         record.owner, record.former_owner, record.boot_id = holder.owner, None, node.boot_id
         record.epoch, record.version = epoch, 0
         record.end_time_s, record.loan_id = min(end_time_s, node.leave_time_s), loan_id
+        record.loan_clock_id = self.clock_id
         del self.unowned_nodes[node.name]
         holder.nodes[node.name] = node
         self.mark_node(node)

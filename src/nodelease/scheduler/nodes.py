@@ -13,7 +13,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.pilots import derive_credential, reclaim_nodes
 from nodelease.scheduler.records import NodeRecord
-from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs
+from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs, get_last_start_time
 
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
 REFRESH_FRACTION = 0.05
@@ -175,14 +175,17 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             record.signal_number,
             node.holder.id if node.holder and record.is_dismissed else "",
         )
-    holder = ledger.owners[record.owner]
+    holder, end_time_s = ledger.owners[record.owner], record.end_time_s
+    if record.loan_id is not None and record.loan_clock_id != ledger.clock_id:
+        # Cluster time may have lost a part of an outage. The agent keeps the end that it has, if any.
+        end_time_s = min(end_time_s, ledger.now_s)
     grant = Grant(
         record.epoch,
         record.version,
         record.boot_id,
         record.owner,
         holder.record.user,
-        convert_time(record.end_time_s),
+        convert_time(end_time_s),
         is_loan=record.loan_id is not None,
     )
     if isinstance(holder, Pilot):
@@ -192,16 +195,15 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.notice_s = holder.record.spec.get_end_notice_s(is_loan=grant.is_loan)
         grant.signal_number = holder.record.spec.signal_number
     elif (rank := holder.ranks.get(node.name)) is not None:
-        walltime_s = holder.record.spec.walltime_s
         grant.rank_command = RankCommand(
             holder.record.spec.command,
-            convert_time(min(ledger.get_start_by_time(holder), ledger.now_s + walltime_s)),
+            convert_time(get_last_start_time(ledger, holder)),
             ledger.get_output_path(holder, rank),
             rank,
             len(holder.record.nodes),
             holder.node_list,
             convert_time(holder.record.start_time_s or 0.0),
-            walltime_s,
+            holder.record.spec.walltime_s,
         )
     return grant
 

@@ -294,6 +294,7 @@ def _confirm_nodes(ledger: Ledger, offer: OpenOffer, accepted_nodes: list[Node])
     for node in nodes:
         if epoch is None:
             node.record.end_time_s, node.record.loan_id = end_time_s, offer.id
+            node.record.loan_clock_id = ledger.clock_id
             ledger.update_node_terms(node)
             ledger.set_node_timer(node, pilot)
         else:

@@ -1,5 +1,7 @@
 """The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
 
+import math
+
 import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
@@ -176,27 +178,34 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
     _set_walltime_timer(ledger, run)
 
 
+def get_last_start_time(ledger: Ledger, run: Run) -> float:
+    """Return the time until which a delayed Grant still starts a rank of the running `run`."""
+    first_send_time_s = max(run.record.start_time_s or 0.0, ledger.elected_time_s)
+    return min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
+
+
 def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
     """Agents enforce the walltime and report it. This timer ends the ranks of those that do not.
 
     A wall-clock step can move cluster time forward at a failover, so a command of an earlier term ends here
-    only on nodes that are silent.
+    only on nodes that are silent. A rank without a reported start may still get its Grant.
     """
     key, timeout_s = f"walltime/{run.owner}", ledger.timeouts.node_timeout_s
     is_inherited = (run.record.start_time_s or 0.0) < ledger.elected_time_s
 
     def end_at_walltime() -> None:
-        silent_times_s = []
-        for node in [ledger.nodes[name] for name in run.ranks]:
-            silent_time_s = max(node.last_report_time_s, ledger.elected_time_s) + timeout_s
-            if is_inherited and silent_time_s > ledger.now_s:
-                silent_times_s.append(silent_time_s)
+        later_times_s = []
+        for name, rank in list(run.ranks.items()):
+            node, is_started = ledger.nodes[name], run.record.rank_states[rank] == "running"
+            wait_start_time_s = -math.inf if is_started else get_last_start_time(ledger, run)
+            if is_inherited:
+                wait_start_time_s = max(wait_start_time_s, node.last_report_time_s, ledger.elected_time_s)
+            if wait_start_time_s + timeout_s > ledger.now_s:
+                later_times_s.append(wait_start_time_s + timeout_s)
             else:
-                # Without a reported start, the Grant may never have reached the node.
-                is_started = run.record.rank_states[run.ranks[node.name]] == "running"
                 end_rank(ledger, run, node, "timed_out" if is_started else "lost")
-        if silent_times_s:
-            ledger.set_timer(key, min(silent_times_s), end_at_walltime)
+        if later_times_s:
+            ledger.set_timer(key, min(later_times_s), end_at_walltime)
 
     ledger.set_timer(key, run.record.end_time_s or 0.0, end_at_walltime)
 
@@ -256,12 +265,14 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
 
 
 def _set_rank_state(ledger: Ledger, run: Run, rank: int, state: RankState) -> None:
-    if run.record.rank_states[rank] == "starting":
+    rank_states = run.record.rank_states
+    was_starting, rank_states[rank] = rank_states[rank] == "starting", state
+    if was_starting:
         run.starting_rank_count -= 1
         if run.starting_rank_count == 0:
-            note_step(ledger, run, "started")
+            if "lost" not in rank_states and "not_started" not in rank_states:
+                note_step(ledger, run, "started")
             ledger.mark_run(run)
-    run.record.rank_states[rank] = state
 
 
 def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
