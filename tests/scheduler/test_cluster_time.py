@@ -1,10 +1,8 @@
-import asyncio
-import socket
 from types import SimpleNamespace
 
 import pytest
 
-from nodelease.config import SchedulerReplica, SiteConfig
+from nodelease.config import SiteConfig
 from nodelease.protocol.message import ClockWitness
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.protocol.service_host import ServiceHello
@@ -143,12 +141,11 @@ def test_wait_for_a_witness_ends_one_backoff_after_the_first_agent():
     assert not outage.clock.needs_witness
 
 
-def test_no_early_failover_until_the_need_for_a_witness_is_known():
-    with socket.socket() as bound_socket:  # It does not listen, so it refuses connections.
-        bound_socket.bind(("127.0.0.1", 0))
-        leader = SchedulerReplica("a", f"127.0.0.1:{bound_socket.getsockname()[1]}", "127.0.0.1:2")
-        config = SiteConfig(store=[], scheduler=[leader], tls_directory="", output_directory="")
-        replica = Replica(config, "b", None)
-        assert not asyncio.run(replica._has_replica_exited("a", 60.0))
-        replica._clock.track_heartbeat(Outage().payload)
-        assert asyncio.run(replica._has_replica_exited("a", 60.0))
+def test_replica_defers_its_claim_until_it_has_read_a_heartbeat():
+    config = SiteConfig(store=[], scheduler=[], tls_directory="", output_directory="")
+    replica = Replica(config, "b", None)
+    assert replica._get_min_silence_s() == config.timeouts.node_lease_s
+    leader = ClusterClock()
+    leader.start_term(Leadership(None, b"", 0.0, False))
+    replica._clock.track_heartbeat(leader.encode_heartbeat())
+    assert replica._get_min_silence_s() < config.timeouts.node_lease_s

@@ -57,19 +57,20 @@ class ClusterClock:
         self._first_agent_hello_at_s = math.inf
 
     @property
-    def has_heartbeat(self) -> bool:
-        return bool(self._tracked_payload)
-
-    @property
     def needs_witness(self) -> bool:
         """Whether no two clocks agree on the downtime, and a peer that knows better may still connect."""
         now_s = self._read_clock_s()
-        is_unbounded = self.has_heartbeat and self._max_lag_s == math.inf
-        if not is_unbounded or now_s >= self._first_agent_hello_at_s + MAX_BACKOFF_S:
+        if self._max_lag_s < math.inf or now_s >= self._first_agent_hello_at_s + MAX_BACKOFF_S:
             return False
+        if not self._tracked_payload:
+            return True
         # The first witness may be far behind, because the announcement that it got was delayed.
         wall_estimate_s = self._estimate_by_wall_clock(_decode_heartbeat(self._tracked_payload))
-        return abs(wall_estimate_s - self._witness_estimate.convert_time(now_s)) > MAX_LAG_AFTER_TWO_CHANGES_S
+        return not self._is_confirmed_by_witness(wall_estimate_s, now_s)
+
+    def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
+        lower_bound_s = max(self._estimate.convert_time(now_s), self._witness_estimate.convert_time(now_s))
+        return self._witness_term > 0 and abs(wall_estimate_s - lower_bound_s) <= MAX_LAG_AFTER_TWO_CHANGES_S
 
     def record_hello(self, hello: Hello) -> None:
         now_s, witness = self._read_clock_s(), hello.witness
@@ -111,7 +112,7 @@ class ClusterClock:
         """Apply the heartbeat that was just read from the store."""
         now_s, clock_id = self._read_clock_s(), self.clock_id
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
-        is_live &= self.has_heartbeat
+        is_live &= bool(self._tracked_payload)
         self._record_heartbeat(payload, now_s, is_live=is_live)
         if is_live and self._was_live and clock_id == self.clock_id:
             self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
@@ -140,14 +141,14 @@ class ClusterClock:
         is only a lower bound, so it verifies the result only if the wall clock agrees with it.
         """
         is_warm = self._max_lag_s <= MAX_LAG_AFTER_TWO_CHANGES_S
+        is_verified = is_warm or self._is_confirmed_by_witness(wall_estimate_s, now_s)
         has_witness = not is_warm and self._witness_term > 0
         if has_witness:
             self._estimate.record_reading(self._witness_estimate.convert_time(now_s), now_s)
         max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
-        lag_s = wall_estimate_s - self._estimate.convert_time(now_s)
-        if lag_s <= max_lag_s:
+        if wall_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
             self._estimate.record_reading(wall_estimate_s, now_s)
-        return is_warm or (has_witness and abs(lag_s) <= max_lag_s)
+        return is_verified
 
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = _decode_heartbeat(payload)

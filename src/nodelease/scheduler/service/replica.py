@@ -46,8 +46,6 @@ class Replica:
 
     async def _has_replica_exited(self, name: str, timeout_s: float) -> bool:
         """A replica that is slow or paused still listens, and a machine that is down refuses nothing."""
-        if not self._clock.has_heartbeat:  # An early claim could precede it, and so skip `needs_witness`.
-            return False
         addresses = {replica.name: replica.address for replica in self.config.scheduler}
         return name in addresses and await is_connection_refused(addresses[name], timeout_s)
 

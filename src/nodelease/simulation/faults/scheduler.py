@@ -67,7 +67,7 @@ class ReplicaProcess(Process):
                 holder, _ = self.site.network.listeners[Identity("scheduler", guard.holder_name)]
                 detector.has_leader_exited = not holder.is_alive
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
-            if (detector.is_vacant or self.suspects_leader) and not is_deferring:
+            if (detector.is_vacant or self.suspects_leader) and not (is_deferring and guard.revision):
                 break
             await self.sleep(POLL_INTERVAL_S)
         self.suspects_leader = False
