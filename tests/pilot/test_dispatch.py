@@ -303,3 +303,26 @@ def test_node_lease_is_renewed_before_the_first_launch():
     harness.nodes["n0"].is_partitioned = False
     harness.run_for(5)
     assert list_outcomes(harness, 1) == ["exited"]
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_only_dependents_wait_for_an_unpublished_result_directory(priority):
+    harness = start_harness(create_task(2), node_count=1, slots=8)
+    dependent_ids, independent_ids = range(2, 203), range(203, 303)  # Each exceeds the launch window.
+    harness.submit(*(create_task(0.1, count, after=(1,), priority=priority) for count in (1, 200)))
+    harness.run_until(lambda: harness.queue.get_state(1) == "succeeded")
+    harness.queue.unpublished_attempts[1] = ("directory", 1, 1)  # As `Publisher` does within the commit.
+    harness.queue.publication_error = "no space"
+    harness.submit(create_task(0.1, len(independent_ids)))
+    harness.run_until(lambda: harness.queue.get_state(independent_ids[-1]) == "succeeded", timeout_s=30)
+    harness.queue.restore_deferred_tasks()
+    harness.cancel((2, 2), (150, 150))
+    harness.run_for(2)
+    assert harness.list_started_ids() == [1, *independent_ids]
+    assert "result directory of a dependency" in explain_task(harness.dispatcher, 3).explanation
+
+    del harness.queue.unpublished_attempts[1]
+    harness.queue.restore_deferred_tasks()
+    harness.run_until_finished()
+    assert harness.list_started_ids()[1 + len(independent_ids) :] == sorted(set(dependent_ids) - {2, 150})
+    assert {attempt_id.attempt for _, _, attempt_id in harness.starts} == {1}

@@ -69,9 +69,9 @@ def test_failed_listing_holds_dependents_of_earlier_successes_until_their_purge(
     append_success(queue, str(tmp_path / "other/.attempts-p"))
     asyncio.run(publisher.write_batch(queue.take_records()))
     assert str(tmp_path / "out/.attempts-p") in asyncio.run(load_value(store, LIST_NAME, list[str]))
-    assert [queue.has_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [True, False]
+    assert [queue.find_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [1, None]
     queue.append(Purged([(1, 1)]))
-    assert not queue.has_unpublished_task([(1, 2)])
+    assert queue.find_unpublished_task([(1, 2)]) is None
 
 
 def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_pilot, tmp_path):
@@ -85,4 +85,4 @@ def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_p
     asyncio.run(publisher.retry_publications(wait_for_commit))
     assert names_at_commit == [[".attempts-p"]]
     assert sorted(os.listdir(tmp_path / "out")) == [".attempts-p", "1", "2"]
-    assert not queue.has_unpublished_task([(1, 2)])
+    assert queue.find_unpublished_task([(1, 2)]) is None

@@ -77,6 +77,7 @@ class Publisher:
             await self._publish_attempts(attempts)
         if self._unlisted_directories:
             await self._publish_staged_attempts(wait_for_commit)
+        self._queue.restore_deferred_tasks()
 
     async def write_batch(self, records: list[Record]) -> None:
         attempts = []

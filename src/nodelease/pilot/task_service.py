@@ -109,7 +109,7 @@ class TaskService:
         """Call it after the commit, which includes the renames of the results in `summary`."""
         queue = self._service.get_dispatcher().queue
         id_ranges = [(1, queue.next_id)] if selection.id_ranges is None else selection.id_ranges
-        if queue.publication_error and queue.has_unpublished_task(id_ranges):
+        if queue.publication_error and queue.find_unpublished_task(id_ranges) is not None:
             summary.publication_error = queue.publication_error
         return summary
 

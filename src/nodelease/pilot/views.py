@@ -186,7 +186,7 @@ def _explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
     sessions = dispatcher.granted_sessions.values()
     if blocking_count := _count_blocking_dependencies(dispatcher.queue, entry):
         return f"waiting for {blocking_count} of its dependencies, after={list(spec.after)}"
-    if dispatcher.queue.has_unpublished_task(entry.dependencies):
+    if dispatcher.queue.find_unpublished_task(entry.dependencies) is not None:
         return f"waiting for the result directory of a dependency: {dispatcher.queue.publication_error}"
     if task_id in dispatcher.held_task_ids:
         return "the pilot restarted, and waits for its nodes to report whether they started this task"

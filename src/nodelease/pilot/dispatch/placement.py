@@ -27,17 +27,12 @@ class Placement:
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
     ) -> tuple[int, Shape] | None:
         """Return the id and shape of the best of `candidates` that `session` should start now."""
-        queue = self._queue
         if len(candidates) > 1:
             candidates = self._order_candidates(session, candidates, now_s)
         for rank, shape in candidates:
             if not session.capacity.count_tasks(shape):
                 continue
             if self.is_allowed is not None and not self.is_allowed(session, rank[2]):
-                continue
-            if queue.publication_error and queue.has_unpublished_task(
-                queue.tasks[rank[2]].entry.dependencies
-            ):
                 continue
             if not self._ends_in_time(session, rank[2], now_s, clock_offset_s):
                 continue

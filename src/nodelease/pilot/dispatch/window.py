@@ -14,6 +14,7 @@ EXTRA_SLOT_COUNT = 64  # Covers the launches during one commit on a pilot with f
 COVERED_PERIOD_S = 0.3
 MAX_EXTRA_TASK_COUNT = 4096
 MIN_TASK_CYCLE_S = 0.001  # The time for which even an empty task occupies its slot.
+MAX_DEFERRAL_COUNT = 1000  # For each shape in one refill, which bounds its duration.
 
 
 @dataclass(slots=True)
@@ -51,9 +52,14 @@ class LaunchWindow:
         committed_position = self._queue.committed_position
         for shape, window in list(self._windows.items()):
             for position, rank in window.uncommitted:
-                if position <= committed_position:
+                if position > committed_position:
+                    continue
+                # Only the commit of a dependency's success shows whether its publication has failed.
+                if self._queue.find_unpublished_dependency(rank[2]) is None:
                     insort(window.launchable, rank)
                     has_new_task = True
+                else:
+                    self._queue.append(Withdrawn(rank[2]))
             window.uncommitted = [item for item in window.uncommitted if item[0] > committed_position]
             if not window.launchable and not window.uncommitted:
                 del self._windows[shape]
@@ -86,7 +92,12 @@ class LaunchWindow:
         return min(int(slot_count * (cycle_count - 1)), MAX_EXTRA_TASK_COUNT)
 
     def _refill_group(self, group: TaskGroup, size: int) -> None:
-        while (rank := self._queue.get_next_rank(group)) is not None:
+        deferral_count = 0
+        while deferral_count < MAX_DEFERRAL_COUNT and (rank := self._queue.get_next_rank(group)) is not None:
+            if (dependency_id := self._queue.find_unpublished_dependency(rank[2])) is not None:
+                group.defer_next_item(dependency_id)
+                deferral_count += 1
+                continue
             if group.shape not in self._windows:
                 self._windows[group.shape] = _ShapeWindow()
             window = self._windows[group.shape]

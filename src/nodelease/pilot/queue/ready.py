@@ -40,16 +40,28 @@ class Lane(Struct, eq=False, gc=False):
         return [range(self.first_id + start, self.first_id + stop) for _, start, stop in runs]
 
 
+_HeapItem = tuple[Rank, int, Lane | None]  # (rank, tiebreaker, lane). Without a lane it is a requeued task.
+
+
 @dataclass(slots=True, eq=False)
 class TaskGroup:
     """The unfinished tasks of one shape whose dependencies have succeeded."""
 
     shape: Shape
-    # (rank, tiebreaker, lane). Without a lane it is a requeued task. Stale items are dropped at the top.
-    heap: list[tuple[Rank, int, Lane | None]] = field(default_factory=list)
+    heap: list[_HeapItem] = field(default_factory=list)  # Stale items are dropped at the top.
+    # Items taken out of `heap`, by the id of a dependency whose result directory is not published.
+    deferred_items: dict[int, list[_HeapItem]] = field(default_factory=dict)
     waiting_count: int = 0  # Queued or admitted.
     running_count: int = 0
     dropped_lane_count: int = 0
+
+    def defer_next_item(self, dependency_id: int) -> None:
+        """Skip the task that `get_next_rank` has just returned, and its lane, until `restore_items`."""
+        self.deferred_items.setdefault(dependency_id, []).append(heapq.heappop(self.heap))
+
+    def restore_items(self, dependency_id: int) -> None:
+        for item in self.deferred_items.pop(dependency_id):
+            heapq.heappush(self.heap, item)
 
 
 class _Dependency(Struct, gc=False):

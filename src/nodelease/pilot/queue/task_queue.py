@@ -226,14 +226,29 @@ class TaskQueue:
             return "failed" if code == states.FAILED else "cancelled"
         return "succeeded" if code == states.SUCCEEDED else None
 
-    def has_unpublished_task(self, id_ranges: Iterable[IdRange]) -> bool:
+    def find_unpublished_task(self, id_ranges: Iterable[IdRange]) -> int | None:
+        unpublished = self.unpublished_attempts
         for first, last in id_ranges:
             unlisted_ids = range(max(first, 1), min(last + 1, self.unlisted_stop_id))
-            if unlisted_ids and self.states.find_id(unlisted_ids, states.IS_SUCCEEDED) is not None:
-                return True
-            if any(first <= task_id <= last for task_id in self.unpublished_attempts):
-                return True
-        return False
+            if unlisted_ids and (task_id := self.states.find_id(unlisted_ids, states.IS_SUCCEEDED)):
+                return task_id
+            ids = range(first, last + 1)
+            for task_id in ids if len(ids) < len(unpublished) else unpublished:
+                if task_id in ids and task_id in unpublished:
+                    return task_id
+        return None
+
+    def find_unpublished_dependency(self, task_id: int) -> int | None:
+        if not (self.unpublished_attempts or self.unlisted_stop_id):
+            return None
+        return self.find_unpublished_task(self._get_entry(task_id).dependencies)
+
+    def restore_deferred_tasks(self) -> None:
+        """Offer the tasks for admission again whose dependency has been published or purged."""
+        for group in self.groups.values():
+            for dependency_id in list(group.deferred_items):
+                if self.find_unpublished_task([(dependency_id, dependency_id)]) is None:
+                    group.restore_items(dependency_id)
 
     def get_next_rank(self, group: TaskGroup) -> Rank | None:
         """Return the lowest rank among the tasks of `group` that are queued and not admitted."""
@@ -241,8 +256,7 @@ class TaskQueue:
 
     def predict_duration(self, task_id: int, *, is_optimistic: bool = False) -> tuple[float, bool]:
         """Return the expected seconds, and whether they rest on an estimate or on completed attempts."""
-        task = self.tasks.get(task_id)
-        entry = self.blocks.get_entry(task_id) if task is None else task.entry
+        task, entry = self.tasks.get(task_id), self._get_entry(task_id)
         if entry.spec.estimate_s is not None:
             duration_s, is_reliable = entry.spec.estimate_s, True
         else:
@@ -256,6 +270,10 @@ class TaskQueue:
             if longest_killed_s > duration_s:
                 duration_s, is_reliable = KILLED_DURATION_FACTOR * longest_killed_s, False
         return min(duration_s, entry.spec.time_limit_s or duration_s), is_reliable
+
+    def _get_entry(self, task_id: int) -> Entry:
+        task = self.tasks.get(task_id)
+        return self.blocks.get_entry(task_id) if task is None else task.entry
 
     def _add_submission(self, record: Accepted) -> None:
         receipt_ids, item = record.receipt.get_ids(), create_item(record.receipt.key, 0)
