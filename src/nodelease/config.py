@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 from nodelease.protocol.durations import MAX_DURATION_S, parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
+from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.validation import describe_validation_error
 
 Seconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
@@ -67,6 +68,10 @@ class Timeouts(Section, frozen=True, kw_only=True):
     def authority_timeout_s(self) -> float:
         """The longest time that a leader acts without a confirmed write."""
         return 3 * self.leader_timeout_s
+
+    @property
+    def lease_timeouts(self) -> LeaseTimeouts:
+        return LeaseTimeouts(self.node_lease_s, self.lease_margin_s, self.outage_limit_s)
 
     def __post_init__(self) -> None:
         for name, factor, base_name in (

@@ -103,10 +103,11 @@ class Link:
 
 
 class Incarnation:
-    def __init__(self, number):
-        self.core = PilotCore(number, TIMEOUTS, Policy(idle_release_s=2))
+    def __init__(self, number, timeouts):
+        self.core = PilotCore(number, timeouts, Policy(idle_release_s=2))
         self.links = {}
         self.dialed_nodes = set()
+        self.unreachable_nodes = set()
         self.is_paused = False
         self.batch = None  # (encoded records, position) of the commit in flight.
 
@@ -156,12 +157,12 @@ class Harness:
         run_synchronously(queue.rebuild_index())
         return queue
 
-    def start_incarnation(self, *, is_predecessor_killed=True):
+    def start_incarnation(self, *, is_predecessor_killed=True, timeouts=TIMEOUTS):
         """A predecessor that survives commits nothing, but still reaches the agents."""
         if is_predecessor_killed:
             self.incarnations.clear()
         self.are_predecessors_dead = is_predecessor_killed
-        self.incarnations.append(Incarnation(self.take_number()))
+        self.incarnations.append(Incarnation(self.take_number(), timeouts))
         self.publish_allocation()
         core = self.pilot.core
         core.adopt_queue(self.replay_log(), core.negotiator.allocation, self.now_s, self.pool_spec)
@@ -222,6 +223,7 @@ class Harness:
             self.offers,
             self.is_contended,
             self.are_predecessors_dead,
+            TIMEOUTS.lease_timeouts,
         )
         self.pilot.core.negotiator.handle_message(allocation, self.now_s)
 
@@ -275,7 +277,7 @@ class Harness:
     def step_incarnation(self, incarnation, get_delivery_count):
         dispatcher = incarnation.core.dispatcher
         for name, node in self.nodes.items():
-            if node.is_partitioned:
+            if node.is_partitioned or name in incarnation.unreachable_nodes:
                 continue
             if name in incarnation.dialed_nodes and name not in incarnation.links:
                 incarnation.links[name] = Link()

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS
 from nodelease.protocol.allocation import Accept, Offer, Propose, Release, Renew
@@ -182,6 +183,34 @@ def test_silent_node_is_timed_out_only_after_every_renewer_has_stopped(is_predec
     minimum_s = renewal_s + TIMEOUTS.node_lease_s + TIMEOUTS.lease_margin_s
     assert minimum_s < harness.now_s - started_at_s < minimum_s + 3
     assert harness.list_messages(Release)[0].reason == "unreachable"
+
+
+@pytest.mark.parametrize(
+    ("former_changes", "changes", "is_node_partitioned"),
+    [
+        ({}, {"node_lease_s": 1.5, "heartbeat_interval_s": 0.1, "node_timeout_s": 0.2}, True),
+        ({"node_lease_s": 60}, {}, True),
+        ({}, {"outage_limit_s": 3}, False),
+        ({"outage_limit_s": 60}, {}, False),
+    ],
+    ids=["shorter_lease", "longer_former_lease", "shorter_outage_limit", "longer_former_outage_limit"],
+)
+def test_attempts_do_not_overlap_if_a_service_host_has_other_timeouts(
+    former_changes, changes, is_node_partitioned
+):
+    harness = Harness(slots=1)
+    harness.start_incarnation(timeouts=replace(TIMEOUTS, **former_changes))
+    harness.submit(create_task(1000))
+    harness.grant("n0")
+    harness.run_for(3)
+    harness.start_incarnation(
+        is_predecessor_killed=is_node_partitioned, timeouts=replace(TIMEOUTS, **changes)
+    )
+    harness.nodes["n0"].is_partitioned = is_node_partitioned
+    harness.pilot.unreachable_nodes.add("n0")  # A predecessor that lives still reaches it.
+    del harness.grants["n0"]
+    harness.grant("n1")
+    harness.run_until(lambda: len(harness.starts) == 2)  # `record_start` checks for an overlap.
 
 
 def test_task_that_would_outlast_a_holder_is_not_started():

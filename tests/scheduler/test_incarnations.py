@@ -1,6 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
+from nodelease.protocol.allocation import Renew
+from nodelease.protocol.message import LeaseTimeouts
 from tests.scheduler.harness import Cluster
 
 PILOT_LEASE_S = 10.0
@@ -33,3 +35,19 @@ def test_lease_of_an_unconnected_pilot_runs_from_the_last_reconnection(
     cluster.advance_time(60)
     event = next(event for event in cluster.scheduler.ledger.events if event.kind == "process_ended")
     assert event.time_s - elected_time_s == pytest.approx(expected_expiry_s)
+
+
+def test_pilot_keeps_the_longest_lease_timeouts_of_any_leader_until_it_ends():
+    cluster = Cluster(2)
+    initial = cluster.config.timeouts
+    cluster.start_pilot("a", 2)
+    assert cluster.allocations["a"].lease_timeouts == initial.lease_timeouts
+    for node_lease_s, lease_margin_s, expected in [(60, 4, (60, 5)), (15, 9, (60, 9)), (15, 4, (60, 9))]:
+        timeouts = replace(initial, node_lease_s=node_lease_s, lease_margin_s=lease_margin_s)
+        cluster.config = replace(cluster.config, timeouts=timeouts)
+        cluster.elect_leader()
+        assert cluster.allocations["a"].lease_timeouts == LeaseTimeouts(*expected, initial.outage_limit_s)
+    cluster.scheduler.stop_pilot(cluster.scheduler.ledger.pilots["a"], cluster.now_s)
+    cluster.send_as_pilot("a", Renew(0.0, 0, is_settled=True))
+    cluster.start_pilot("a", 2)
+    assert cluster.allocations["a"].lease_timeouts == timeouts.lease_timeouts

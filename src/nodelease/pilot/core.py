@@ -36,7 +36,7 @@ class PilotCore:
     def adopt_queue(
         self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
     ) -> Dispatcher:
-        dispatcher = Dispatcher(queue, allocation.queue_id, self._incarnation, self._timeouts, now_s)
+        dispatcher = Dispatcher(queue, allocation, self._incarnation, self._timeouts, now_s)
         self.dispatcher = dispatcher
         pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)

@@ -9,7 +9,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
+from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, LeaseTimeouts, Message, Part
 from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
 
@@ -129,6 +129,7 @@ class Allocation(Message):
     offers: list[Offer]
     is_contended: bool  # Others wait for nodes, so the pilot releases those that stay idle.
     are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
+    lease_timeouts: LeaseTimeouts | None = None  # They replace the pilot's own. Release 0.3.0 sends None.
 
 
 class AllocationDelta(Message):

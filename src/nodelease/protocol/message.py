@@ -28,6 +28,14 @@ class ClockWitness(Part, frozen=True):
     cluster_time_s: float
 
 
+class LeaseTimeouts(Part, frozen=True):
+    """The timeouts from which a pilot concludes that an attempt on a silent node is dead."""
+
+    node_lease_s: float
+    lease_margin_s: float
+    outage_limit_s: float
+
+
 class Command(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """An argument vector and its context. It never passes through a shell."""
 

@@ -89,11 +89,6 @@ def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:
 
 def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceReport) -> None:
     host.last_report_time_s, host.running = ledger.now_s, frozenset(report.running)
-    timeouts = ledger.timeouts
-    # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.
-    harmless_since_s = (
-        ledger.now_s - timeouts.outage_limit_s - timeouts.node_lease_s - timeouts.lease_margin_s
-    )
     for pilot in ledger.pilots.values():
         record = pilot.record
         current = record.incarnation
@@ -105,6 +100,9 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
                 end_incarnation(ledger, pilot, f"service host {host.name} restarted", is_dead=True)
             elif PilotProcess(pilot.name, current.number) in report.exited:
                 end_incarnation(ledger, pilot, "the process exited", is_dead=True)
+        leases = record.lease_timeouts or ledger.timeouts.lease_timeouts
+        # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.
+        harmless_since_s = ledger.now_s - leases.outage_limit_s - leases.node_lease_s - leases.lease_margin_s
         predecessors = [
             predecessor
             for predecessor in record.predecessors

@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Iterable
 
-import msgspec
+from msgspec.structs import asdict, astuple, replace
 
 from nodelease.protocol.allocation import (
     Allocation,
@@ -17,6 +17,7 @@ from nodelease.protocol.allocation import (
 )
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import PilotResize, PilotSpec
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.incarnations import end_incarnation, set_lease_timer, start_incarnation
@@ -59,6 +60,8 @@ def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes) -> P
             )
         return pilot
     record = pilot.record
+    if record.state != "stopping":  # No attempt runs under an earlier lease.
+        record.lease_timeouts = ledger.timeouts.lease_timeouts
     record.spec, record.state, record.sequence = spec, "queued", ledger.issue_sequence()
     record.start_time_s = record.end_time_s = record.reason = None
     ledger.waiting[pilot.owner] = pilot
@@ -80,6 +83,8 @@ def open_pilot(ledger: Ledger, pilot: Pilot) -> None:
 
 def recover_pilots(ledger: Ledger) -> None:
     for pilot in ledger.pilots.values():
+        if pilot.record.state != "ended":
+            _raise_lease_timeouts(ledger, pilot)
         if pilot.record.state == "queued":
             ledger.waiting[pilot.owner] = pilot
         elif pilot.record.state == "running":
@@ -88,6 +93,15 @@ def recover_pilots(ledger: Ledger) -> None:
             set_lease_timer(ledger, pilot)
         for node in list(pilot.nodes.values()):
             ledger.set_node_timer(node, pilot)
+
+
+def _raise_lease_timeouts(ledger: Ledger, pilot: Pilot) -> None:
+    """Cover this leader's timeouts too. None falls, because a lease of an earlier leader may still run."""
+    own, record = ledger.timeouts.lease_timeouts, pilot.record
+    longest = LeaseTimeouts(*map(max, astuple(own), astuple(record.lease_timeouts or own)))
+    if longest != record.lease_timeouts:
+        record.lease_timeouts = longest
+        ledger.mark_pilot(pilot)
 
 
 def start_pilot(ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int) -> None:
@@ -134,10 +148,10 @@ def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize) -> None:
     record = pilot.record
     if record.state not in ACTIVE_STATES:
         raise ConflictError(f"pilot {pilot.name!r} is {record.state}; start it instead of resizing it")
-    changes = {name: value for name, value in msgspec.structs.asdict(resize).items() if value is not None}
+    changes = {name: value for name, value in asdict(resize).items() if value is not None}
     if not changes:
         raise InvalidInputError("a resize needs at least one of nodes, min_nodes and max_nodes")
-    spec = msgspec.structs.replace(record.spec, **changes)
+    spec = replace(record.spec, **changes)
     _validate_spec(ledger, spec)
     record.spec = spec
     pilot.next_offer_times_s.clear()
@@ -275,4 +289,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         offers,
         ledger.is_contended,
         not record.predecessors,
+        record.lease_timeouts,
     )

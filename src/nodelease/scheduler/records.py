@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec, Work
 
@@ -84,6 +85,7 @@ class PilotRecord(StoredRecord):
     incarnation_number: int = 0
     incarnation: Incarnation | None = None
     predecessors: list[Incarnation] = []  # Replaced, and not proven dead.
+    lease_timeouts: LeaseTimeouts | None = None  # The longest of any leader since its submission.
     task_counts: dict[str, int] = {}
     killed_slot_s: float = 0.0
     completed_slot_s: float = 0.0

@@ -54,7 +54,7 @@ class Dispatcher:
     """Every `now_s` is the local clock. After any calls, call `dispatch` and then `take_effects`."""
 
     def __init__(
-        self, queue: TaskQueue, queue_id: str, incarnation: int, timeouts: Timeouts, now_s: float
+        self, queue: TaskQueue, allocation: Allocation, incarnation: int, timeouts: Timeouts, now_s: float
     ) -> None:
         self.queue = queue
         self.granted_sessions: dict[str, Session] = {}
@@ -65,9 +65,10 @@ class Dispatcher:
         # Admitted by an earlier incarnation, and not located yet.
         self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
         self.window = LaunchWindow(queue)
-        self._queue_id = queue_id
+        self._queue_id = allocation.queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
+        self._leases = allocation.lease_timeouts or timeouts.lease_timeouts
         self.placement = Placement(queue, timeouts.return_margin_s)
         self._sessions: dict[str, dict[int, Session]] = {}  # The open ones, by node and epoch.
         self._connected_nodes: set[str] = set()
@@ -85,7 +86,7 @@ class Dispatcher:
         for record in sorted(queue.sessions.values(), key=lambda record: record.epoch):
             session = self._add_session(record, now_s)
             session.has_unknown_attempts = True
-            session.pilot_stop_active_s = timeouts.outage_limit_s
+            session.pilot_stop_active_s = self._leases.outage_limit_s
         for task in queue.unfinished_tasks.values():
             if task.placement is not None:
                 self._sessions[task.placement[0]][task.placement[1]].add_attempt(task, now_s)
@@ -115,6 +116,7 @@ class Dispatcher:
     ) -> None:
         """`grants` are the nodes of `allocation` that are not being released."""
         self._clock_offset_s = clock_offset_s
+        self._leases = allocation.lease_timeouts or self._leases
         self.placement.notice_s = allocation.spec.notice_s
         self.placement.loan_notice_s = allocation.spec.get_end_notice_s(is_loan=True)
         self.is_active = allocation.phase == "active"
@@ -182,7 +184,7 @@ class Dispatcher:
 
     def handle_tick(self, now_s: float, lease_renewed_at_s: float, clock_offset_s: float) -> None:
         """`lease_renewed_at_s` is when the latest confirmed renewal of the pilot lease was sent."""
-        timeouts = self._timeouts
+        timeouts, leases = self._timeouts, self._leases
         self._active_s += min(now_s - self._ticked_at_s, MAX_TICK_GAP_S)
         self._ticked_at_s = now_s
         self._lease_renewed_at_s, self._clock_offset_s = lease_renewed_at_s, clock_offset_s
@@ -194,7 +196,7 @@ class Dispatcher:
                 session.unanswered_since_active_s = self._active_s
             stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
             # Both stop times are rounded down to a tick.
-            expiry_active_s = stop_active_s + MAX_TICK_GAP_S + timeouts.node_lease_s + timeouts.lease_margin_s
+            expiry_active_s = stop_active_s + MAX_TICK_GAP_S + leases.node_lease_s + leases.lease_margin_s
             if self._active_s > expiry_active_s:
                 self._end_session(session, now_s, have_attempts_started=True)
             elif now_s >= session.next_probe_s:
@@ -282,10 +284,9 @@ class Dispatcher:
             self._renew_lease(session, now_s)
 
     def _renew_lease(self, session: Session, now_s: float) -> None:
-        timeouts = self._timeouts
-        if now_s < self._lease_renewed_at_s + timeouts.outage_limit_s:
+        if now_s < self._lease_renewed_at_s + self._leases.outage_limit_s:
             self._expect_answer(session)
-            lease_until_s = session.agent_clock.convert_time(now_s + timeouts.node_lease_s)
+            lease_until_s = session.agent_clock.convert_time(now_s + self._leases.node_lease_s)
             renewal = RenewLease(self._create_authority(session), lease_until_s)
             self._effects.append(Send(session.record.node, renewal))
 
