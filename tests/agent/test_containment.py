@@ -17,8 +17,9 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, ORDERLY_END_LEAD_S
 from nodelease.agent.spool import Spool
+from nodelease.config import Timeouts
 from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.protocol.attempts import (
     AttemptId,
@@ -313,6 +314,27 @@ async def test_stopped_init_does_not_block_a_revoke(site):
     assert (await pilot.receive_outcome(1)).kind == "reclaimed"
 
 
+async def start_task_and_stop_agent(site, task_id, deadline_field, duration_s):
+    """Return the pilot, or None if the agent, keeper and init were not stopped before the grant's end."""
+    end_s, name = read_clock_s() + duration_s, f"task{task_id}"
+    margin_s = Timeouts().return_margin_s if deadline_field == "end_by_s" else 0
+    pilot = await site.grant_to_pilot(1, is_loan=True, **{deadline_field: end_s + margin_s})
+
+    def is_late():
+        return read_clock_s() >= end_s - ORDERLY_END_LEAD_S
+
+    pilot.launch(task_id, DAEMON.format(name) + "sleep 600")
+    await wait_until(lambda: (site.work_directory / name).exists() or is_late())
+    try:
+        for pid in (site.process.pid, *find_containment(site).values()):
+            os.kill(pid, signal.SIGSTOP)
+        assert is_alive(site, name)
+    except (AssertionError, OSError):
+        if not is_late():
+            raise
+    return None if is_late() else pilot
+
+
 @pytest.mark.parametrize(
     ("deadline_field", "end_reason", "kind"),
     [("lease_until_s", "lease_expired", "lost"), ("end_by_s", "end_time", "reclaimed")],
@@ -321,18 +343,20 @@ async def test_stopped_init_does_not_block_a_revoke(site):
 async def test_kernel_timer_kills_while_all_control_processes_are_stopped(
     site, deadline_field, end_reason, kind
 ):
-    pilot = await site.grant_to_pilot(1, is_loan=True, **{deadline_field: read_clock_s() + 4})
-    pilot.launch(1, DAEMON.format("task") + "sleep 600")
-    await site.wait_for_files("task")
-    for pid in (site.process.pid, *find_containment(site).values()):
-        os.kill(pid, signal.SIGSTOP)
+    for task_id, duration_s in enumerate((2, 10, 40), 1):
+        if pilot := await start_task_and_stop_agent(site, task_id, deadline_field, duration_s):
+            break
+        site.process.kill()  # The machine was too slow for the set-up, so nothing has been tested yet.
+        site.process.wait()
+        await site.start_daemon()
+    assert pilot, f"the set-up has not finished within {duration_s=}"
     site.scheduler.send(RenewNode(1, read_clock_s() + 600))
-    pilot.launch(2, "touch late")
-    await wait_until(lambda: not is_alive(site, "task"))
+    pilot.launch(100, "touch late")
+    await wait_until(lambda: not is_alive(site, f"task{task_id}"))
     site.process.send_signal(signal.SIGCONT)
     assert (await site.scheduler.receive(NodeReport, state="ended")).end_reason == end_reason
     assert (await pilot.receive(Rejected)).reason == "ended"
-    assert (await pilot.receive_outcome(1)).kind == kind
+    assert (await pilot.receive_outcome(task_id)).kind == kind
     assert not (site.work_directory / "late").exists()
 
 
