@@ -13,7 +13,7 @@ from nodelease.certificates import create_certificates
 from nodelease.client.session import FAILOVER_TIME_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
-from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSummary
+from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSpec, TaskSummary
 
 CLUSTER_CLOCK_OFFSET_S = 5000.0
 
@@ -99,15 +99,26 @@ def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(moc
     assert len(redirects) == redirect_count > 0
 
 
-def test_silent_leader_is_not_retried_before_a_failover_can_end(mock_api, create_client):
-    arrival_times_s = []
-
+def start_server_with_a_late_first_answer(mock_api, arrival_times_s):
     async def read_clock(request):
         arrival_times_s.append(read_clock_s())
         await asyncio.sleep(0.6 if len(arrival_times_s) == 1 else 0)
         raise NotFoundError("the test ends here")
 
-    client = create_client(mock_api.start_server(web.get("/v1/clock", read_clock)))
+    return mock_api.start_server(web.get("/v1/clock", read_clock))
+
+
+def test_only_scheduler_is_retried_without_waiting_for_a_failover(mock_api, create_client, monkeypatch):
+    monkeypatch.setattr("nodelease.client.session.FAILOVER_TIME_S", 3600)
+    client = create_client(start_server_with_a_late_first_answer(mock_api, []))
+    with pytest.raises(NotFoundError):
+        client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1)
+
+
+def test_silent_leader_is_not_retried_before_a_failover_can_end(mock_api, create_client):
+    arrival_times_s = []
+    leader = start_server_with_a_late_first_answer(mock_api, arrival_times_s)
+    client = create_client(leader, mock_api.reserve_closed_port())
     sent_at_s = read_clock_s()
     with pytest.raises(NotFoundError):
         client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1)
@@ -151,8 +162,9 @@ def test_threads_reuse_connections_and_get_their_own_answers(mock_api, create_cl
     assert len(peers) < 20
 
 
+@pytest.mark.parametrize(("key", "entry_key"), [(None, None), ("known", None), (None, "known")])
 def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(
-    mock_api, create_client, tmp_path, monkeypatch
+    mock_api, create_client, tmp_path, monkeypatch, key, entry_key
 ):
     submissions = []
 
@@ -173,8 +185,9 @@ def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(
         "POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoints[bool(submissions)])
     )
     monkeypatch.chdir(tmp_path)
-    receipt = create_client(mock_api.start_server(open_route)).submit_tasks("tomo", [["true"]])
-    assert receipt.id_ranges == [(1, 1)]
+    tasks = [TaskSpec(command=("true",), key=entry_key)]
+    receipt = create_client(mock_api.start_server(open_route)).submit_tasks("tomo", tasks, key=key)
+    assert (receipt.id_ranges, receipt.is_duplicate) == ([(1, 1)], "known" in (key, entry_key))
     assert submissions[0] == submissions[1]
     assert submissions[0].working_directory == str(tmp_path)
     assert submissions[0].environment == {"PATH": os.environ["PATH"]}

@@ -1,6 +1,5 @@
 """`nodelease task submit`."""
 
-import os
 import re
 from typing import Annotated, Any
 
@@ -95,7 +94,6 @@ def submit_tasks(
                 file, lines = each_row, expand_rows(each_row, template)
             else:
                 lines = {1: template}
-        key = os.urandom(16).hex() if key is None else key
         try:
             receipt = client.submit_tasks(
                 pilot,
@@ -108,9 +106,7 @@ def submit_tasks(
         except InvalidInputError as error:
             raise type(error)(_locate_entry(str(error), file, list(lines))) from None
         except UnavailableError as error:
-            raise UnavailableError(
-                f"{error}; the tasks may be accepted, so repeat only with --key={key}"
-            ) from None
+            raise UnavailableError(str(error).replace("only with key=", "only with --key=")) from None
         report_receipt(client, pilot, receipt, result_directory, wait=wait)
 
 

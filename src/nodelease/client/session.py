@@ -198,7 +198,8 @@ class Session:
             if isinstance(error, TimeoutError):
                 self._refused_since_s = math.inf
                 retry_at_s = max(read_clock_s() + TIMEOUT_COOLDOWN_S, now_s + FAILOVER_TIME_S)
-                call.timeouts[address] = (timeout_count + 1, retry_at_s)
+                is_only_replica = self._replicas == [address]  # No other replica can be asked meanwhile.
+                call.timeouts[address] = (timeout_count + 1, now_s if is_only_replica else retry_at_s)
                 call.failures.setdefault(address, "timed out")
                 self._has_reached_server = True  # It may only be busy.
             elif isinstance(error, ssl.SSLCertVerificationError):

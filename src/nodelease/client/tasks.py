@@ -19,7 +19,7 @@ from nodelease.client.specs import (
     resolve_directory,
 )
 from nodelease.client.waiting import wait_until
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
@@ -75,7 +75,13 @@ class TaskMethods(PilotMethods):
             working_directory=base_directory,
             environment=create_environment(environment),
         )
-        return await self._send_submission(pilot, "", submission, query)
+        is_new = key is None and any(spec.key is None for spec in specs)
+        try:
+            return await self._send_submission(pilot, "", submission, query, is_new=is_new)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"{error}; the tasks may be accepted, so repeat only with key={submission.key}"
+            ) from None
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
         """Repeat the renames to `result_directory/ID` that the pilot could not make, and return the ids."""
@@ -94,7 +100,7 @@ class TaskMethods(PilotMethods):
         id_ranges = []
         for start in range(0, len(task_ids), PAGE_SIZE):
             body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
-            receipt = await self._send_submission(pilot, "/resubmit", body)
+            receipt = await self._send_submission(pilot, "/resubmit", body, is_new=True)
             id_ranges += receipt.id_ranges
         return Receipt(sum(last - first + 1 for first, last in id_ranges), id_ranges, is_duplicate=False)
 
@@ -215,11 +221,19 @@ class TaskMethods(PilotMethods):
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
 
     async def _send_submission(
-        self, pilot: str, path: str, body: Submission | Resubmission, query: Mapping[str, str] = {}
+        self,
+        pilot: str,
+        path: str,
+        body: Submission | Resubmission,
+        query: Mapping[str, str] = {},
+        *,
+        is_new: bool,
     ) -> Receipt:
+        """`is_new` states that no earlier call can have added these tasks, but only a copy of this one."""
         receipt = await self._session.request(
             "POST", path, Receipt, body, query=query, pilot=pilot, is_ordered=True
         )
+        receipt.is_duplicate &= not is_new
         if not receipt.is_pilot_active and receipt.task_count and not receipt.is_duplicate:
             # The tasks are accepted in any case. A pilot that was just started again may not know that yet.
             with contextlib.suppress(NodeleaseError):
