@@ -88,3 +88,23 @@ would risk late returns. So a loan has the notice only for a pilot that set a si
 `urgent_headroom_nodes` (10%) would refuse the site's own request for 30% of 1,000 nodes, at the moment of an
 emergency. A mandatory option would break `token create --role urgent`. Half of the cluster allows that request and
 leaves pilots the rest. Stored tokens keep their rights, and `token list` marks them as `unlimited`.
+
+## Changed timeouts
+
+0.3.0 only told operators to stop the pilots first. The pilot's harness shows two attempts at once in four cases: a new
+pilot process with a shorter `node_lease_s` or `outage_limit_s`, or a former one with a longer. So raising a value was as
+unsafe as lowering it, because the schedulers restart before the service hosts. The other timeouts only decide when a
+daemon acts, or are applied by the daemon that owns the risk (`return_margin_s`).
+
+| Option | Verdict |
+| --- | --- |
+| Daemons refuse a peer with other values | A rolling restart would be an outage, and a lease outlives the daemon that granted it |
+| The agent caps each lease at its own value | Agents restart last, so a lowered value stays unsafe. It does not cover `outage_limit_s` |
+| The pilot logs the longest values that it has seen | It can miss a whole term of a leader with a longer lease |
+| **The pilot's record has the longest values of any leader, and the pilot uses only those** | Chosen. A leader commits them before its first message. A lower value waits for the pilot's next start |
+
+## Logs of urgent requests and jobs
+
+They are the only copy of a command's output, and the 2,000 retained records can cover less than a day. Deleting a log with
+its record, or at a default age, would lose data silently. Slurm never deletes a job's output either. A retention key
+would put a scan of a shared file system into the leader, for what one `find` in the site's cron does, so the manual has that line.

@@ -85,6 +85,6 @@ non-breaking space stays.
 
 ## Left as it is
 
-- A submission that the SDK had to repeat prints `already accepted`, although the user sent it once.
+- A submission with a key that the SDK had to repeat prints `already accepted`, although the user sent it once. The client
+  cannot tell its own unanswered copy from an earlier call. Without a key it can, and prints `accepted`.
 - `task export` has no column for the command, so the input of an `--each-line` task needs `task show`.
-- `urgent request --wait` gives a failed rank's exit code twice.

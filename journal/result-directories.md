@@ -23,3 +23,14 @@ rest by listing them. A queue without result directories starts no process and w
 
 A second queue that used the same `DIR` would have left the first one's `DIR/ID` in place as if it were its own. Such a
 task now fails before its command starts.
+
+## A failed publication
+
+In 0.3.0 a dependent of an unpublished directory stayed at the head of its shape's launch window, which offers only its
+head, so every later task of that shape waited too.
+
+| Option | Verdict |
+| --- | --- |
+| Skip such tasks in the window | An array of dependents fills the window. Without its bound, each gets a log record and an object |
+| Count the publication as a part of the dependency | A dependent is admitted in the batch of the success, before the rename is tried. Every dependent would wait one more commit |
+| **Withdraw it at the commit, and set its lane aside** | Chosen. One heap item covers an array, and nothing changes while every rename succeeds |
