@@ -10,10 +10,11 @@ from nodelease.agent.publisher import handle_request
 from nodelease.pilot.log.values import load_value, store_value
 from nodelease.pilot.publisher import LIST_NAME, Publisher
 from nodelease.pilot.queue.records import Admitted, Ended, Placed, Purged
+from nodelease.pilot.queue.selections import purge_tasks
 from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome
-from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
 from nodelease.result_directories import STAGING_VARIABLE
 
 
@@ -86,3 +87,14 @@ def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_p
     assert names_at_commit == [[".attempts-p"]]
     assert sorted(os.listdir(tmp_path / "out")) == [".attempts-p", "1", "2"]
     assert queue.find_unpublished_task([(1, 2)]) is None
+
+
+def test_purge_waits_for_the_commit_of_a_result_without_output_files(tmp_path):
+    queue, batches = TaskQueue(), []
+    append_success(queue, str(tmp_path / ".attempts-p"))
+
+    async def commit_results(paths):
+        batches.append(queue.take_records())
+
+    asyncio.run(purge_tasks(queue, TaskSelection(), commit_results))
+    assert [type(batch[-1]) for batch in (*batches, queue.take_records())] == [Ended, Purged]

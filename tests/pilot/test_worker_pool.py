@@ -309,3 +309,16 @@ def test_end_of_a_loan_is_announced_as_a_reclaim():
     assert end_s - harness.now_s == pytest.approx(2, abs=3 * STEP_S)  # The pilot's notice period.
     harness.run_for(4)
     assert harness.count_processes() == [0] and len(harness.starts) == 1
+
+
+def test_pool_that_starts_again_under_its_id_gets_its_reports():
+    harness = PoolHarness(1)
+    harness.grant()
+    for _ in range(2):
+        harness.start_pool(lease_s=3)
+        harness.sequences, harness.report_fields = itertools.count(), {}
+        harness.run_for(6)
+        assert harness.workload.pool.spec is not None
+        harness.report_fields = None
+        harness.workload.pool.end("it was stopped")
+        harness.run_for(1)

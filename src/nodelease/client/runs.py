@@ -120,13 +120,15 @@ class RunMethods:
 
     async def release_urgent(self, id: str) -> UrgentRequest:
         """Kill the command, and give the nodes back."""
-        return await self._session.request("POST", f"{_format_path('urgent', id)}/release", UrgentRequest)
+        return await self._session.request(
+            "POST", f"{_format_path('urgent', id)}/release", UrgentRequest, is_ordered=True
+        )
 
     async def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
         """Set a new total walltime, counted from the start of the command."""
         extension = create_spec(Extension, walltime_s=walltime_s)
         return await self._session.request(
-            "POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension
+            "POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension, is_ordered=True
         )
 
     async def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
@@ -155,7 +157,7 @@ class RunMethods:
             priority=priority,
             labels=labels,
         )
-        return await self._session.request("POST", "/v1/jobs", Job, spec)
+        return await self._session.request("POST", "/v1/jobs", Job, spec, is_ordered=True)
 
     async def get_job(self, id: str) -> Job:
         return await self._session.request("GET", _format_path("jobs", id), Job)
@@ -167,7 +169,7 @@ class RunMethods:
         return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
 
     async def cancel_job(self, id: str) -> Job:
-        return await self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job)
+        return await self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job, is_ordered=True)
 
     async def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""

@@ -169,15 +169,26 @@ class TaskMethods(PilotMethods):
         """
         method, body = ("GET", None) if task_ids is None else ("POST", _select_tasks(task_ids))
 
+        has_ended = False
+
         async def is_done(summary: TaskSummary) -> bool:
-            if count_unfinished_tasks(summary) == 0:
+            """Only a summary from after the pilot's end has all of its results."""
+            nonlocal has_ended
+            if count_unfinished_tasks(summary) == 0 or (has_ended and not summary.is_pilot_active):
                 return True
-            return not summary.is_pilot_active and (await self.get_pilot(pilot)).state == "ended"
+            has_ended = not summary.is_pilot_active and (await self.get_pilot(pilot)).state == "ended"
+            return False
 
         return await wait_until(
             self._session,
             lambda wait_s, deadline_s: self._session.request(
-                method, "/summary", TaskSummary, body, pilot=pilot, wait_s=wait_s, deadline_s=deadline_s
+                method,
+                "/summary",
+                TaskSummary,
+                body,
+                pilot=pilot,
+                wait_s=0 if has_ended else wait_s,
+                deadline_s=deadline_s,
             ),
             is_done,
             lambda summary: f"{count_unfinished_tasks(summary)} tasks of pilot {pilot} are unfinished",

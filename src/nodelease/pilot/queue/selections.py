@@ -47,11 +47,11 @@ async def purge_tasks(
     """Purge the finished tasks of `selection`. The next snapshot deletes their pages.
 
     Output files go first, so that a repeat of an interrupted purge still finds those that remain.
+    `delete_outputs` waits for the commit of the results, which also publishes their directories.
     """
     for record in _plan_purge(queue, selection):
-        if paths := await list_output_files(queue, record.id_ranges):
-            await delete_outputs(paths)
         if record.id_ranges:
+            await delete_outputs(await list_output_files(queue, record.id_ranges))
             queue.append(record)
         await queue.source.yield_control()
     queue.is_cleanup_requested = True

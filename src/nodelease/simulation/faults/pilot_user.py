@@ -131,7 +131,8 @@ async def _cancel_task(task_id: int, dispatcher: Dispatcher) -> None:
 
 async def _purge_tasks(last_id: int, dispatcher: Dispatcher) -> None:
     async def reject_outputs(paths: list[str]) -> None:
-        raise ViolationError("true_result", f"no attempt wrote the output files {paths}")
+        if paths:
+            raise ViolationError("true_result", f"no attempt wrote the output files {paths}")
 
     await selections.purge_tasks(dispatcher.queue, TaskSelection(id_ranges=[(1, last_id)]), reject_outputs)
 
