@@ -47,11 +47,18 @@ class ModelAgent:
             if (message.epoch, message.version) > (self.epoch, self.version):
                 self.epoch, self.version, self.grant = message.epoch, message.version, message
 
+    @property
+    def end_time_s(self):
+        """The end of its command's walltime."""
+        return self.grant.end_by_s if self.grant and self.grant.rank_command else math.inf
+
     def build_report(self, now_s):
         state = "owned" if self.grant else "draining" if self.has_unkillable_process else "clean"
         is_started = bool(self.grant and self.grant.rank_command)
         report = NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
         report.leave_at_s = self.leave_at_s
+        if now_s >= self.end_time_s:
+            report.state, report.end_reason = "ended", "end_time"
         return report
 
 
@@ -110,11 +117,18 @@ class Cluster:
         while True:
             while self._run_step():
                 pass
-            next_time_s = self.scheduler.get_next_step_time()
+            end_times_s = {
+                n: a.end_time_s
+                for n, a in self.agents.items()
+                if a.end_time_s > self.now_s and not a.is_muted
+            }
+            next_time_s = min(self.scheduler.get_next_step_time(), math.inf, *end_times_s.values())
             if next_time_s > end_time_s:
                 self.now_s = end_time_s
                 return
             self.now_s = max(self.now_s, next_time_s)
+            for name in [name for name, time_s in end_times_s.items() if time_s <= self.now_s]:
+                self.send_report(name)
 
     def _run_step(self):
         output = self.scheduler.run_step(self.now_s)

@@ -71,6 +71,8 @@ def test_forward_step_of_cluster_time_at_a_failover_kills_no_command():
     cluster = Cluster(2)
     job_id = cluster.submit_job(2, 100)
     cluster.now_s += 3600
+    for agent in cluster.agents.values():  # A model agent has no clock of its own.
+        agent.grant.end_by_s += 3600
     cluster.elect_leader()
     cluster.advance_time(5)
     assert cluster.list_nodes_of(f"job:{job_id}") == ["n00", "n01"]
@@ -78,14 +80,25 @@ def test_forward_step_of_cluster_time_at_a_failover_kills_no_command():
     assert cluster.get_run(job_id).state == "succeeded"
 
 
-def test_command_of_an_earlier_term_ends_at_its_walltime_on_a_silent_node(monkeypatch):
+def test_command_of_an_earlier_term_is_lost_after_its_walltime_on_a_silent_node(monkeypatch):
     monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts())
     cluster = Cluster(1)
     job_id = cluster.submit_job(1, 100)
     cluster.elect_leader()
     cluster.agents["n00"].is_muted = True
-    cluster.advance_time(100)
-    assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["timed_out"]
+    cluster.advance_time(100 + Timeouts().node_timeout_s)
+    assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["lost"]
+
+
+def test_no_job_waits_for_a_silent_node_whose_walltime_has_ended():
+    cluster = Cluster(2)
+    [name] = cluster.get_run(cluster.submit_job(1, 5)).nodes
+    cluster.agents[name].is_muted = True
+    cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
+    cluster.submit_job(2, 100)
+    small_id = cluster.submit_job(1, 10)
+    cluster.advance_time(6)
+    assert cluster.get_run(small_id).state == "running"
 
 
 def test_backfill_leaves_the_headroom_that_the_first_job_needs():

@@ -84,6 +84,7 @@ OUTAGES = {  # Test ID: (wall_clock_error_s, witnesses as (term, lag_s), expecte
     "wall_clock_behind": (-30.0, [(3, 0.2)], -0.2, 4),
     "one_witness_was_paused": (0.0, [(3, 0.2), (3, 20.0)], 0.0, 0),
     "witness_of_an_older_term": (0.0, [(2, -500.0), (3, 0.2), (1, -900.0)], 0.0, 0),
+    "wall_clock_behind_by_the_downtime_and_a_late_witness": (-60.0, [(3, 90.0)], -60.0, 4),
     "no_witness": (0.0, [], 0.0, 4),
     "no_witness_and_wall_clock_behind": (-3600.0, [], -60.0, 4),
 }

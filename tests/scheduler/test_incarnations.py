@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from nodelease.protocol.allocation import Renew
+from nodelease.protocol.allocation import PilotHello, Renew
 from nodelease.protocol.message import LeaseTimeouts
 from tests.scheduler.harness import Cluster
 
@@ -51,3 +51,16 @@ def test_pilot_keeps_the_longest_lease_timeouts_of_any_leader_until_it_ends():
     cluster.send_as_pilot("a", Renew(0.0, 0, is_settled=True))
     cluster.start_pilot("a", 2)
     assert cluster.allocations["a"].lease_timeouts == timeouts.lease_timeouts
+
+
+def test_pilot_that_reconnects_late_has_a_whole_lease_for_its_renewal():
+    cluster = Cluster(1)
+    pilot = cluster.start_pilot("a", 1)
+    cluster.config = replace(
+        cluster.config, timeouts=replace(cluster.config.timeouts, pilot_lease_s=PILOT_LEASE_S)
+    )
+    cluster.elect_leader()
+    cluster.advance_time(0.9 * PILOT_LEASE_S)
+    cluster.send_as_pilot("a", PilotHello("a", 1, "https://pilot"))
+    cluster.advance_time(0.9 * PILOT_LEASE_S)
+    assert cluster.scheduler.get_pilot(pilot.name).record.incarnation_number == 1

@@ -171,7 +171,7 @@ def test_remove_refuses_a_connected_or_owned_node():
     cluster.stop_agent(owned_name)
     with pytest.raises(ConflictError, match=f"owned by job:{job_id}"):
         cluster.scheduler.remove_nodes(selection, cluster.now_s)
-    cluster.advance_time(101)
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", job_id), cluster.now_s)
     assert cluster.scheduler.remove_nodes(selection, cluster.now_s) == [owned_name]
     assert cluster.scheduler.remove_nodes(selection, cluster.now_s) == []
     cluster.advance_time(0.1)

@@ -1,4 +1,5 @@
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -72,12 +73,15 @@ async def test_one_follower_replaces_a_silent_leader_but_not_during_a_store_outa
         assert await client.get("key") is None
 
 
-async def test_a_cold_replica_waits_longer_but_still_replaces_a_silent_leader(store):
+@pytest.mark.parametrize("has_exited", [False, True])
+async def test_a_cold_replica_waits_longer_but_still_replaces_a_silent_leader(store, has_exited):
     leader_timeout_s = 1.0
     async with store.create_client() as client:
         await Election(client, "first", leader_timeout_s).campaign()
         started_at_s = read_clock_s()
-        await Election(client, "second", leader_timeout_s, get_min_silence_s=lambda: 1.5).campaign()
+        await Election(
+            client, "second", leader_timeout_s, lambda: 1.5, AsyncMock(return_value=has_exited)
+        ).campaign()
         assert read_clock_s() - started_at_s >= 1.5
 
 

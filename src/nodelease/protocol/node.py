@@ -60,6 +60,7 @@ class NodeReport(Message):
     leave_at_s: float | None = None  # A holder's agent kills every process then. It only moves earlier.
     output_error: str = ""  # Why a part of the output of the Grant's command is missing.
     start_delay_s: float = 0.0  # From `granted_at_s`, if the command's walltime counts from its late start.
+    term: int | None = None  # Of the sender's latest `LeaderAnnouncement`. `LeaderLink` sets it.
 
 
 class RankCommand(Part, frozen=True):

@@ -156,7 +156,11 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
     if ledger.config.pool is not None:
         stay_s = compute_required_stay_s(ledger, entry)
         candidates = [(t, node) for t, node in candidates if node.leave_time_s > max(t, now_s) + stay_s]
-    usable = [(time_s, node) for time_s, node in candidates if node.problem is None or node.record.owner]
+    usable = [
+        (time_s, node)
+        for time_s, node in candidates
+        if node.problem is None or (node.record.owner and node.record.end_time_s > now_s)
+    ]
     if len(usable) < spec.nodes:
         return None
     node_count = spec.nodes

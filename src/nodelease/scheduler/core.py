@@ -127,7 +127,7 @@ class Scheduler:
         if isinstance(message, AgentHello):
             nodes.connect_agent(ledger, name, message)
             ledger.send("agent", name, LeaderAnnouncement(ledger.term))
-        else:
+        elif message.term in (None, ledger.term):  # An earlier one may be from an agent that has a successor.
             nodes.apply_report(ledger, ledger.nodes[name], message)
 
     def handle_agent_disconnect(self, name: str, now_s: float) -> None:
@@ -156,6 +156,7 @@ class Scheduler:
         match message:
             case PilotHello():
                 pilot.endpoint, pilot.sent_version = message.endpoint, None
+                incarnations.set_lease_timer(ledger, pilot)  # It can renew only after the announcement.
                 ledger.send("pilot", pilot.name, LeaderAnnouncement(ledger.term))
                 ledger.changed_pilots[pilot.name] = pilot
                 ledger.changed_topics[pilot.owner] = None

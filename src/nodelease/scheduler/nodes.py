@@ -176,7 +176,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             node.holder.id if node.holder and record.is_dismissed else "",
         )
     holder, end_time_s = ledger.owners[record.owner], record.end_time_s
-    if record.loan_id is not None and record.loan_clock_id != ledger.clock_id:
+    if record.loan_id is not None and record.loan_clock_id not in (None, ledger.clock_id):
         # Cluster time may have lost a part of an outage. The agent keeps the end that it has, if any.
         end_time_s = min(end_time_s, ledger.now_s)
     grant = Grant(

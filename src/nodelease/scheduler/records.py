@@ -51,7 +51,7 @@ class NodeRecord(StoredRecord):
     boot_id: str = ""
     end_time_s: float = 0.0
     loan_id: str | None = None
-    loan_clock_id: int = 0  # The `Ledger.clock_id` under which the loan's return time was stated.
+    loan_clock_id: int | None = None  # The `Ledger.clock_id` under which the loan's return time was stated.
     reclaim_time_s: float | None = None
     # While it has none:
     former_owner: str | None = None

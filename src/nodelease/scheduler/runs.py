@@ -1,11 +1,11 @@
 """The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
 
-import math
+from collections import deque
 
 import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
-from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError
+from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_host_list
 from nodelease.protocol.identifiers import format_owner, validate_name
 from nodelease.protocol.message import Command
@@ -18,6 +18,7 @@ from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
+RANK_SAVE_DELAY_S = 1.0  # The ranks that end meanwhile share one write of their run's record.
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 OPEN_RANK_STATES = ("starting", "running")
 
@@ -89,7 +90,7 @@ def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
 
 def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
     held_count = sum(
-        run.record.spec.nodes
+        len(run.nodes) if run.ranks else run.record.spec.nodes
         for run in ledger.open_runs.values()
         if run.record.urgent and run.record.user == principal.user
     )
@@ -133,6 +134,7 @@ def recover_runs(ledger: Ledger) -> None:
             ledger.waiting[run.owner] = run
         elif run.record.state == "running" and run.transfer is None:
             _track_ranks(ledger, run)
+    ledger.ended_runs = deque(sorted(ledger.ended_runs, key=lambda run: run.record.end_time_s or 0.0))
 
 
 def note_step(ledger: Ledger, run: Run, step: str) -> None:
@@ -185,33 +187,33 @@ def get_last_start_time(ledger: Ledger, run: Run) -> float:
 
 
 def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
-    """Agents enforce the walltime and report it. This timer ends the ranks of those that do not.
+    """Agents enforce the walltime, and only they know how a command ended. A rank without a report is lost.
 
-    A wall-clock step can move cluster time forward at a failover, so a command of an earlier term ends here
-    only on nodes that are silent. A rank without a reported start may still get its Grant.
+    A wall-clock step can move cluster time forward at a failover, so a node that reports keeps its command.
     """
-    key, timeout_s = f"walltime/{run.owner}", ledger.timeouts.node_timeout_s
-    is_inherited = (run.record.start_time_s or 0.0) < ledger.elected_time_s
+    key, end_time_s = f"walltime/{run.owner}", run.record.end_time_s or 0.0
 
-    def end_at_walltime() -> None:
+    def end_unreported_ranks() -> None:
+        ledger.request_plan()
         later_times_s = []
         for name, rank in list(run.ranks.items()):
             node, is_started = ledger.nodes[name], run.record.rank_states[rank] == "running"
-            wait_start_time_s = -math.inf if is_started else get_last_start_time(ledger, run)
-            if is_inherited:
-                wait_start_time_s = max(wait_start_time_s, node.last_report_time_s, ledger.elected_time_s)
-            if wait_start_time_s + timeout_s > ledger.now_s:
-                later_times_s.append(wait_start_time_s + timeout_s)
+            rank_time_s = node.last_report_time_s if is_started else get_last_start_time(ledger, run)
+            lost_time_s = max(rank_time_s, end_time_s, ledger.elected_time_s) + ledger.timeouts.node_timeout_s
+            if lost_time_s > ledger.now_s:
+                later_times_s.append(lost_time_s)
             else:
-                end_rank(ledger, run, node, "timed_out" if is_started else "lost")
+                end_rank(ledger, run, node, "lost")
         if later_times_s:
-            ledger.set_timer(key, min(later_times_s), end_at_walltime)
+            ledger.set_timer(key, min(later_times_s), end_unreported_ranks)
 
-    ledger.set_timer(key, run.record.end_time_s or 0.0, end_at_walltime)
+    ledger.set_timer(key, end_time_s, end_unreported_ranks)
 
 
 def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
     record = run.record
+    if record.start_time_s is not None and walltime_s == record.spec.walltime_s:  # A retry.
+        return
     if record.state != "running" or record.start_time_s is None:
         raise ConflictError(f"{run.owner} is {record.state}; only a running command can be extended")
     if run.transfer is not None:
@@ -220,6 +222,9 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
         raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
     if claimant := next((n.record.claimant for n in run.nodes.values() if n.record.claimant), None):
         raise ConflictError(f"{walltime_s=} cannot be granted: {claimant} waits for nodes of {run.owner}")
+    is_new_term = ledger.now_s < ledger.elected_time_s + ledger.timeouts.node_timeout_s
+    if is_new_term and any(node.holder and node.report is None for node in run.nodes.values()):
+        raise UnavailableError(f"holder jobs of {run.owner} have not yet reported their end to this leader")
     end_time_s = (record.end_time_s or 0.0) + walltime_s - record.spec.walltime_s
     if any(node.leave_time_s < end_time_s for node in run.nodes.values()):
         raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
@@ -281,9 +286,11 @@ def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
     if rank is None:
         return
     _set_rank_state(ledger, run, rank, state)
-    if run.ranks:
-        return
     record = run.record
+    if run.ranks:
+        if not ledger.has_timer(key := f"save/{run.owner}"):
+            ledger.set_timer(key, ledger.now_s + RANK_SAVE_DELAY_S, lambda: ledger.save(record))
+        return
     failed_ranks = [index for index, exit_code in enumerate(record.exit_codes) if exit_code != 0]
     if not failed_ranks:
         end_run(ledger, run, "succeeded", None)
@@ -325,6 +332,7 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
     for node in nodes:
         ledger.fence_node(node, kill_time_s)
     ledger.cancel_timer(f"walltime/{run.owner}")
+    ledger.cancel_timer(f"save/{run.owner}")
     ledger.waiting.pop(run.owner, None)
     del ledger.open_runs[run.owner]
     ledger.mark_run(run)

@@ -11,7 +11,7 @@ from nodelease.config import SchedulerReplica
 from nodelease.protocol.allocation import PilotFenced, PilotHello
 from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello
+from nodelease.protocol.node import AgentHello, NodeReport
 from nodelease.protocol.service_host import ServiceHello
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
@@ -47,6 +47,8 @@ class LeaderLink:
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Send `message` to the leader, or drop it if there is none."""
+        if isinstance(message, NodeReport):
+            message.term = self._term
         if self._leader is not None:
             self._leader.send(message, collapse_key)
 

@@ -69,8 +69,10 @@ class ClusterClock:
         return not self._is_confirmed_by_witness(wall_estimate_s, now_s)
 
     def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
-        lower_bound_s = max(self._estimate.convert_time(now_s), self._witness_estimate.convert_time(now_s))
-        return self._witness_term > 0 and abs(wall_estimate_s - lower_bound_s) <= MAX_LAG_AFTER_TWO_CHANGES_S
+        witness_time_s = self._witness_estimate.convert_time(now_s)
+        lower_bound_s = max(self._estimate.convert_time(now_s), witness_time_s)
+        tolerance_s = MAX_LAG_AFTER_TWO_CHANGES_S
+        return lower_bound_s - tolerance_s <= wall_estimate_s <= witness_time_s + tolerance_s
 
     def record_hello(self, hello: Hello) -> None:
         now_s, witness = self._read_clock_s(), hello.witness

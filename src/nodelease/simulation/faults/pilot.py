@@ -33,7 +33,8 @@ class PilotProcess(Process, PilotDriver):
         Process.__init__(self, machine, name)
         PilotDriver.__init__(self, site.config, name, pilot_id.incarnation, machine.read_clock_s)
         self.pilot_id = pilot_id
-        self.unanswered_offer_ids: set[str] = set()
+        self.accepted_offer_ids: set[str] = set()
+        self.answered_offer_ids: set[str] = set()
         self._site = site
         self._identity = Identity("service", machine.name)
         self._connections: dict[str, Connection] = {}
@@ -74,7 +75,7 @@ class PilotProcess(Process, PilotDriver):
 
     def _send_to_scheduler(self, message: PilotToScheduler) -> None:
         if isinstance(message, Accept):
-            self.unanswered_offer_ids.add(message.offer_id)
+            self.accepted_offer_ids.add(message.offer_id)
         self._site.checker.ledger.record_pilot_message(message)
         self._link.send(message)
 
@@ -101,7 +102,7 @@ class PilotProcess(Process, PilotDriver):
 
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
         if isinstance(message, OfferOutcome):
-            self.unanswered_offer_ids.discard(message.offer_id)
+            self.answered_offer_ids.add(message.offer_id)
             self._site.checker.ledger.record_offer_outcome(message)
         super()._handle_scheduler_message(message)
 

@@ -166,5 +166,5 @@ class Workload:
         if user.response is None or user.response.state != "succeeded":
             raise ViolationError("liveness", f"a request for every idle node ended as {user.response}")
         for pilot in self._cluster.list_pilots():
-            if offer_ids := sorted(pilot.unanswered_offer_ids):
+            if offer_ids := sorted(pilot.accepted_offer_ids - pilot.answered_offer_ids):
                 raise ViolationError("liveness", f"{pilot.name} has no outcome for {offer_ids=}")

@@ -123,10 +123,12 @@ class _Replay:
         delay_s, node_count = now_s - record.submit_time_s, len(record.nodes)
         if record.urgent:
             self._recorder.urgent_delays_s.append(delay_s)
-            self._recorder.record_usage("urgent", now_s, now_s + record.spec.walltime_s, node_count)
-            return
-        job = self._scenario.jobs[int(record.spec.id)]
-        self._recorder.batch_waits_s.append(delay_s)
-        self._recorder.record_usage("batch", now_s, now_s + job.run_time_s, node_count)
-        if job.run_time_s < job.walltime_s:  # Else the scheduler ends it.
-            self._loop.call_at(now_s + job.run_time_s, partial(self._agents.finish_commands, record.nodes))
+            run_time_s = record.spec.walltime_s
+        else:
+            self._recorder.batch_waits_s.append(delay_s)
+            run_time_s = self._scenario.jobs[int(record.spec.id)].run_time_s
+        self._recorder.record_usage(
+            "urgent" if record.urgent else "batch", now_s, now_s + run_time_s, node_count
+        )
+        end_time_s = now_s + min(run_time_s, record.spec.walltime_s)
+        self._loop.call_at(end_time_s, partial(self._agents.finish_commands, record.nodes))

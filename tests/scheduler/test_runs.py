@@ -1,0 +1,94 @@
+"""The result of a granted command, when reports are late and leaders change."""
+
+import pytest
+
+from nodelease.protocol.errors import ForbiddenError, UnavailableError
+from nodelease.protocol.node import NodeReport
+from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.records import decode_records
+from nodelease.scheduler.runs import check_urgent_quota
+from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
+from tests.scheduler.test_pool import PoolCluster
+
+
+def extend_request(cluster, request_id, walltime_s):
+    cluster.scheduler.extend_run(cluster.scheduler.get_run("urgent", request_id), walltime_s, cluster.now_s)
+
+
+def test_exit_whose_report_is_in_transit_at_the_walltime_is_no_timeout():
+    cluster = Cluster(1)
+    job_id, agent = cluster.submit_job(1, 60), cluster.agents["n00"]
+    agent.is_muted, agent.exit_code = True, 0
+    cluster.advance_time(62)
+    cluster.send_report("n00")
+    assert cluster.get_run(job_id).state == "succeeded"
+
+
+def test_exit_of_one_rank_outlives_its_agent_and_the_leader():
+    cluster = Cluster(2)
+    job_id = cluster.submit_job(2, 600)
+    cluster.agents["n00"].exit_code = 0
+    cluster.send_report("n00")
+    cluster.advance_time(2)
+    cluster.agents["n00"] = ModelAgent("boot2")
+    cluster.elect_leader()
+    cluster.agents["n01"].exit_code = 0
+    cluster.send_report("n01")
+    assert cluster.get_run(job_id).state == "succeeded"
+
+
+def test_delayed_report_of_a_dead_agent_ends_no_command_of_its_successor():
+    cluster = Cluster(1)
+    job_id, successor = cluster.submit_job(1, 600), cluster.agents["n00"]
+    cluster.agents["n00"] = dead_agent = ModelAgent("boot0")
+    dead_agent.is_muted = True
+    cluster.elect_leader()
+    cluster.scheduler.handle_agent_message(
+        "n00", NodeReport(0, "clean", cluster.now_s, term=1), cluster.now_s
+    )
+    cluster.agents["n00"] = successor
+    cluster.connect_agent("n00")
+    cluster.advance_time(1)
+    assert cluster.get_run(job_id).state == "running"
+
+
+def test_history_drops_the_run_that_ended_first_also_after_a_failover():
+    cluster = Cluster(2, history_record_count=3)
+    long_id = cluster.submit_job(1, 6000)
+    for _ in range(3):
+        cluster.finish_run(cluster.submit_job(1, 60))
+    cluster.finish_run(long_id)
+    cluster.elect_leader()
+    cluster.finish_run(cluster.submit_job(1, 60))
+    assert cluster.get_run(long_id).state == "succeeded"
+
+
+def test_retry_of_an_extension_succeeds_after_the_command_has_ended():
+    cluster = Cluster(1)
+    request_id = cluster.request_urgent(1, walltime_s=10)
+    extend_request(cluster, request_id, 30)
+    cluster.finish_run(request_id)
+    extend_request(cluster, request_id, 30)
+    assert cluster.get_run(request_id).walltime_s == 30
+
+
+def test_new_leader_extends_no_command_before_it_knows_when_the_holders_end():
+    cluster = PoolCluster()
+    cluster.add_holders("h1", stay_s=300)
+    request_id = cluster.request_urgent(1)
+    cluster.scheduler = Scheduler(cluster.config, 5, decode_records(cluster.store), cluster.now_s)
+    with pytest.raises(UnavailableError, match="have not yet reported"):
+        extend_request(cluster, request_id, 3600)
+
+
+def test_quota_counts_only_the_nodes_that_a_running_request_still_has():
+    cluster = Cluster(4)
+    [name, _] = cluster.get_run(cluster.request_urgent(2, walltime_s=5)).nodes
+    cluster.agents[name].is_muted = True
+    spec = UrgentSpec(id="next", nodes=1, deadline_s=5, walltime_s=5, command=COMMAND)
+    principal = Principal("user", "urgent", urgent_node_quota=2)
+    with pytest.raises(ForbiddenError, match="the 2 nodes"):
+        check_urgent_quota(cluster.scheduler.ledger, spec, principal)
+    cluster.advance_time(6)
+    check_urgent_quota(cluster.scheduler.ledger, spec, principal)
