@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from nodelease.protocol.tasks import Task
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence, Record
-from nodelease.verify.history import History, LoanedNode, UrgentCall
+from nodelease.verify.history import History, Interruption, LoanedNode, UrgentCall
 from nodelease.verify.metrics import measure_regrowth, measure_start_latency, measure_waste
 
 PILOT, URGENT = "pilot:a", "urgent:u"
@@ -57,6 +57,17 @@ def repeat_completed_task(run):
     run.history.loaned_nodes.clear()
 
 
+def repeat_during_request(run, node, epoch, *, is_completed):
+    """Task 3 starts at 9, completes or is killed while the request is open, and starts again at 13."""
+    run.records += [
+        create_record("start", 9, node, PILOT, epoch, 3),
+        *([create_record("end", 10.5, node, PILOT, epoch, 3)] if is_completed else []),
+        *(create_record(kind, 13, "n1", PILOT, 6, 3, 2) for kind in ("start", "end")),
+    ]
+    run.tasks.append(Task(3, "succeeded", 0, 2, "n1"))
+    run.history.accepted_task_ids[PILOT].append(3)
+
+
 DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     "write_after_handoff": (
         lambda run: run.records.append(create_record("signal", 11.5, "n1", PILOT, 2, 2)),
@@ -88,6 +99,14 @@ DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     ),
     "wrong_exit_code": (lambda run: setattr(run.tasks[0], "exit_code", 3), "wrong_result"),
     "completed_task_repeated": (repeat_completed_task, "repeated_task"),
+    "completed_task_repeated_beside_reclaim": (
+        lambda run: repeat_during_request(run, "n2", 1, is_completed=True),
+        "repeated_task",
+    ),
+    "task_killed_beside_reclaim": (
+        lambda run: repeat_during_request(run, "n2", 1, is_completed=False),
+        "repeated_task",
+    ),
     "late_answer": (lambda run: setattr(run.call, "answered_at_s", 15.5), "unanswered_request"),
     "no_answer": (lambda run: setattr(run.call, "answered_at_s", math.inf), "unanswered_request"),
     "answer_changed": (lambda run: setattr(run.call, "final_status", "not_found"), "wrong_answer"),
@@ -123,6 +142,15 @@ def test_defect_fails_the_gate(tmp_path, inject_defect, expected_kind):
     verdict = check_gate(run.create_evidence(tmp_path), run.history)
     assert {violation.kind for violation in verdict.violations} == {expected_kind}
     assert expected_kind in verdict.format_summary()
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+@pytest.mark.parametrize(("node", "epoch"), [("n1", 2), ("n2", 1)], ids=["reclaimed", "interrupted"])
+def test_repeat_with_a_cause_passes(tmp_path, node, epoch, is_completed):
+    run = Run()
+    repeat_during_request(run, node, epoch, is_completed=is_completed)
+    run.history.interruptions.append(Interruption(frozenset(["n2"]), 10, 11))
+    assert check_gate(run.create_evidence(tmp_path), run.history).violations == []
 
 
 def test_metrics_of_one_request(tmp_path):

@@ -1,8 +1,10 @@
 """The gate: checks the promises against the probes' evidence and the clients' history, and nothing else."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Literal
 
 from nodelease.protocol.tasks import Task
@@ -62,6 +64,7 @@ def check_gate(evidence: Evidence, history: History) -> Verdict:
         violations=[
             *_check_ownership(evidence),
             *_check_tasks(evidence, history),
+            *_check_repeats(evidence, history),
             *(
                 violation
                 for call in history.urgent_calls
@@ -127,7 +130,7 @@ def _check_result(owner: str, task: Task, attempts: list[Execution], history: Hi
     if not attempts:
         yield Violation("lost_task", f"{owner} recorded {task}, which never ran")
         return
-    *earlier_attempts, last = attempts
+    last = attempts[-1]
     expected_result = ("failed" if last.exit_code else "succeeded", last.exit_code, last.node)
     if (
         last.ended_at_s is None
@@ -140,19 +143,54 @@ def _check_result(owner: str, task: Task, attempts: list[Execution], history: Hi
     output = history.task_outputs.get((owner, task.id))
     if output not in (None, f"result {owner} {task.id} {last.attempt}\n".encode()):
         yield Violation("wrong_result", f"{owner} recorded {output=}, but the last attempt is {last}")
-    if len({attempt.attempt for attempt in attempts}) < len(attempts):
-        yield Violation("repeated_task", f"an attempt number was started twice: {attempts}")
-    for attempt in earlier_attempts:
-        if attempt.ended_at_s is None or attempt.is_signalled:
+
+
+def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
+    """A reclaim or a return ends a whole ownership, so one whose other probes carry on explains no repeat."""
+    intact_times_s = _find_intact_times(evidence)
+    for (owner, _), attempts in evidence.group_attempts().items():
+        if owner not in history.accepted_task_ids:
             continue
-        if not _is_kill_possible(history, attempt.node, attempt.ended_at_s):
-            yield Violation("repeated_task", f"{attempt} completed undisturbed, but was run again as {last}")
+        if len({attempt.attempt for attempt in attempts}) < len(attempts):
+            yield Violation("repeated_task", f"an attempt number was started twice: {attempts}")
+        for attempt, successor in pairwise(attempts):
+            completed_at_s = _get_completion_time(attempt)
+            dead_at_s = completed_at_s or successor.started_at_s
+            if _is_interrupted(history, attempt.node, completed_at_s or attempt.started_at_s, dead_at_s):
+                continue
+            intact_at_s = intact_times_s[attempt.node, attempt.epoch]
+            if intact_at_s > dead_at_s + EXIT_TOLERANCE_S:
+                detail = f"{attempt} was run again as {successor}, although its ownership had {intact_at_s=}"
+                yield Violation("repeated_task", detail)
+            elif completed_at_s is not None and not _is_kill_possible(history, attempt.node, completed_at_s):
+                detail = f"{attempt} completed undisturbed, but was run again as {successor}"
+                yield Violation("repeated_task", detail)
+
+
+def _get_completion_time(execution: Execution) -> float | None:
+    return None if execution.is_signalled else execution.ended_at_s
+
+
+def _find_intact_times(evidence: Evidence) -> dict[tuple[str, int], float]:
+    """Return, by node and epoch, the last time at which a probe started or completed without a signal."""
+    times_s: dict[tuple[str, int], float] = {}
+    for execution in evidence.executions:
+        key, time_s = (execution.node, execution.epoch), _get_completion_time(execution)
+        times_s[key] = max(times_s.get(key, -math.inf), time_s or execution.started_at_s)
+    return times_s
+
+
+def _is_interrupted(history: History, node: str, first_at_s: float, last_at_s: float) -> bool:
+    return any(
+        fault.start_at_s - EXIT_TOLERANCE_S <= last_at_s and first_at_s <= fault.end_at_s
+        for fault in history.interruptions
+        if node in fault.nodes
+    )
 
 
 def _is_kill_possible(history: History, node: str, ended_at_s: float) -> bool:
-    """Return whether a kill may have come between a probe's end record and its exit."""
+    """Return whether a reclaim or a return may have come between a probe's end record and its exit."""
     periods = [(call.sent_at_s, call.answered_at_s) for call in history.urgent_calls]
-    periods += [(fault.start_at_s, fault.end_at_s) for fault in history.interruptions if node in fault.nodes]
     periods += [
         (loan.return_at_s - EXIT_TOLERANCE_S, loan.return_at_s)
         for loan in history.loaned_nodes.values()
