@@ -22,6 +22,7 @@ from tests.fault_harness.promises import (
     corruptions,
     delayed_calls,
     injection,
+    stale_reads,
     time_checks,
 )
 from tests.fault_harness.promises.interfaces import INTERFACES
@@ -43,6 +44,7 @@ NODE_COUNT = (
     sum(cluster_users.MAX_REQUEST_NODE_COUNTS.values())
     + cluster_users.BLOCKER_NODE_COUNT
     + cluster_users.BIG_JOB_NODE_COUNT
+    + stale_reads.CLAIMED_NODE_COUNT
     + 2 * FAULTY_NODE_COUNT
     + 2
 )
@@ -90,6 +92,8 @@ def start_users(cluster, record, task_users, is_finished, is_healed):
         start(cluster_users.submit_jobs, config_path, record, is_finished),
         start(cluster_users.follow_events, config_path, record, is_finished),
         start(cluster_users.observe_cluster, config_path, record, is_finished),
+        start(stale_reads.query_deposed_leaders, config_path, record, is_finished),
+        start(stale_reads.query_replaced_pilots, config_path, record, is_finished),
         start_seeded(cluster_users.run_expiring_pilots, config_path, record),
         start_seeded(delayed_calls.send_delayed_calls, config_path, record),
         start_seeded(cluster_users.run_worker_pool, config_path, record, WORKER_PILOT),
@@ -140,6 +144,9 @@ def count_coverage(cluster, record):
         "incomplete_outputs": sum(
             checks.is_output_incomplete(seen.result.task) for seen in results if seen.result
         ),
+        "direct_answers": sum(answer.is_expected for answer in record.direct_answers),
+        "answers_of_former_servers": sum(answer.is_former_server for answer in record.direct_answers),
+        "jobs": len(record.ended_jobs),
         "function_calls": len(record.function_attempts),
         "workers": len(record.worker_exit_times),
         "ownerships": len(record.node_histories),

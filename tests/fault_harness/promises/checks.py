@@ -1,4 +1,4 @@
-"""One function for each promise, here or in time_checks.py. It yields the violations in a `Record`."""
+"""One function for each promise, here or in *_checks.py. It yields the violations in a `Record`."""
 
 import math
 import signal
@@ -6,10 +6,12 @@ from collections import Counter
 from itertools import pairwise, zip_longest
 
 from nodelease.result_directories import STAGING_VARIABLE
-from tests.fault_harness.promises import time_checks
+from tests.fault_harness.promises import command_checks, time_checks
 from tests.fault_harness.promises.queries import (
     CLOCK_TOLERANCE_S,
+    FAILOVER_TOLERANCE_S,
     group_by,
+    has_node_fault,
     iterate_overlaps,
     list_faults,
     list_node_faults,
@@ -18,6 +20,8 @@ from tests.fault_harness.promises.record import HOOK_OWNER, INCOMPLETE_OUTPUT_RE
 
 KILLED = ("reclaimed", -signal.SIGKILL)
 FAULT_DETECTION_S = 45.0  # A node's lease and its margin, with slack.
+MAX_INLINE_BYTES = 4096  # Smaller output needs no disk.
+EXIT_TIME_S = 1.0  # From a process's last line until its output is written.
 
 
 def _group_attempts(record):
@@ -121,19 +125,25 @@ def is_output_incomplete(task):
 
 
 def check_output_loss(record):
-    """Output is reported as incomplete if it is, and it is only while its disk is full."""
-    for name, _, seen, executions, _ in _iterate_results(record):
-        is_reported = seen.result is not None and is_output_incomplete(seen.result.task)
-        if is_reported and not list_faults(record, "full", executions[-1].start_time, seen.seen_time):
-            yield f"{name} has {seen.result.task} although its disk had space"
-    for times in record.lost_values:
-        if not list_faults(record, "full", *times):
-            yield f"a function's value is lost within {times} although its disk had space"
+    """Output is reported as incomplete if it is, and it is only if it needed the disk while that was full."""
+    for name, task, seen, executions, _ in _iterate_results(record):
+        if seen.result is None or not is_output_incomplete(seen.result.task):
+            continue
+        last = executions[-1]
+        is_delayed = has_node_fault(record, last.node, last.start_time, last.last_time + EXIT_TIME_S)
+        written_time = seen.seen_time if is_delayed else last.last_time + EXIT_TIME_S
+        was_disk_full = list_faults(record, "full", last.last_time - EXIT_TIME_S, written_time)
+        if task.output_bytes < MAX_INLINE_BYTES or not was_disk_full:
+            yield f"{name} has {seen.result.task} although its disk had space for {last}"
+    for *times, value_bytes in record.lost_values:
+        if value_bytes < MAX_INLINE_BYTES or not list_faults(record, "full", *times):
+            yield f"a function's value of {value_bytes=} is lost within {times} although its disk had space"
     for call in record.urgent_calls:
         for rank_index, log in call.logs.items():
             rank = call.final_answer.ranks[rank_index]
             is_complete = log == f"{call.id} 0 0\n".encode()
-            was_disk_full = list_faults(record, "full", call.sent_time, call.ended_answer.end_time)
+            times = (call.ended_answer.start_time - FAILOVER_TOLERANCE_S, call.ended_answer.end_time)
+            was_disk_full = list_faults(record, "full", *times)
             if is_complete == bool(rank.output_error) or not (is_complete or was_disk_full):
                 yield f"{rank} of {call.id} has {log=}"
 
@@ -144,11 +154,10 @@ def check_attempt_counts(record):
             yield f"{name} has {seen.result.task} after {executions}"
 
 
-def _may_lose_attempt(record, execution, successors):
+def _may_lose_attempt(record, execution, successors, repeat_time):
     """An agent that is killed or paused after the handoff has the attempt's outcome in its spool."""
-    faults = list_node_faults(
-        record, execution.node, execution.last_time - 1, execution.last_time + FAULT_DETECTION_S
-    )
+    declared_time = min(execution.last_time + FAULT_DETECTION_S, repeat_time)
+    faults = list_node_faults(record, execution.node, execution.last_time - 1, declared_time)
     handoff_time = min((e.start_time for e in successors if e.epoch > execution.epoch), default=math.inf)
     return any(fault.kind not in ("kill", "stop") or fault.start_time < handoff_time for fault in faults)
 
@@ -169,7 +178,10 @@ def check_no_needless_attempt(record):
                 outcomes |= {a.attempt: "killed" for a in task.attempts if (a.outcome, a.exit_code) == KILLED}
             for number, execution in executions.items():
                 outcome = outcomes.get(number, "unrecorded")
-                if _may_lose_attempt(record, execution, executions_by_node[execution.node]):
+                repeat_time = min(
+                    (e.start_time for n, e in executions.items() if n > number), default=math.inf
+                )
+                if _may_lose_attempt(record, execution, executions_by_node[execution.node], repeat_time):
                     continue
                 neighbors = ownerships[execution.node, execution.epoch]
                 intact_time = max(0 if "signal" in e.times else e.times.get("success", 0) for e in neighbors)
@@ -247,12 +259,29 @@ def check_call_order(record):
     yield from (f"{copy} has undone a later call" for copy in record.delayed_copies if copy.repeated_verbs)
 
 
+def check_direct_answers(record):
+    """A server that is not sure of its state redirects, or answers `unavailable`."""
+    for answer in record.direct_answers:
+        if not answer.is_expected and answer.http_status not in (307, 503):
+            yield f"{answer} contradicts a call that had returned"
+
+
+def check_receipts(record):
+    """A pilot learns of its start only from a leader, so its process can lag by a failover."""
+    for pilot, sent_time, answered_time in record.inactive_receipts:
+        faults = list_faults(record, "restart", sent_time - FAULT_DETECTION_S, answered_time)
+        if not any(pilot in fault.names for fault in faults):
+            yield f"{pilot} has called itself inactive at {answered_time} without a stop"
+
+
 def check_client_answers(record):
     yield from record.wrong_answers
 
 
 CHECKS = {
-    name: function for name, function in (globals() | vars(time_checks)).items() if name.startswith("check_")
+    name: function
+    for name, function in (globals() | vars(time_checks) | vars(command_checks)).items()
+    if name.startswith("check_")
 }
 
 

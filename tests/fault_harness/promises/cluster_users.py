@@ -21,7 +21,7 @@ from tests.fault_harness.promises.record import (
 # By interface. A silent node gets its substitute sooner in a request for five or more.
 MAX_REQUEST_NODE_COUNTS = {"sdk": 8, "async": 3, "cli": 3, "http": 3}
 FEASIBLE_DEADLINE_S = 40.0
-URGENT_WALLTIME_S = 5.0
+URGENT_WALLTIME_S, JOB_WALLTIME_S = 5.0, 14.0
 BLOCKER_NODE_COUNT, BIG_JOB_NODE_COUNT = 2, 8
 OVERSIZED_NODE_COUNT = 10_000
 MAX_WORKER_COUNT = 12
@@ -68,12 +68,12 @@ def submit_jobs(config_path, record, is_finished):
         jobs = [(f"blocker{index}", BLOCKER_NODE_COUNT, 60.0), (f"big{index}", BIG_JOB_NODE_COUNT, 0.2)]
         for job_id, node_count, duration_s in jobs:
             command = record.create_command(f"job:{job_id}", job_id, duration_s, "leaves_daemon")
-            retry_call(client.submit_job, command, id=job_id, nodes=node_count, walltime_s=14)
+            retry_call(client.submit_job, command, id=job_id, nodes=node_count, walltime_s=JOB_WALLTIME_S)
         for job_id, _, _ in jobs:
             # Urgent requests go first, so their stream can delay a job until it ends.
             while retry_call(client.get_job, job_id).state not in ENDED_STATES and not is_finished.wait(0.5):
                 pass
-            retry_call(client.wait_for_job, job_id, timeout_s=OUTAGE_TIMEOUT_S)
+            record.ended_jobs.append(retry_call(client.wait_for_job, job_id, timeout_s=OUTAGE_TIMEOUT_S))
         if is_finished.is_set():
             return
 
@@ -129,7 +129,7 @@ def call_functions(config_path, record, pilot, generator, is_finished):
             for (data, count), future in zip(calls, futures, strict=True):
                 notes = getattr(future.exception(2 * OUTAGE_TIMEOUT_S), "__notes__", [])
                 if INCOMPLETE_OUTPUT_REASON in "".join(notes):
-                    record.lost_values.append((sent_time, time.time()))
+                    record.lost_values.append((sent_time, time.time(), len(data) * count))
                     continue
                 task_id, attempt, value = future.result()
                 record.function_attempts[pilot, task_id] = attempt

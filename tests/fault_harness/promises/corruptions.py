@@ -6,6 +6,7 @@ from functools import partial
 from itertools import pairwise
 
 from tests.fault_harness.promises.checks import CHECKS, is_output_incomplete
+from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
 
@@ -100,6 +101,32 @@ def _start_late_in_stopped_init(record):
     record.faults.append(Fault("inits", "stop", [execution.node], 0.0, 0.0, math.inf))
 
 
+def _report_successes_as_timed_out(record):
+    for _, rank, _, _ in iterate_ranks(record):
+        if rank.exit_code == 0:
+            rank.state, rank.exit_code = "timed_out", None
+
+
+def _drop_commands(record):
+    for _, rank, _, _ in iterate_ranks(record):
+        rank.state, rank.exit_code = "not_started", None
+    record.executions = [e for e in record.executions if e.owner.startswith("pilot:")]
+
+
+def _shorten_executions(record):
+    for execution in record.executions:
+        execution.last_time -= 2
+
+
+def _lose_small_value(record):
+    record.lost_values.append((0.0, math.inf, 8))
+
+
+def _answer_from_stale_state(record):
+    answer = record.direct_answers[0]
+    answer.http_status, answer.is_expected = 404, False
+
+
 def _shorten_loan(record):
     listings = [nodes for _, _, nodes in record.node_listings]
     for previous_nodes, nodes in pairwise(listings):
@@ -130,13 +157,15 @@ CORRUPTIONS = {
     "check_task_accounting": [_drop_result],
     "check_one_result": [_prolong_executions],
     "check_true_result": [_signal_success, _hide_output_loss],
-    "check_output_loss": [_forget_faults, _truncate_rank_log],
+    "check_output_loss": [_forget_faults, _truncate_rank_log, _lose_small_value],
     "check_attempt_counts": [_uncount_attempt],
     "check_no_needless_attempt": [_forget_faults],
     "check_dependencies": [_cancel_success],
     "check_result_directories": [_unpublish_result],
     "check_urgent_answers": [_delay_answer, _refuse_without_clock_step],
-    "check_commands": [_forget_grants, _start_late_in_stopped_init],
+    "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
+    "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
+    "check_command_walltimes": [_shorten_executions, _prolong_executions],
     "check_loans": [_prolong_loan],
     "check_end_times": [_shorten_loan, _end_pilots_early],
     "check_end_notices": [partial(_drop_signal, "walltime"), partial(_drop_signal, "loan")],
@@ -144,6 +173,8 @@ CORRUPTIONS = {
     "check_function_values": [_return_earlier_values],
     "check_history": [lambda record: record.archived_events.pop(10)],
     "check_call_order": [lambda record: record.delayed_copies[0].repeated_verbs.append("drain")],
+    "check_direct_answers": [_answer_from_stale_state],
+    "check_receipts": [lambda record: record.inactive_receipts.append(("burst", 0.0, 0.0))],
     "check_client_answers": [lambda record: record.wrong_answers.append("planted")],
 }
 

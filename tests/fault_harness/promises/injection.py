@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from nodelease import Client
 from nodelease.protocol.errors import ConflictError
+from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 from tests.cluster.test_faults import wait_for_store_members
 from tests.fault_harness.faults import (
@@ -22,10 +23,12 @@ from tests.fault_harness.faults import (
     select_processes,
 )
 from tests.fault_harness.promises.record import Fault, retry_call
+from tests.fault_harness.promises.stale_reads import QUEUE_PILOT
 
 CONTROL_FAULTS = [fault for fault in FAULTS if fault[0] != "nodes"] + [
     *((target, kind) for target in ("all_scheduler", "all_store") for kind in ("kill", "stop")),
     *[("all_scheduler", "step_wall_clock"), ("scheduler_leader", "pause_and_refuse")] * 3,
+    ("queue_host", "isolate"),  # Its pilots are replaced while clients still reach them.
 ]
 NODE_FAULTS = [fault for fault in FAULTS if fault[0] == "nodes"] + [
     *((target, kind) for target in ("keepers", "inits") for kind in ("kill", "stop")),
@@ -45,6 +48,8 @@ def inject_control_faults(cluster, record, generator):
         wait_for_store_members(cluster)
         if target.startswith("all_"):
             processes = [p for p in cluster.list_processes() if p.role == target.removeprefix("all_")]
+        elif target == "queue_host":
+            processes, duration_s = _find_service_host(cluster, QUEUE_PILOT), LONG_FAULT_S
         else:
             processes = select_processes(cluster, target, generator)
         with (
@@ -83,7 +88,8 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
         pilot = user.profile.name
         processes = [p for p in cluster.list_processes() if p.role == "pilot" and p.name == pilot]
         if kind == "restart":
-            with _record_fault(record, "pilot", kind, processes):
+            with _record_fault(record, "pilot", kind, processes) as fault:
+                fault.names = [pilot]  # Also if it has no process now.
                 retry_call(client.stop_pilot, pilot)
                 retry_call(client.wait_for_pilot_end, pilot, timeout_s=RECOVERY_TIMEOUT_S)
                 user.start_pilot(client)
@@ -104,6 +110,12 @@ def fill_output_disk(cluster, record, generator, is_finished):
     while not is_finished.wait(generator.uniform(15, 40)):
         with _record_fault(record, "output", "full", []), fill_disk(cluster.state_directory / "output"):
             time.sleep(_draw_duration(generator))
+
+
+def _find_service_host(cluster, pilot):
+    with Client(cluster.client_config_path) as client:
+        name = wait_until(lambda: retry_call(client.get_pilot, pilot).service_host, RECOVERY_TIMEOUT_S, pilot)
+    return [process for process in cluster.list_processes() if process.name == name]
 
 
 def _wait_for_granted_agents(cluster, record):

@@ -72,7 +72,7 @@ class HttpInterface:
 
     def request_urgent(self, command, **options):
         sent_at_s = time.monotonic()
-        reading = self._send_request("GET", "/v1/clock", None, dict)
+        reading = self.send_request("GET", "/v1/clock", None, dict)
         body = {
             **options,
             "command": {"argv": command, "environment": {"PATH": "/usr/bin:/bin"}},
@@ -80,18 +80,23 @@ class HttpInterface:
         }
         target = f"/v1/urgent?wait=1&clock_id={reading['clock_id']}"
         while True:
-            answer = self._send_request("POST", target, msgspec.json.encode(body), UrgentRequest)
+            answer = self.send_request("POST", target, msgspec.json.encode(body), UrgentRequest)
             if answer.status != "pending":
                 return answer
 
-    def _send_request(self, method, path, body, result_type):
-        headers = {"Authorization": f"Bearer {self._config.token}"}
+    def create_connection(self, endpoint, timeout_s):
+        return http.client.HTTPSConnection(
+            urlsplit(endpoint).netloc, timeout=timeout_s, context=self._context
+        )
+
+    def create_headers(self, token=None):
+        return {"Authorization": f"Bearer {token or self._config.token}"}
+
+    def send_request(self, method, path, body, result_type, token=None):
         for endpoint in itertools.islice(itertools.cycle(self._config.endpoints), 1000):
-            connection = http.client.HTTPSConnection(
-                urlsplit(endpoint).netloc, timeout=HTTP_TIMEOUT_S, context=self._context
-            )
+            connection = self.create_connection(endpoint, HTTP_TIMEOUT_S)
             with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-                connection.request(method, path, body, headers)
+                connection.request(method, path, body, self.create_headers(token))
                 if (response := connection.getresponse()).status not in (307, 503):
                     return _decode_body(response.read(), result_type)
             time.sleep(0.05)

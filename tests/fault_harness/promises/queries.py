@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 CLOCK_TOLERANCE_S = 0.05  # The error of a time that the scheduler or /proc states.
+FAILOVER_TOLERANCE_S = 1.2  # A new leader's cluster time may be this far from its predecessor's.
 
 
 def group_by(items, get_key):

@@ -82,6 +82,19 @@ class DelayedCopy:
 
 
 @dataclass
+class DirectAnswer:
+    """What one server has answered after a call through the SDK had changed the state."""
+
+    query_name: str
+    endpoint: str
+    is_former_server: bool  # It was the leader or the pilot's process before that call.
+    sent_time: float
+    http_status: int
+    content: bytes
+    is_expected: bool
+
+
+@dataclass
 class Fault:
     target: str
     kind: str
@@ -101,7 +114,10 @@ class Record:
     node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
     pilot_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Pilot])
     delayed_copies: list[DelayedCopy] = field(default_factory=list)
-    lost_values: list = field(default_factory=list)  # (sent_time, answered_time) of function calls
+    direct_answers: list[DirectAnswer] = field(default_factory=list)
+    ended_jobs: list = field(default_factory=list)
+    inactive_receipts: list = field(default_factory=list)  # (pilot, sent_time, answered_time)
+    lost_values: list = field(default_factory=list)  # (sent_time, answered_time, size) of function calls
     function_attempts: dict = field(default_factory=dict)  # By (pilot, task id): whose value was returned.
     worker_exit_times: dict[int, float] = field(default_factory=dict)
     node_histories: list = field(default_factory=list)  # (Execution, NodeHistory at its start)

@@ -60,9 +60,13 @@ class TaskUser:
         result_directory = self._result_directory if self.profile.has_result_directory else None
 
         def submit(specs, key):
-            return retry_call(
+            sent_time = time.time()
+            receipt = retry_call(
                 interface.submit_tasks, self._pilot, specs, key=key, result_directory=result_directory
             )
+            if not receipt.is_pilot_active:
+                self._record.inactive_receipts.append((self._pilot, sent_time, time.time()))
+            return receipt
 
         for batch_index in itertools.count():
             while len(self._queue.accepted) - len(self._queue.results) > 3 * self.profile.batch_size:
@@ -76,7 +80,7 @@ class TaskUser:
             receipt = submit(specs, key)
             if generator.random() < 0.3:
                 repeated = submit(specs, key)
-                # The pilot may have been stopped or started between the two calls.
+                # `check_receipts` judges `is_pilot_active`, which is no part of the submission.
                 if repeated != replace(receipt, is_duplicate=True, is_pilot_active=repeated.is_pilot_active):
                     self._record.wrong_answers.append(f"{self._pilot} {key}: {receipt}, then {repeated}")
                 with contextlib.suppress(ConflictError):

@@ -3,25 +3,15 @@
 import math
 
 from nodelease.config import Timeouts
-from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S, URGENT_WALLTIME_S
-from tests.fault_harness.promises.queries import (
-    CLOCK_TOLERANCE_S,
-    group_by,
-    has_node_fault,
-    list_faults,
-    list_node_faults,
-)
-
-SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its delay in transit.
-FAILOVER_TOLERANCE_S = 1.2  # A new leader's cluster time may be this far from its predecessor's.
+from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S
+from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by, has_node_fault, list_faults
 
 
 def is_refused_for_clock(record, call):
     """A request that is open while every scheduler restarts with another wall clock has no known deadline."""
     faults = list_faults(record, "step_wall_clock", call.sent_time, call.answered_time)
-    return "no two clocks agree" in (call.answer.reason or "") and any(
-        call.sent_time < fault.applied_time for fault in faults
-    )
+    is_refused = call.answer.status == "refused" and "no two clocks agree" in (call.answer.reason or "")
+    return is_refused and any(call.sent_time < fault.applied_time < call.answered_time for fault in faults)
 
 
 def check_urgent_answers(record):
@@ -41,51 +31,6 @@ def check_urgent_answers(record):
             answer.secured_node_count >= call.node_count or not answer.reason
         ):
             yield f"the refusal states no shortage: {call}"
-
-
-def _is_grant_undeliverable(record, rank, commit_time):
-    """The leader was cut from the nodes from the commit until the walltime had ended, and reports so."""
-    return rank.state == "lost" and any(
-        fault.end_time > commit_time + URGENT_WALLTIME_S
-        for fault in list_faults(record, "cut_from_nodes", commit_time, commit_time + 2 * CLOCK_TOLERANCE_S)
-        if fault.target == "scheduler_leader"
-    )
-
-
-def check_commands(record):
-    commands = group_by(record.executions, lambda e: e.owner)
-    for owner, executions in commands.items():
-        if not owner.startswith("pilot:") and len({e.node for e in executions}) != len(executions):
-            yield f"a command has started twice on a node: {executions}"
-    for call in record.urgent_calls:
-        executions = {e.node: e for e in commands.get(f"urgent:{call.id}", [])}
-        is_granted = call.final_answer is not None and call.final_answer.status == "granted"
-        ranks = {rank.node: rank for rank in call.final_answer.ranks} if is_granted else {}
-        deadline_time = call.sent_time + call.deadline_s
-        ended = call.ended_answer or call.final_answer
-        commit_time = ended.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
-        for node, execution in executions.items():
-            is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
-            is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
-            # An init that is stopped between its check of the deadline and the spawn continues afterwards.
-            # One that was stopped before the grant's commit has not reached that check.
-            is_late &= not any(
-                (fault.target, fault.kind) == ("inits", "stop") and fault.applied_time > commit_time
-                for fault in list_node_faults(record, node, deadline_time, deadline_time)
-            )
-            if node not in ranks or is_early or is_late:
-                yield f"{execution} is outside its grant: {call}"
-        for node, rank in ranks.items():
-            has_succeeded = node in executions and "success" in executions[node].times
-            if rank.exit_code == 0 and not has_succeeded:
-                yield f"{rank} of {call.id} is reported as a success"
-            elif (
-                not has_succeeded
-                and call.is_feasible
-                and not has_node_fault(record, node, call.sent_time - 1, ended.end_time)
-                and (node in executions or not _is_grant_undeliverable(record, rank, commit_time))
-            ):
-                yield f"{rank} of {call.id} has not completed, without a fault of its node"
 
 
 def list_judged_loans(record):

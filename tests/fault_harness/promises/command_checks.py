@@ -1,0 +1,115 @@
+"""The checks of urgent and batch commands."""
+
+import math
+
+from nodelease.protocol.resources import UrgentRequest
+from tests.fault_harness.promises.cluster_users import JOB_WALLTIME_S
+from tests.fault_harness.promises.queries import (
+    CLOCK_TOLERANCE_S,
+    FAILOVER_TOLERANCE_S,
+    group_by,
+    has_node_fault,
+    list_faults,
+    list_node_faults,
+)
+
+SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its delay in transit.
+PROOF_AGE_S = 1.0  # A node that has failed this long before the commit can still be granted.
+MAX_WALLTIME_LOSS_S = 1.5  # The second of delay that counts, the orderly end, and the spawn.
+MAX_WALLTIME_GAIN_S = 0.5 + 2 * FAILOVER_TOLERANCE_S  # The margin after a late start, and failovers.
+PARTITIONS = ("isolate", "drop_inbound", "drop_outbound")
+
+
+def _group_commands(record):
+    commands = [e for e in record.executions if not e.owner.startswith("pilot:")]
+    return group_by(commands, lambda e: e.owner)
+
+
+def check_command_starts(record):
+    commands = _group_commands(record)
+    for executions in commands.values():
+        if len({e.node for e in executions}) != len(executions):
+            yield f"a command has started twice on a node: {executions}"
+    for call in record.urgent_calls:
+        is_granted = call.final_answer is not None and call.final_answer.status == "granted"
+        deadline_time = call.sent_time + call.deadline_s
+        ended = call.ended_answer or call.final_answer
+        commit_time = ended.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
+        for execution in commands[f"urgent:{call.id}"]:
+            is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
+            is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
+            # An init that is stopped between its check of the deadline and the spawn continues afterwards.
+            # One that was stopped before the grant's commit has not reached that check.
+            is_late &= not any(
+                (fault.target, fault.kind) == ("inits", "stop") and fault.applied_time > commit_time
+                for fault in list_node_faults(record, execution.node, deadline_time, deadline_time)
+            )
+            if not (is_granted and execution.node in call.final_answer.nodes) or is_early or is_late:
+                yield f"{execution} is outside its grant: {call}"
+
+
+def iterate_ranks(record):
+    """Yield (ended run, rank, its execution or None, whether its deadline outlasts every outage)."""
+    runs = [("job", job, True) for job in record.ended_jobs]
+    runs += [("urgent", c.ended_answer or c.final_answer, c.is_feasible) for c in record.urgent_calls]
+    commands = _group_commands(record)
+    for kind, run, is_feasible in runs:
+        executions = {e.node: e for e in commands[f"{kind}:{run.id}"]} if run else {}
+        for rank in run.ranks if run else []:
+            yield run, rank, executions.get(rank.node), is_feasible
+
+
+def _list_rank_faults(record, run, rank):
+    first_time = run.start_time - PROOF_AGE_S - FAILOVER_TOLERANCE_S
+    return list_node_faults(record, rank.node, first_time, run.end_time + FAILOVER_TOLERANCE_S)
+
+
+def _may_kill_command(faults):
+    return any(fault.kind not in PARTITIONS for fault in faults)
+
+
+def _has_lost_deadline(record, run, rank):
+    """Every scheduler restarted with another wall clock before the Grant of an urgent request was sent."""
+    faults = list_faults(record, "step_wall_clock", run.start_time, run.end_time)
+    return (
+        isinstance(run, UrgentRequest)
+        and rank.state == "not_started"
+        and any(run.start_time - FAILOVER_TOLERANCE_S < fault.applied_time for fault in faults)
+    )
+
+
+def check_rank_results(record):
+    """Without a fault of its node, a rank starts and is reported truly. No partition kills it."""
+    for run, rank, execution, is_feasible in iterate_ranks(record):
+        is_start_due = is_feasible and not _has_lost_deadline(record, run, rank)
+        faults, name = _list_rank_faults(record, run, rank), f"{rank} of {run.id}"
+        has_succeeded = execution is not None and "success" in execution.times
+        is_endless = run.id.startswith("blocker")
+        expected_state = ("timed_out" if is_endless else "exited") if execution else "not_started"
+        if rank.exit_code == 0 and not has_succeeded:
+            yield f"{name} is reported as a success"
+        elif execution is None and is_start_due and not _may_kill_command(faults):
+            yield f"{name} has not started, without a fault of its node"
+        elif execution and not (has_succeeded or is_endless or _may_kill_command(faults)):
+            yield f"{name} has not completed, without a fault of its node: {execution}"
+        elif not faults and (rank.state, rank.exit_code) != (expected_state, 0 if has_succeeded else None):
+            yield f"{name} is not {expected_state}, without a fault of its node: {execution}"
+
+
+def check_command_walltimes(record):
+    """A command that never exits runs for its walltime, whatever else fails and however clocks step."""
+    commands = _group_commands(record)
+    for run, rank, execution, _ in iterate_ranks(record):
+        if execution is None or not run.id.startswith("blocker"):
+            continue
+        if not _may_kill_command(_list_rank_faults(record, run, rank)) and (
+            execution.last_time < execution.start_time + JOB_WALLTIME_S - MAX_WALLTIME_LOSS_S
+        ):
+            yield f"{execution} has lost a part of its walltime"
+        # The walltime of every rank counts from the latest start, which a fault can hide.
+        last_start_time = max(e.start_time for e in commands[execution.owner])
+        if execution.last_time > last_start_time + JOB_WALLTIME_S + MAX_WALLTIME_GAIN_S and not any(
+            has_node_fault(record, node, run.start_time, execution.last_time)
+            for node in set(run.nodes) - {e.node for e in commands[execution.owner]}
+        ):
+            yield f"{execution} outlives its walltime"
