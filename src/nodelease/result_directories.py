@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import stat
+from collections.abc import Iterable
 from pathlib import Path
 
 from nodelease.files import sync_path
@@ -75,14 +76,18 @@ def sync_publications(staging_directory: str) -> None:
         raise NodeleaseError(f"cannot sync the parent of {staging_directory}: {error.strerror}") from None
 
 
+def revalidate_directories(directories: Iterable[Path | str]) -> None:
+    """An NFS client remembers that a name was absent, until it opens the directory of that name again."""
+    for directory in directories:
+        with contextlib.suppress(OSError):
+            os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+
+
 def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):
         _move_directory(recorded_path, target_path)
         return True
-    # An NFS client remembers that a name was absent, until it opens the directory of that name again.
-    for directory in reversed(recorded_path.parents):
-        with contextlib.suppress(OSError):
-            os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+    revalidate_directories(reversed(recorded_path.parents))
     try:
         _move_directory(recorded_path, target_path)
     except FileNotFoundError:

@@ -24,6 +24,13 @@ def refuse_chown(*_):
     raise PermissionError(1, "Operation not permitted")
 os.fchown = refuse_chown
 """
+RECORDED_OPEN_SCRIPT = """
+import sys
+def record_open(event, arguments):
+    if event == "open" and str(arguments[0]).endswith("/results"):
+        open(f"{arguments[0]}/opened", "w").close()
+sys.addaudithook(record_open)
+"""
 SYNC_SCRIPT = """#!/bin/sh
 echo "$@" >> {0}/synced
 case "$*" in
@@ -148,3 +155,16 @@ def test_read_only_result_directory_is_published():
         reply = msgspec.json.decode(subprocess.check_output(command, input=request), type=PublicationReply)
         assert reply.errors == []
         assert not Path(directory, "1").stat().st_mode & 0o222
+
+
+def test_node_opens_stale_directories_before_it_starts_a_task(tmp_path):
+    async def run_task():
+        async with open_site() as site:
+            await site.start_daemon("-c", RECORDED_OPEN_SCRIPT + AGENT_SCRIPT, site.directory, CURRENT_USER)
+            pilot = await site.grant_to_pilot(1)
+            directories = (str(tmp_path / "missing"), str(tmp_path / "results"))
+            pilot.launch(1, f"test -e {tmp_path}/results/opened", stale_directories=directories)
+            assert (await pilot.receive_outcome(1)).exit_code == 0
+
+    (tmp_path / "results").mkdir()
+    asyncio.run(run_task())

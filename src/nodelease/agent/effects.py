@@ -58,6 +58,7 @@ class StartProcess(Message):
     command: Command
     start_by_s: float | None = None
     spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it for a task.
+    stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
 
 
 class KillAttempt(Message):

@@ -126,7 +126,8 @@ class Ownership:
         }
         if launch.array_index is not None:
             variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
-        return StartProcess(launch.attempt_id, self._add_variables(launch.command, variables, attempt))
+        command = self._add_variables(launch.command, variables, attempt)
+        return StartProcess(launch.attempt_id, command, stale_directories=launch.stale_directories)
 
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
         """Give a command its whole walltime if an outage has delayed its Grant."""

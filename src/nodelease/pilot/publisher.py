@@ -26,6 +26,7 @@ from nodelease.result_directories import STAGING_VARIABLE
 
 LIST_NAME = "staging_directories"
 RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
+MAX_STORED_RECENT_COUNT = 1000  # Directories that stay in the list for a successor's `RecentPublications`.
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
 RETRY_INTERVAL_S = 2.0
@@ -52,6 +53,8 @@ class Publisher:
     async def recover(self) -> None:
         if directories := await load_value(self._storage, LIST_NAME, list[str]):
             self._unlisted_directories, self._queue.unlisted_stop_id = directories, self._queue.next_id
+            for directory in directories:
+                self._queue.recent_publications.add_tasks(directory, 1, self._queue.next_id, read_clock_s())
             await self._publish_staged_attempts(None)
 
     async def require_writable_directory(self, staging_directory: str) -> None:
@@ -69,6 +72,7 @@ class Publisher:
                 await self.retry_publications(wait_for_commit)
 
     async def retry_publications(self, wait_for_commit: CommitWaiter) -> None:
+        self._queue.recent_publications.remove_expired(read_clock_s())
         unpublished = self._queue.unpublished_attempts
         for task_id in list(itertools.islice(unpublished, MAX_RETRIED_ATTEMPT_COUNT)):
             if self._queue.get_state(task_id) is None:
@@ -120,6 +124,7 @@ class Publisher:
         if reply.errors and not unpublished:
             _logger.warning("%d results are not published: %.1000s", len(reply.errors), reply.errors[0])
         for attempt in attempts:
+            self._queue.recent_publications.add_tasks(attempt[0], attempt[1], attempt[1], read_clock_s())
             unpublished.pop(attempt[1], None)  # A failure moves to the end, so that the retries rotate.
             if attempt[1] not in reply.settled_task_ids:
                 unpublished[attempt[1]] = attempt
@@ -131,6 +136,8 @@ class Publisher:
         if not is_stored:
             self._used_times_s |= {attempt[0]: now_s for attempt in self._queue.unpublished_attempts.values()}
             self._used_times_s |= dict.fromkeys(self._unlisted_directories, now_s)
+            recent_directories = list(self._queue.recent_publications.by_staging_directory)
+            self._used_times_s |= dict.fromkeys(recent_directories[-MAX_STORED_RECENT_COUNT:], now_s)
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
             await store_value(self._storage, LIST_NAME, list(self._used_times_s))
 

@@ -43,7 +43,7 @@ from nodelease.agent.spool import Spool, write_outcome
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.result_directories import create_sync_command
+from nodelease.result_directories import create_sync_command, revalidate_directories
 
 EXEC_FAILURE_EXIT_CODE = 127
 # The outcomes of a close are sent together, unless a process takes longer than this to die.
@@ -250,6 +250,7 @@ class _Init:
             return
         writers: list[int] = []
         try:
+            revalidate_directories(start.stale_directories)
             for stream in ("stdout", "stderr"):
                 writers.append(self._open_stream(attempt, stream))
             if start.command.worker_request is not None and self._grant.queue_id:

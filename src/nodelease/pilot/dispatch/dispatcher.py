@@ -220,7 +220,7 @@ class Dispatcher:
             self.held_task_ids.clear()
         if self.is_active:
             for session, task in self._free_slots.iterate_matches(now_s, self._clock_offset_s):
-                launch = create_launch(self._create_authority(session), task)
+                launch = create_launch(self._create_authority(session), task, queue)
                 self._effects.append(Send(session.record.node, launch))
                 self._place_attempt(session, task, now_s)
             self.window.refill(self._slot_count)

@@ -50,7 +50,7 @@ class FreeSlots:
                 self.discard_session(session)
 
 
-def create_launch(authority: Authority, task: TaskStatus) -> Launch:
+def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue) -> Launch:
     entry, spec = task.entry, task.entry.spec
     return Launch(
         authority,
@@ -61,4 +61,5 @@ def create_launch(authority: Authority, task: TaskStatus) -> Launch:
         spec.memory_mb,
         spec.gpus,
         spec.time_limit_s,
+        queue.recent_publications.list_result_directories(entry.dependencies),
     )

@@ -20,6 +20,7 @@ from nodelease.pilot.queue.entries import (
 from nodelease.pilot.queue.keys import KeyBatch, KeyIndex, create_item
 from nodelease.pilot.queue.pages import NoPages, PageCache, PagedList, PageSource
 from nodelease.pilot.queue.ready import Job, ReadyIndex, TaskGroup
+from nodelease.pilot.queue.recent_publications import RecentPublications
 from nodelease.pilot.queue.records import (
     Abandoned,
     Accepted,
@@ -76,6 +77,7 @@ class TaskQueue:
         # While a staging directory cannot be listed, any success below this id may be unpublished.
         self.unlisted_stop_id = 0
         self.publication_error = ""  # The latest.
+        self.recent_publications = RecentPublications()
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
         # In log order. An `IdRange` holds cancelled tasks.

@@ -1,0 +1,42 @@
+"""The result directories whose latest publications a node's cache may still hide."""
+
+import os
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from nodelease.pilot.queue.entries import IdRange
+
+RETENTION_S = 120.0  # Twice the default `acdirmax` of NFS.
+
+
+class _Publications(NamedTuple):
+    first_id: int
+    last_id: int
+    latest_at_s: float
+
+
+class RecentPublications:
+    def __init__(self) -> None:
+        self.by_staging_directory: dict[str, _Publications] = {}  # The latest is last.
+
+    def add_tasks(self, staging_directory: str, first_id: int, last_id: int, now_s: float) -> None:
+        if known := self.by_staging_directory.pop(staging_directory, None):
+            first_id, last_id = min(first_id, known.first_id), max(last_id, known.last_id)
+        self.by_staging_directory[staging_directory] = _Publications(first_id, last_id, now_s)
+
+    def remove_expired(self, now_s: float) -> None:
+        items = self.by_staging_directory.items()
+        self.by_staging_directory = {
+            d: known for d, known in items if known.latest_at_s > now_s - RETENTION_S
+        }
+
+    def list_result_directories(self, id_ranges: Sequence[IdRange]) -> tuple[str, ...]:
+        """Return at least those that have recently got a task of `id_ranges`."""
+        if not id_ranges or not self.by_staging_directory:
+            return ()
+        first_id, last_id = min(first for first, _ in id_ranges), max(last for _, last in id_ranges)
+        return tuple(
+            os.path.dirname(staging_directory)
+            for staging_directory, known in self.by_staging_directory.items()
+            if known.first_id <= last_id and first_id <= known.last_id
+        )

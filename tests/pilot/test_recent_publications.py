@@ -1,0 +1,46 @@
+"""Which result directories a dependent's node is told to revalidate."""
+
+import asyncio
+
+from nodelease.pilot.queue.recent_publications import RETENTION_S
+from nodelease.pilot.queue.task_queue import TaskQueue
+from tests.pilot.harness import Harness, Node, create_task
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success
+
+
+def test_only_a_dependent_gets_the_directory_of_its_dependency(monkeypatch):
+    harness, directories_by_id, apply_effects = Harness(), {}, Node.apply
+
+    def record_starts(node, effects):
+        starts = (effect for effect in effects if hasattr(effect, "stale_directories"))
+        directories_by_id.update({start.attempt_id.task_id: start.stale_directories for start in starts})
+        apply_effects(node, effects)
+
+    monkeypatch.setattr(Node, "apply", record_starts)
+    harness.submit(create_task(1, 2))
+    harness.submit(create_task(1, after=(2,)), create_task(1, after=(1, 2)))
+    for task_id, name in enumerate("ab", 1):
+        harness.queue.recent_publications.add_tasks(f"/{name}/.attempts-p", task_id, task_id, 0.0)
+    harness.grant()
+    harness.run_until_finished()
+    assert directories_by_id == {1: (), 2: (), 3: ("/b",), 4: ("/a", "/b")}
+
+
+def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch):
+    queue, store, records = TaskQueue(), MemoryStore(), []
+    publisher = InProcessPublisher(store, store, queue, "user")
+    for name, now_s in (("a", 0), ("b", RETENTION_S / 2)):
+        monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda now_s=now_s: now_s)
+        append_success(queue, str(tmp_path / name / ".attempts-p"))
+        records += (batch := queue.take_records())
+        asyncio.run(publisher.write_batch(batch))
+    assert queue.recent_publications.list_result_directories([(1, 1)]) == (str(tmp_path / "a"),)
+
+    queue = TaskQueue()
+    queue.replay(records)
+    publisher = InProcessPublisher(store, store, queue, "user")
+    asyncio.run(publisher.recover())
+    assert str(tmp_path / "a") in queue.recent_publications.list_result_directories([(1, 1)])
+    monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda: 2 * RETENTION_S)
+    asyncio.run(publisher.retry_publications(None))
+    assert queue.recent_publications.list_result_directories([(1, 2)]) == ()
