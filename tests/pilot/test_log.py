@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -99,7 +100,7 @@ def test_snapshot_replaces_batches_and_purge_deletes_segments(run_with_client, t
             (tmp_path / "moved").rename(segment_path)
         assert await read_outputs(queue) == outputs
 
-        await purge_tasks(queue, TaskSelection(), None)
+        await purge_tasks(queue, TaskSelection(), AsyncMock())
         log.capture_if_due(queue)
         await log.write_batch(queue.take_records())
         await log.save_snapshot()

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -303,7 +304,7 @@ def test_finished_tasks_leave_memory_and_a_purge_frees_their_keys():
     assert not (task_queue.tasks or task_queue.blocks.resident or task_queue.finished_ids.tail)
     assert calls.submit_tasks(task_queue, specs[3], key="other").id_ranges == [(4, 4)]
 
-    run_synchronously(selections.purge_tasks(task_queue, TaskSelection(), None))
+    run_synchronously(selections.purge_tasks(task_queue, TaskSelection(), AsyncMock()))
     save_snapshot()
     assert not site.files
     assert (
@@ -354,7 +355,7 @@ def test_incarnation_that_pauses_at_any_step_of_a_cleanup_deletes_only_committed
         finish_task(old_log, old_queue)
         run_synchronously(old_log.save_snapshot())
         finish_task(old_log, old_queue)
-        run_synchronously(selections.purge_tasks(old_queue, TaskSelection(), None))  # It is never committed.
+        run_synchronously(selections.purge_tasks(old_queue, TaskSelection(), AsyncMock()))  # Never committed.
         storage.can_suspend = True
         steps = old_log.save_snapshot().__await__()
         is_complete = len(list(itertools.islice(steps, step_count))) < step_count
