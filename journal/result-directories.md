@@ -34,3 +34,22 @@ head, so every later task of that shape waited too.
 | Skip such tasks in the window | An array of dependents fills the window. Without its bound, each gets a log record and an object |
 | Count the publication as a part of the dependency | A dependent is admitted in the batch of the success, before the rename is tried. Every dependent would wait one more commit |
 | **Withdraw it at the commit, and set its lane aside** | Chosen. One heap item covers an array, and nothing changes while every rename succeeds |
+
+## A cached absence on NFS
+
+The wrapper's check for an existing `DIR/ID` makes the node's NFS client cache that name as absent, and the rename happens
+on another machine. 0.3.0 only advised `lookupcache=positive`. We ran a local cluster in a User-Mode Linux 6.1 guest with the
+kernel's NFS 4.2 server and two default mounts with separate caches, one for the node and one for the service hosts. Each
+dependent read its dependency's result on the same node.
+
+| Source | Failed dependents |
+| --- | --- |
+| Before the fix | 2 of 10, and 2 of 60, among them the first one of both runs. We did not trace why the others passed |
+| With it | 0 of 10, and 0 of 60 |
+
+| Option | Verdict |
+| --- | --- |
+| Change or remove the wrapper's check | The wrapper is part of a submission's content, so a key from 0.3.0 would conflict when it is repeated |
+| Every task opens its own `DIR` | A reduce step has another directory, or none |
+| Load each dependency's spec at the launch | Finished specs are on disk, and a launch does no I/O |
+| **The pilot keeps an id range for each recently published directory, and the launch names those that its dependencies overlap** | Chosen. Tasks without dependencies, and queues without result directories, pay nothing |
