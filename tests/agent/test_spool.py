@@ -65,3 +65,13 @@ def test_version_1_files_are_migrated(tmp_path, restart_spool):
     assert restart_spool()[1] == [("q", create_outcome(1))]
     assert not directory.exists()
     assert restart_spool()[1] == [("q", create_outcome(1))]
+
+
+@pytest.mark.parametrize(("next_name", "expected_count"), [("node1", 1), ("node2", 0)])
+def test_outcomes_stay_only_with_their_node(tmp_path, next_name, expected_count):
+    spool = Spool(tmp_path)
+    spool.claim_file("node1")
+    spool.add_outcome("queue", Outcome(AttemptId(1, 1), 1, "exited", 0, 1.0))
+    spool.claim_file(next_name)
+    assert len(spool.load_outcomes()) == expected_count
+    spool.close_file()

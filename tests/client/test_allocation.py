@@ -105,6 +105,9 @@ def test_worker_command_survives_a_failover_and_ends_with_the_pilot(cluster):
         wait_for_running_ids(client, 1, first_id=3)
         client.stop_pilot("p")
         wait_until(
-            lambda: client.get_task_summary("p").counts["cancelled"] == 3, TIMEOUT_S, "the cancellation"
+            lambda: {task.state for task in client.list_tasks("p")} == {"cancelled"},
+            TIMEOUT_S,
+            "the cancellation",
         )
-        assert len(client.list_tasks("p")) == 3
+        # A worker's end may reach the pilot before its own stop does. The replacement never starts.
+        assert [task.attempt_count for task in client.list_tasks("p") if task.attempt_count] == [1, 1, 1]

@@ -302,7 +302,9 @@ def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
     assert grant.rank_command.start_by_s == pytest.approx(deadline_time_s, abs=0.01)
 
 
-def test_walltime_counts_from_a_late_start_also_after_an_extension(cluster):
+def test_walltime_counts_from_a_late_start_also_after_an_extension(monkeypatch):
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, node_timeout_s=15))
+    cluster = Cluster(2)
     request_id = cluster.request_urgent(2, walltime_s=5, grace_s=0)
     run = cluster.scheduler.get_run("urgent", request_id)
     name = run.record.nodes[0]
@@ -313,3 +315,9 @@ def test_walltime_counts_from_a_late_start_also_after_an_extension(cluster):
         cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
         expected_end_time_s = pytest.approx(run.record.start_time_s + 4.5 + walltime_s)
         assert [node.record.end_time_s for node in run.nodes.values()] == 2 * [expected_end_time_s]
+    for agent in cluster.agents.values():
+        agent.is_muted = True
+    cluster.advance_time(15 + 11)
+    assert run.record.state == "running"
+    cluster.advance_time(1)
+    assert run.record.state == "failed"

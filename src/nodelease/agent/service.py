@@ -75,6 +75,7 @@ class AgentService:
             PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
         )
         self._spool = settings.spool
+        self._spool.claim_file(name)
         self._fence = Fence(
             name, boot_id, description, timeouts, self._spool.load_outcomes(), has_hooks=bool(hooks)
         )

@@ -75,6 +75,17 @@ class Spool:
         """Return an init's descriptor for `write_outcome`."""
         return os.open(self._path, os.O_WRONLY)
 
+    def claim_file(self, node_name: str) -> None:
+        """Delete the outcomes of an agent with another name, which a pilot would attribute to this node."""
+        name_path = self._path.with_name("node")
+        with contextlib.suppress(OSError):
+            if (former_name := name_path.read_text()) not in ("", node_name):
+                _logger.warning("deleting the spool of node %s, whose tasks will run again", former_name)
+                self._path.unlink()
+        self.open_file()
+        with contextlib.suppress(OSError):  # `open_file` has reported it.
+            name_path.write_text(node_name)
+
     def load_outcomes(self) -> list[tuple[str, Outcome]]:
         """Open the file, and return each (queue id, outcome) that an earlier agent left."""
         self.open_file()

@@ -38,6 +38,8 @@ class Client(Process):
             if leader is not None and leader.has_authority:
                 try:
                     value = operation(leader.scheduler, leader.clock.read_time_s())
+                except UnavailableError:
+                    return
                 except InvalidInputError:
                     value = None
                 leader.call_after_commit(lambda: self._respond(response, value))
