@@ -6,6 +6,7 @@ import time
 import traceback
 from concurrent.futures import CancelledError
 from pathlib import Path
+from types import NoneType
 
 import pytest
 
@@ -147,3 +148,11 @@ def test_call_whose_result_is_purged_unread_fails(cluster, monkeypatch):
         is_purged.set()
         with pytest.raises(NotFoundError, match="task 1 of pilot functions was purged"):
             future.result(TIMEOUT_S)
+
+
+def test_oversized_call_fails_alone_and_a_received_value_does_not_stop_an_export(cluster):
+    with Executor("functions") as executor, executor._condition:  # The lock makes the calls one batch.
+        futures = [executor.submit_with_options({"slots": slots}, bytes, 10_000) for slots in (1, 99, 1)]
+    assert [type(future.exception()) for future in futures] == [NoneType, InvalidInputError, NoneType]
+    with Client() as client:
+        assert [result.stdout for result in client.iterate_task_results("functions")] == [None, None]

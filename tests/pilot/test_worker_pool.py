@@ -311,7 +311,8 @@ def test_end_of_a_loan_is_announced_as_a_reclaim():
     assert harness.count_processes() == [0] and len(harness.starts) == 1
 
 
-def test_pool_that_starts_again_under_its_id_gets_its_reports():
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_pool_that_starts_again_under_its_id_gets_its_reports(is_stopped):
     harness = PoolHarness(1)
     harness.grant()
     for _ in range(2):
@@ -320,5 +321,6 @@ def test_pool_that_starts_again_under_its_id_gets_its_reports():
         harness.run_for(6)
         assert harness.workload.pool.spec is not None
         harness.report_fields = None
-        harness.workload.pool.end("it was stopped")
+        if is_stopped:
+            harness.workload.pool.end("it was stopped")
         harness.run_for(1)

@@ -1,14 +1,16 @@
 """The result of a granted command, when reports are late and leaders change."""
 
 import pytest
+from msgspec.structs import replace
 
-from nodelease.protocol.errors import ForbiddenError, UnavailableError
+from nodelease.protocol.errors import ConflictError, ForbiddenError, UnavailableError
+from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.records import decode_records
 from nodelease.scheduler.runs import check_urgent_quota
-from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
+from tests.scheduler.harness import COMMAND, TIMEOUTS, Cluster, ModelAgent
 from tests.scheduler.test_pool import PoolCluster
 
 
@@ -92,3 +94,47 @@ def test_quota_counts_only_the_nodes_that_a_running_request_still_has():
         check_urgent_quota(cluster.scheduler.ledger, spec, principal)
     cluster.advance_time(6)
     check_urgent_quota(cluster.scheduler.ledger, spec, principal)
+
+
+def test_command_is_not_extended_after_its_walltime():
+    cluster = Cluster(1)
+    request_id = cluster.request_urgent(1, walltime_s=10)
+    cluster.agents["n00"].is_muted = True
+    cluster.advance_time(11)
+    with pytest.raises(ConflictError, match="has ended"):
+        extend_request(cluster, request_id, 30)
+
+
+def test_no_handoff_kills_a_command_that_was_silent_for_the_outage_limit(monkeypatch):
+    monkeypatch.setattr(
+        "tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, outage_limit_s=600, node_timeout_s=12)
+    )
+    cluster = Cluster(1)
+    long_id, next_id, agent = cluster.submit_job(1, 86_400), cluster.submit_job(1, 60), cluster.agents["n00"]
+    agent.is_muted = True
+    cluster.advance_time(630)
+    assert cluster.get_run(long_id).state == "failed"
+    agent.is_muted, agent.has_unkillable_process = False, True
+    cluster.connect_agent("n00")
+    cluster.advance_time(1)
+    assert cluster.scheduler.ledger.nodes["n00"].record.kill_time_s > cluster.now_s + 85_000
+    agent.has_unkillable_process = False
+    cluster.send_report("n00")
+    cluster.advance_time(1)
+    assert cluster.get_run(next_id).state == "running"
+
+
+def test_request_waits_for_the_short_walltime_of_a_pending_request():
+    cluster = Cluster(2)
+    cluster.request_urgent(2, deadline_s=20, walltime_s=5, start_after_s=2)
+    request_id = cluster.request_urgent(2, deadline_s=120)
+    cluster.advance_time(10)
+    assert cluster.get_run(request_id).status == "granted"
+
+
+def test_ranks_have_the_order_of_the_node_list():
+    cluster = Cluster(0)
+    cluster.agents = {name: ModelAgent("boot1") for name in ("node10", "node9", "gpu2n1", "gpu10n1")}
+    cluster.elect_leader()
+    nodes = cluster.get_run(cluster.submit_job(4, 60)).nodes
+    assert nodes == expand_host_list("nodes", cluster.agents["node9"].grant.rank_command.node_list)

@@ -45,7 +45,8 @@ def _iterate_rows(client: Client, pilot: str, with_stdout: bool) -> Iterator[dic
     if not with_stdout:
         return map(msgspec.structs.asdict, client.iterate_tasks(pilot))
     return (
-        msgspec.structs.asdict(result.task) | {"stdout": (result.stdout or b"").decode(errors="replace")}
+        msgspec.structs.asdict(result.task)
+        | {"stdout": None if result.stdout is None else result.stdout.decode(errors="replace")}
         for result in client.iterate_task_results(pilot)
     )
 

@@ -19,7 +19,7 @@ from nodelease.client.specs import (
     resolve_directory,
 )
 from nodelease.client.waiting import wait_until
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
@@ -143,16 +143,20 @@ class TaskMethods(PilotMethods):
         )
 
     async def iterate_task_results(self, pilot: str) -> AsyncIterator[TaskResult]:
-        """Yield the succeeded and failed tasks in the order in which they finished, with all their stdout."""
+        """Yield the succeeded and failed tasks in the order in which they finished, with all their stdout.
+
+        `stdout` is None if its file was deleted, as an `Executor` does with a value that it has received.
+        """
         cursor = 0
         while (page := await self.read_task_results(pilot, cursor)).next_cursor != cursor:
             cursor = page.next_cursor
             for result in page.results:
                 if result.stdout is None:
                     output = bytearray()
-                    while chunk := await self.read_task_logs(pilot, result.task.id, offset=len(output)):
-                        output += chunk
-                    result.stdout = bytes(output)
+                    with contextlib.suppress(NotFoundError):
+                        while chunk := await self.read_task_logs(pilot, result.task.id, offset=len(output)):
+                            output += chunk
+                        result.stdout = bytes(output)
                 yield result
 
     async def wait_for_tasks(

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import BrokenExecutor, CancelledError, Future
 from dataclasses import dataclass
@@ -191,28 +191,36 @@ class Executor(concurrent.futures.Executor):
             self._send_batch(batch)
 
     def _send_batch(self, batch: list[_Call]) -> None:
-        submit_tasks = partial(
-            self._client.submit_tasks,
-            self.pilot,
-            [call.spec for call in batch],
-            key=os.urandom(16).hex(),
-            working_directory=self._working_directory,
-            environment=self._environment,
-        )
-        sent_calls, failure = {}, None
-        try:
-            if batch:
-                id_ranges = retry_while_unavailable(submit_tasks).id_ranges
-                sent_calls = {first: call for (first, _), call in zip(id_ranges, batch, strict=True)}
-        except Exception as error:
-            failure = error
+        failures: dict[_Call, Exception] = {}
+        sent_calls = self._submit_calls(batch, failures) if batch else {}
         with self._condition:
             self._sent_calls.update(sent_calls)
             self._batch_in_flight = None
             self._condition.notify_all()
-        if failure is not None:
-            for call in batch:
-                self._fail_call(call, failure)
+        for call, failure in failures.items():
+            self._fail_call(call, failure)
+
+    def _submit_calls(self, calls: list[_Call], failures: dict[_Call, Exception]) -> dict[int, _Call]:
+        """Return the accepted calls by task id. A call that fits no node fails only those of its size."""
+        submit_tasks = partial(
+            self._client.submit_tasks,
+            self.pilot,
+            [call.spec for call in calls],
+            key=os.urandom(16).hex(),
+            working_directory=self._working_directory,
+            environment=self._environment,
+        )
+        try:
+            id_ranges = retry_while_unavailable(submit_tasks).id_ranges
+            return {first: call for (first, _), call in zip(id_ranges, calls, strict=True)}
+        except Exception as error:
+            groups = defaultdict(list)
+            for call in calls:
+                groups[call.spec.slots, call.spec.memory_mb, call.spec.gpus].append(call)
+            if len(groups) == 1 or not isinstance(error, InvalidInputError):
+                failures.update(dict.fromkeys(calls, error))
+                return {}
+        return dict(item for group in groups.values() for item in self._submit_calls(group, failures).items())
 
     def _wait_for_batch(self) -> None:
         """Return once `_sent_calls` has the ids of every task that the queue has accepted until now."""

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from nodelease.output_files import delete_output_file, format_loss_notice, read_output_file
 from nodelease.protocol.attempts import Output
-from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
 
 MAX_CHUNK_BYTES = 4 * 2**20
 
@@ -24,7 +24,9 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
     try:
         return await asyncio.to_thread(read_output_file, path, offset, MAX_CHUNK_BYTES, notice)
     except OSError as error:
-        raise NodeleaseError(f"cannot read the output file {output.path}: {error.strerror}") from None
+        is_deleted = isinstance(error, FileNotFoundError) and await asyncio.to_thread(path.parent.is_dir)
+        error_type = NotFoundError if is_deleted else NodeleaseError
+        raise error_type(f"cannot read the output file {output.path}: {error.strerror}") from None
 
 
 async def delete_outputs(paths: list[str], output_directory: str) -> None:

@@ -12,6 +12,7 @@ from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
 _RANGE_PATTERN = re.compile(r" *([0-9]{1,64})(?:-([0-9]{1,64})(?:/[0-9]{1,64})?)? *")
+_NUMBER_PATTERN = re.compile(r"([0-9]+)")
 _LAST_NUMBER_PATTERN = re.compile(r"(.*?)([0-9]+)([^0-9]*)")
 
 
@@ -37,6 +38,11 @@ def expand_host_list(parameter: str, host_list: str) -> list[str]:
     if not 1 <= len(node_set) <= MAX_NODE_COUNT:
         raise InvalidInputError(f"{parameter}={host_list!r} does not name 1 to {MAX_NODE_COUNT} nodes")
     return [validate_name(parameter, name) for name in node_set]
+
+
+def get_sort_key(name: str) -> list[tuple[int, str]]:
+    """Order names as a host list does: `node9` precedes `node10`."""
+    return [(len(part) if part.isdigit() else 0, part) for part in _NUMBER_PATTERN.split(name)]
 
 
 def format_host_list(names: Iterable[str]) -> str:

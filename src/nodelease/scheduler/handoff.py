@@ -3,6 +3,7 @@
 import math
 
 from nodelease.protocol.allocation import Propose
+from nodelease.protocol.host_lists import get_sort_key
 from nodelease.protocol.node import Probe
 from nodelease.protocol.resources import UrgentEstimate
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
@@ -297,12 +298,22 @@ def _select_more(ledger: Ledger, claim: Claim, shortage: int) -> bool:
             return True
     if secured_count >= claim.min_node_count:
         take_nodes(ledger, claim, selection)
-    elif not claim.nodes and not (
-        is_time_left and secured_count + _count_recently_lost_nodes(ledger, claim) >= claim.min_node_count
-    ):
-        _abandon_claim(ledger, claim, secured_count)
-        return False
+    elif not claim.nodes:
+        possible_count = _count_recently_lost_nodes(ledger, claim) + _count_returning_nodes(ledger, claim)
+        if not is_time_left or secured_count + possible_count < claim.min_node_count:
+            _abandon_claim(ledger, claim, secured_count)
+            return False
     return True
+
+
+def _count_returning_nodes(ledger: Ledger, claim: Claim) -> int:
+    """Count the nodes of other pending requests whose walltime can end before the cut-off of `claim`."""
+    node_count = 0
+    for other in ledger.claims.values():
+        end_time_s = max(ledger.now_s, other.start_time_s) + other.recipient.record.spec.walltime_s
+        if other.is_urgent and not other.needs_holders and end_time_s < claim.cutoff_time_s:
+            node_count += sum(node.is_usable and claim.can_use(node) for node in other.nodes.values())
+    return node_count
 
 
 def _count_recently_lost_nodes(ledger: Ledger, claim: Claim) -> int:
@@ -361,7 +372,7 @@ def _reprobe_nodes(ledger: Ledger, claim: Claim) -> bool:
 
 def _commit_claim(ledger: Ledger, claim: Claim) -> None:
     recipient = claim.recipient
-    nodes = sorted(list(claim.ready.values())[: claim.node_count], key=lambda node: node.name)
+    nodes = sorted(list(claim.ready.values())[: claim.node_count], key=lambda node: get_sort_key(node.name))
     epoch = ledger.issue_epoch()
     if isinstance(recipient, Run) and recipient.transfer:
         commit_transfer(ledger, recipient, nodes)

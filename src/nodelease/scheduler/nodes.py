@@ -18,6 +18,7 @@ from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_run
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
+LOST_COMMAND = "it still runs a command that was silent for outage_limit_s"
 
 
 def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
@@ -100,6 +101,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         _quarantine_silent_nodes(ledger)
     if report.state == "faulty":
         _quarantine_node(ledger, node, report.detail or NOT_CLEAN)
+    elif _is_running_lost_command(ledger, node):
+        ledger.set_problem(node, LOST_COMMAND)
     elif node.problem is not None and not (node.problem == NOT_CLEAN and report.state == "draining"):
         ledger.set_problem(node, None)
         ledger.request_plan()
@@ -115,6 +118,16 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.changed_nodes[node.name] = node
     if record.claimant is not None:
         note_report(ledger, ledger.claims[record.claimant], node)
+
+
+def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
+    """Only `end_silent_runs` fences a node with a later signal time. A handoff would move it earlier."""
+    margin_s = ledger.timeouts.leader_timeout_s  # A failover can set cluster time back.
+    return (
+        node.record.owner is None
+        and not node.is_clean
+        and node.record.signal_time_s > ledger.now_s + margin_s
+    )
 
 
 def _apply_owned_report(ledger: Ledger, node: Node, report: NodeReport, holder: Pilot | Run) -> None:

@@ -216,6 +216,8 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
         return
     if record.state != "running" or record.start_time_s is None:
         raise ConflictError(f"{run.owner} is {record.state}; only a running command can be extended")
+    if not run.starting_rank_count and ledger.now_s >= (record.end_time_s or 0.0):
+        raise ConflictError(f"{walltime_s=} cannot be granted: the walltime of {run.owner} has ended")
     if run.transfer is not None:
         raise ConflictError(f"{run.owner} is batch job {run.transfer.job_id}; extend it in the batch system")
     if walltime_s < record.spec.walltime_s:

@@ -21,7 +21,6 @@ from nodelease.protocol.workers import (
     Work,
     WorkerCost,
     WorkerPoolReport,
-    WorkerPoolSpec,
     WorkerPoolStatus,
 )
 
@@ -50,7 +49,6 @@ class AdvisedWorkload(TaskWorkload):
         self.pool = pool
         self._timeouts = timeouts
         self._costs: dict[int, _ReportedCost] = {}  # By worker id.
-        self._latest_report: tuple[WorkerPoolSpec | None, int] = (None, -1)  # With its sequence number.
         self._was_program_live = False
         self._open_offers: dict[str, tuple[Offer, list[str], float]] = {}  # With the default and its time.
         self._accepted_nodes: dict[str, list[str]] = {}
@@ -94,10 +92,10 @@ class AdvisedWorkload(TaskWorkload):
 
     def apply_report(self, report: WorkerPoolReport, now_s: float) -> None:
         pool = self.pool
-        spec = pool.require_pool(report.id)
-        if self._latest_report[0] is spec and report.sequence < self._latest_report[1]:
+        pool.require_pool(report.id)
+        if report.sequence < pool.report_sequence:
             return
-        self._latest_report = (spec, report.sequence)
+        pool.report_sequence = report.sequence
         pool.silence_s, pool.worker_count = 0.0, report.worker_count
         self._accepted_nodes |= {id: n for id, n in report.accepted_nodes.items() if id in self._open_offers}
         for cost in report.costs:

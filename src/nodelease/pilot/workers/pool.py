@@ -58,6 +58,7 @@ class WorkerPool:
         self.tasks: dict[int, _WorkerTask] = {}  # The unfinished ones, by id.
         self.worker_count: int | None = None
         self.silence_s = 0.0  # Since the last report, without pauses of this process.
+        self.report_sequence = 0  # The highest since the latest `start`.
         self.failure_count = 0
         self.last_failed_id: int | None = None
         self.version = 0  # Rises when `list_workers` changes, apart from the times.
@@ -77,7 +78,8 @@ class WorkerPool:
 
     def start(self, spec: WorkerPoolSpec) -> None:
         """Start a pool. It replaces one whose program has stopped reporting."""
-        if spec == self.spec:
+        if spec == self.spec:  # A retry, or a program that has restarted.
+            self.report_sequence, self.silence_s = 0, 0.0
             return
         if spec.slots is None and (spec.memory_mb or spec.gpus):
             raise InvalidInputError(
@@ -95,7 +97,7 @@ class WorkerPool:
                 )
             self.end("another program has replaced it")
         self.spec, self.worker_count, self.silence_s = spec, spec.worker_count, 0.0
-        self.failure_count, self.last_failed_id = 0, None
+        self.failure_count, self.last_failed_id, self.report_sequence = 0, None, 0
         self._restarts.clear()
         self._dispatcher.placement.is_allowed = self._may_start
 
