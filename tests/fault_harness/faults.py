@@ -70,7 +70,7 @@ def fill_disk(directory):
     with path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
         for _ in itertools.count():
             file.write(bytes(2**20))
-    yield
+    yield path
     path.unlink()
 
 

@@ -102,9 +102,9 @@ def check_command_walltimes(record):
     for run, rank, execution, _ in iterate_ranks(record):
         if execution is None or not run.id.startswith("blocker"):
             continue
-        if not _may_kill_command(_list_rank_faults(record, run, rank)) and (
-            execution.last_time < execution.start_time + JOB_WALLTIME_S - MAX_WALLTIME_LOSS_S
-        ):
+        duration_s = execution.last_time - execution.times.get("spawn", execution.start_time)
+        is_short = duration_s < JOB_WALLTIME_S - MAX_WALLTIME_LOSS_S
+        if is_short and not _may_kill_command(_list_rank_faults(record, run, rank)):
             yield f"{execution} has lost a part of its walltime"
         # The walltime of every rank counts from the latest start, which a fault can hide.
         last_start_time = max(e.start_time for e in commands[execution.owner])

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import pairwise
 
 from tests.fault_harness.promises.checks import CHECKS, is_output_incomplete
+from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
@@ -147,7 +148,9 @@ def _return_earlier_values(record):
 
 
 def _drop_signal(kind, record):
-    del next(execution for execution, end, _ in list_due_signals(record) if end == kind).times["signal"]
+    execution, _, signal_time = next(due for due in list_due_signals(record) if due[1] == kind)
+    del execution.times["signal"]
+    execution.last_time, record.faults = signal_time + LONG_NOTICE_S, []
 
 
 CORRUPTIONS = {

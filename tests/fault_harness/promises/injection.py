@@ -108,8 +108,15 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
 
 def fill_output_disk(cluster, record, generator, is_finished):
     while not is_finished.wait(generator.uniform(15, 40)):
-        with _record_fault(record, "output", "full", []), fill_disk(cluster.state_directory / "output"):
-            time.sleep(_draw_duration(generator))
+        with (
+            _record_fault(record, "output", "full", []),
+            fill_disk(cluster.state_directory / "output") as path,
+        ):
+            deadline_s = time.monotonic() + _draw_duration(generator)
+            while time.monotonic() < deadline_s:  # Purges free space.
+                time.sleep(0.02)
+                with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+                    file.write(bytes(2**20))
 
 
 def _find_service_host(cluster, pilot):

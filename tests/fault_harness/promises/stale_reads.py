@@ -24,6 +24,7 @@ from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, DirectAnswer
 RESTARTED_PILOT, QUEUE_PILOT = "restarted", "queue"
 CLAIMED_NODE_COUNT = 1  # By a request with advance notice, which never starts.
 MAX_QUERY_COUNT = 9
+FAULT_TIMEOUT_S = 30.0  # The process of an ended pilot exits after a minute without a call.
 QUERY_TIMEOUT_S = 15.0  # Longer than any pause of a server.
 
 
@@ -47,9 +48,9 @@ def _open_connections(interface, endpoint):
 
 
 def _wait_for_fault(record, targets, is_finished):
-    """Return the next fault of one of `targets` once it has taken effect, or None at `is_finished`."""
-    first_index = len(record.faults)
-    while not is_finished.wait(0.02):
+    """Return the next fault of one of `targets` once it has taken effect, or None if the wait ends."""
+    first_index, deadline_s = len(record.faults), time.monotonic() + FAULT_TIMEOUT_S
+    while not is_finished.wait(0.02) and time.monotonic() < deadline_s:
         for fault in record.faults[first_index:]:
             if fault.target in targets and fault.applied_time < math.inf:
                 return fault
@@ -119,7 +120,7 @@ def query_deposed_leaders(config_path, record, is_finished):
         client.wait_for_pilot_end(RESTARTED_PILOT, timeout_s=OUTAGE_TIMEOUT_S)
         first_endpoint = get_leader_endpoint()
         connections = {endpoint: _open_connections(interface, endpoint) for endpoint in endpoints}
-        fault = _wait_for_fault(record, ("scheduler_leader", "store_leader"), is_finished)
+        _wait_for_fault(record, ("scheduler_leader", "store_leader"), is_finished)
         client.start_pilot(RESTARTED_PILOT, 1, notice_s=0)
         client.release_urgent(spec["id"])
         refused = client.request_urgent(
@@ -128,7 +129,7 @@ def query_deposed_leaders(config_path, record, is_finished):
         queries = _create_scheduler_queries(spec, refused.id, quota_token, client.create_token("nobody")[0])
         former_endpoint = first_endpoint if get_leader_endpoint() != first_endpoint else None
         _send_queries(interface, record, connections, queries, former_endpoint)
-        if fault is None:
+        if is_finished.is_set():
             return
 
 
@@ -178,5 +179,5 @@ def query_replaced_pilots(config_path, record, is_finished):
         if (endpoint := get_endpoint()) != first_endpoint:
             connections[endpoint], former_endpoint = _open_connections(interface, endpoint), first_endpoint
         _send_queries(interface, record, connections, queries, former_endpoint)
-        if fault is None:
+        if is_finished.is_set():
             return

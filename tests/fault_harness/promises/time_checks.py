@@ -104,6 +104,8 @@ def list_due_signals(record):
         (execution, kind, end_time - LONG_NOTICE_S)
         for execution, kind, end_time in ends
         if execution.last_time > end_time - LONG_NOTICE_S + FAILOVER_TOLERANCE_S
+        # One that exits at its signal is not seen afterwards.
+        or abs(execution.times.get("signal", 0) - end_time + LONG_NOTICE_S) < FAILOVER_TOLERANCE_S
         if not has_node_fault(record, execution.node, execution.start_time, execution.last_time)
     ]
 
