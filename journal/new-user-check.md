@@ -88,3 +88,11 @@ non-breaking space stays.
 - A submission with a key that the SDK had to repeat prints `already accepted`, although the user sent it once. The client
   cannot tell its own unanswered copy from an earlier call. Without a key it can, and prints `accepted`.
 - `task export` has no column for the command, so the input of an `--each-line` task needs `task show`.
+
+## The repeat for 0.3.1
+
+A new account ran `make demo` and the README's commands on a fresh clone, then a CSV pipeline with result directories and a
+resubmission, urgent requests that fail in four ways, a drain, a backup, the `find` for old logs, and a rolling restart with
+lower `[timeouts]` under running tasks. Nothing failed. Left: a file of which only some keys are new prints `accepted` with all
+its ids. `hq worker start` and the `tar` line for etcd have still not run on the real programs: neither conda-forge nor Debian
+has `hq` here, its wheel has only the library, and no registry has etcd's release archive.

@@ -52,4 +52,9 @@ dependent read its dependency's result on the same node.
 | Change or remove the wrapper's check | The wrapper is part of a submission's content, so a key from 0.3.0 would conflict when it is repeated |
 | Every task opens its own `DIR` | A reduce step has another directory, or none |
 | Load each dependency's spec at the launch | Finished specs are on disk, and a launch does no I/O |
-| **The pilot keeps an id range for each recently published directory, and the launch names those that its dependencies overlap** | Chosen. Tasks without dependencies, and queues without result directories, pay nothing |
+| **The pilot keeps an id range for each recently published directory, and the launch names those that its dependencies overlap** | Chosen. A queue without result directories pays nothing |
+
+A review found that this missed an indirect dependent, and a task that is submitted after a wait. So every launch also names
+the 8 latest directories. A cap of 256 bounds the init's work after a failover, when the id ranges are unknown.
+With a new, existing `DIR` for each of 10 tasks, and every other reader submitted without `after`, 10 of 10 readers failed before
+the fix and none with it. If the task itself creates `DIR`, none failed either way.

@@ -1,14 +1,17 @@
-"""Which result directories a dependent's node is told to revalidate."""
+"""Which result directories a task's node is told to revalidate."""
 
 import asyncio
 
+from nodelease.pilot.queue import recent_publications
 from nodelease.pilot.queue.recent_publications import RETENTION_S
 from nodelease.pilot.queue.task_queue import TaskQueue
 from tests.pilot.harness import Harness, Node, create_task
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success
 
 
-def test_only_a_dependent_gets_the_directory_of_its_dependency(monkeypatch):
+def test_task_gets_the_latest_directories_and_those_of_its_dependencies(monkeypatch):
+    monkeypatch.setattr(recent_publications, "LATEST_DIRECTORY_COUNT", 1)
+    monkeypatch.setattr(recent_publications, "MAX_DIRECTORY_COUNT", 3)
     harness, directories_by_id, apply_effects = Harness(), {}, Node.apply
 
     def record_starts(node, effects):
@@ -17,13 +20,13 @@ def test_only_a_dependent_gets_the_directory_of_its_dependency(monkeypatch):
         apply_effects(node, effects)
 
     monkeypatch.setattr(Node, "apply", record_starts)
-    harness.submit(create_task(1, 2))
-    harness.submit(create_task(1, after=(2,)), create_task(1, after=(1, 2)))
-    for task_id, name in enumerate("ab", 1):
+    harness.submit(create_task(1, 4))
+    harness.submit(create_task(1, after=(2,)), create_task(1, after=(1, 2, 3)))
+    for task_id, name in enumerate("abcd", 1):
         harness.queue.recent_publications.add_tasks(f"/{name}/.attempts-p", task_id, task_id, 0.0)
     harness.grant()
     harness.run_until_finished()
-    assert directories_by_id == {1: (), 2: (), 3: ("/b",), 4: ("/a", "/b")}
+    assert directories_by_id == dict.fromkeys(range(1, 5), ("/d",)) | {5: ("/d", "/b"), 6: ("/d", "/c", "/b")}
 
 
 def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch):
@@ -34,7 +37,7 @@ def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch
         append_success(queue, str(tmp_path / name / ".attempts-p"))
         records += (batch := queue.take_records())
         asyncio.run(publisher.write_batch(batch))
-    assert queue.recent_publications.list_result_directories([(1, 1)]) == (str(tmp_path / "a"),)
+    assert queue.recent_publications.list_result_directories([]) == (str(tmp_path / "b"), str(tmp_path / "a"))
 
     queue = TaskQueue()
     queue.replay(records)

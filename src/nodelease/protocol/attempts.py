@@ -49,7 +49,7 @@ class Launch(Message):
     memory_mb: int = 0
     gpus: int = 0
     time_limit_s: float | None = None
-    stale_directories: tuple[str, ...] = ()  # The node's cache of these may lack the results of dependencies.
+    stale_directories: tuple[str, ...] = ()  # The node's cache of these may lack earlier tasks' results.
 
 
 class Cancel(Message):

@@ -2,11 +2,15 @@
 
 import os
 from collections.abc import Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from nodelease.pilot.queue.entries import IdRange
 
 RETENTION_S = 120.0  # Twice the default `acdirmax` of NFS.
+# Of one launch. Each directory costs the node's init a round trip to the file server.
+LATEST_DIRECTORY_COUNT = 8
+MAX_DIRECTORY_COUNT = 256
 
 
 class _Publications(NamedTuple):
@@ -31,12 +35,15 @@ class RecentPublications:
         }
 
     def list_result_directories(self, id_ranges: Sequence[IdRange]) -> tuple[str, ...]:
-        """Return at least those that have recently got a task of `id_ranges`."""
-        if not id_ranges or not self.by_staging_directory:
+        """Return the latest ones, which any task may read, and those with a task of `id_ranges`."""
+        if not (publications := self.by_staging_directory):
             return ()
-        first_id, last_id = min(first for first, _ in id_ranges), max(last for _, last in id_ranges)
-        return tuple(
-            os.path.dirname(staging_directory)
-            for staging_directory, known in self.by_staging_directory.items()
-            if known.first_id <= last_id and first_id <= known.last_id
-        )
+        directories = list(islice(reversed(publications), LATEST_DIRECTORY_COUNT))
+        if id_ranges:
+            first_id, last_id = min(first for first, _ in id_ranges), max(last for _, last in id_ranges)
+            directories += (
+                directory
+                for directory, known in islice(reversed(publications.items()), LATEST_DIRECTORY_COUNT, None)
+                if known.first_id <= last_id and first_id <= known.last_id
+            )
+        return tuple(map(os.path.dirname, directories[:MAX_DIRECTORY_COUNT]))
