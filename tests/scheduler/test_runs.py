@@ -1,8 +1,8 @@
 """The result of a granted command, when reports are late and leaders change."""
 
 import pytest
-from msgspec.structs import replace
 
+from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, ForbiddenError, UnavailableError
 from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.node import NodeReport
@@ -10,7 +10,7 @@ from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.records import decode_records
 from nodelease.scheduler.runs import check_urgent_quota
-from tests.scheduler.harness import COMMAND, TIMEOUTS, Cluster, ModelAgent
+from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
 from tests.scheduler.test_pool import PoolCluster
 
 
@@ -106,9 +106,7 @@ def test_command_is_not_extended_after_its_walltime():
 
 
 def test_no_handoff_kills_a_command_that_was_silent_for_the_outage_limit(monkeypatch):
-    monkeypatch.setattr(
-        "tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, outage_limit_s=600, node_timeout_s=12)
-    )
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts())
     cluster = Cluster(1)
     long_id, next_id, agent = cluster.submit_job(1, 86_400), cluster.submit_job(1, 60), cluster.agents["n00"]
     agent.is_muted = True
