@@ -14,6 +14,7 @@ from nodelease.scheduler.service.cluster_time import ClusterClock
 
 HEARTBEATS_PER_TIMEOUT = 10
 MIN_STEP_DELAY_S = 0.001
+BACKLOG_READ_S = 0.01
 
 
 class PartitionedError(UnavailableError):
@@ -65,6 +66,7 @@ class LeaderDriver(ABC):
         """Lead until the term ends, which raises `UnavailableError`."""
         try:
             while self.has_authority:
+                started_at_s = self._read_clock_s()
                 callbacks, self._commit_callbacks = self._commit_callbacks, []
                 output = self.scheduler.run_step(self.clock.read_time_s())
                 needs_commit = bool(callbacks) or self._get_heartbeat_delay_s() <= 0
@@ -76,9 +78,17 @@ class LeaderDriver(ABC):
                 timer_delay_s = self.scheduler.get_next_step_time() - self.clock.read_time_s()
                 delay_s = min(timer_delay_s, self._get_heartbeat_delay_s())
                 await self._wait_for_request(max(delay_s, MIN_STEP_DELAY_S))
+                if self._read_clock_s() - started_at_s > self._config.timeouts.leader_timeout_s / 2:
+                    await self._read_backlog()
             raise UnavailableError(f"no commit for {self._config.timeouts.authority_timeout_s} s")
         finally:
             self._has_ended = True
+
+    async def _read_backlog(self) -> None:
+        """Let waiting messages precede the timers, so that a pause of this process is no peer's silence."""
+        end_s = self._read_clock_s() + BACKLOG_READ_S
+        while self._read_clock_s() < end_s:
+            await self._wait_for_request(BACKLOG_READ_S)
 
     def _get_heartbeat_delay_s(self) -> float:
         return self._confirmed_at_s + self._heartbeat_interval_s - self._read_clock_s()
