@@ -50,3 +50,21 @@ keeps its pilot and its task's first attempt, and refuses the open request.
 
 If no daemon outlives the outage, or none reaches the new leader for 30 s, nothing but the wall clock knows the downtime.
 A wrong one then ends walltimes early or late. Unless a pilot is cut off from every replica, no task is running by then.
+
+## A loan's end must not depend on cluster time being right
+
+Simulator seed 9103213 lost 1.1 s of cluster time with correct wall clocks. The new leader had accurate witnesses of
+term 136, and one of term 191 that had read its announcement 2.3 s late. Only the highest term counts, so the wall clock
+was ruled out. A loan's Grant was then sent again, and its agent took the later end.
+
+| Option | Verdict |
+| --- | --- |
+| A wall clock that is ahead by less than 15 s wins | It ends loans early when the clock is wrong by 1.1 to 15 s |
+| Witnesses of older terms may confirm the wall clock | It cures this seed, but not one whose only witness lags |
+| The agent raises a loan's end only for an extension | It needs the stated end on the wire, and new agents |
+| **The ledger stores the `clock_id` of a loan's terms. Under another one, the Grant states an end that has passed** | Chosen. An agent never moves an end earlier, so it keeps its own. One that never got the Grant ends the loan at once |
+
+Only the last was built. It costs the correction of the drift allowance, at most 17 s for each day of such a loan.
+
+The two comparisons of the wall clock with the witnesses became one method. Its first version compared the wall clock with the
+later of the witness and the stored heartbeat, so a clock that was behind by exactly the downtime confirmed itself. A review found that.

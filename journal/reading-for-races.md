@@ -1,0 +1,38 @@
+# Finding rare faults: seeds against reading
+
+## Problem
+
+Each promise check of 0.3.0 found another fault, so a pass said little. The question was which method finds the remaining
+ones soonest. Three ran side by side on the source of 0.3.0 and its fixes.
+
+| Method | Effort | Faults of the product |
+| --- | --- | --- |
+| The simulator | 80,000 seeds on 128 cores in 4 minutes, then 128,000 | 3 kinds, in 4 seeds |
+| The promise check on real processes | 6 minutes on 6 cores for each seed | See [promise-check.md](promise-check.md) |
+| Reading for the kinds of fault already seen, each confirmed by a script on the unit tests' harness | About 10 minutes for each of two readers | 15 older ones, and 5 regressions of the fixes |
+
+Reading found most. A randomized test finds only what its checker asks about, and neither checker asked whether a rank's
+reported state was true, or in which order ranks are. The simulator alone found the races below, which need three or more faults.
+
+## What the simulator found
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 11029569 | A new leader still had the connection of a dead agent. Its delayed report looked like a restart, and ended the command of its successor | A report states the term of its sender's latest announcement. One of another term is ignored |
+| 11021353 | A slow commit delayed the announcement to a pilot that had just reconnected, so its lease ran out before it could renew | Its hello restarts the lease |
+| 12050239, 12084125 | A leader was paused for 2.7 s, and fired its timers before it read the renewals in its sockets. The default timeouts leave enough slack | After a step of over half of `leader_timeout_s`, it reads for 10 ms first |
+| 11038185 | The check was wrong: a repeated `Accept` that crossed its outcome counted as unanswered | The check compares the accepted offers with the answered ones |
+
+One run of 128,000 seeds was wasted: 0.5% failed because the simulated client did not retry a new `unavailable` answer.
+300 local seeds would have shown that.
+
+## Stale rejections
+
+A `resize` was answered with "the pilot is ended" just after `start` had returned. The client had timed out on the new leader and
+tried the deposed one, which still had 2 s of authority. Successes and `not_found` waited for a commit, but other errors did not.
+Every rejection now does. During a store outage an invalid call therefore gets `unavailable` instead of its cause.
+
+## Left alone
+
+- A retry of `pilot start` starts a pilot again whose whole walltime passed between the two copies. It would need a stored call id.
+- A `faulty` report of an earlier epoch ends the present ownership. No order of events that delivers one was found.
