@@ -179,3 +179,60 @@ started. The cause is unknown. A plain local cluster ran there.
 | `outage_kills_nothing` | Tightened: a loss is allowed only from the revocation's signal time on. A notice that is cut short is `reclaimed`, so neither form could see it. The new check `notice_period` does: without the renewal during a notice, it fails at seed 58 of the profile `none` |
 | The exemption of a stopped init | Tightened: only a stop that began after the grant's commit. A corruption tests the other case |
 
+
+## The check of 0.3.1
+
+Four lanes of 6 otherwise idle cores each ran new seeds on the newest commit. Meanwhile the checks were compared with the manual.
+
+### Promises that nothing checked
+
+| Promise | Addition | Evidence that it can fail |
+| --- | --- | --- |
+| A rank's reported result is true. Only a false success was checked | `rank_results`, now also for jobs | It failed on the records of two seeds that had passed, as below |
+| No outage and no clock step shortens a command | `command_walltimes` | Corrupted records only |
+| A replaced server contradicts no call that has returned | `direct_answers` | At `e20829b` one run had two stale 409s and two stale 403s. With the commit before a pilot's errors removed, one had a stale 404 and a stale 400 |
+| A delayed grant gets its whole walltime | `test_command_outages.py`, whose leader waits on a FIFO at the commit | 4 of its 5 delays fail at `e20829b`, and an exit during a partition at `b8b17d4` |
+
+Random queries would rarely meet a deposed leader, which keeps its authority for 3 s. So a user prepares a state and opens its
+connections, waits for a fault, reverses the state through the SDK, and then asks every server at once. A run gets 36 to 63 answers from
+former servers. The first version got none from a pilot: the SDK's doubling timeouts kept it on the old address for 14 s, longer than the
+isolation. It now takes a new client once the endpoint has changed.
+
+### Allowances
+
+| Allowance | Was | Is |
+| --- | --- | --- |
+| A rank that is `lost` while the leader is cut from the nodes | Allowed | Removed, with the fault |
+| A rank that fails beside a fault of its node | Any fault since the request's send | One since 2.2 s before the commit. A partition excuses only the reported state. A rank with a short deadline must complete once it has started |
+| A lost or repeated attempt beside a fault of its node | Any fault up to 45 s later | Only one that began before the next attempt |
+| A refusal in a step of the wall clock | Any answer with that reason | Only `refused`, with the schedulers' kill between the send and the answer |
+| Lost output on a full disk | Any size, from the start until a client saw the result | Above 4 KiB, within 1 s of the process's end unless its node had a fault. For a rank, from its commit |
+| `is_pilot_active` in a repeated receipt | Ignored | In any receipt, false only up to 45 s after a stop of that pilot |
+| The simulator's `notice_period` ignores a cancellation | Not in the manual | Unchanged, and in the manual |
+| A granted rank is `not_started` | | New: only an urgent one, if all schedulers restart with a stepped wall clock between its commit and its end |
+
+### The gate's `repeated_task`
+
+It excused a repeat on any node while a request was open, and in a storm one nearly always is.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse only the granted nodes | Rejected: substitutes' spares and refused requests kill tasks too, and no answer names those nodes |
+| Bound the number of ownerships that end | Rejected: under load, substitutes have no bound |
+| **Excuse a repeat only if no probe of its ownership starts or completes 2 s later** | Chosen: a reclaim ends the whole ownership. It also finds an attempt that was killed on a node that its pilot kept |
+
+In a storm on 40 real nodes, a planted bug ran every 20th completed task again. Of the 26 during the storm, the old gate found none and the
+new one all. It raised no false alarm in 92 tests on 6 cores, in 108 on 2 cores with 4 workers, in two storms on 100 nodes, or in 2,615
+requests under random faults. It still cannot see a needless revocation, or a repeat within 2 s of a victim's last record.
+
+### Findings
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| Seeds 2665762 and 3746359: ranks that had exited with code 0 were `timed_out`, and their requests `failed` | The leader had not heard of the exit when the walltime ended, and decided by its own timer. Both times it was cut from the nodes for less than 4 s | Only the agent reports `timed_out`. The leader waits `node_timeout_s` longer, and then says `lost` |
+| Seed 3110026: a result named the wrong node | The pilot died before it logged the placement, and two nodes of one epoch then swapped run directories. The successor adopted the attempt on the node that offered its outcome | The spool names its node, and another node deletes it |
+| Seeds 3624842 and 1663539: granted ranks were `not_started` | All schedulers died 20 ms after the commit, and restarted with a stepped wall clock. The deadline was then unknown | None: witnesses give only a lower bound of the time. The manual states it |
+| Seed 2544383: two ranks ran for 12.2 s of 14 s | Perl needed 1.6 s to load while the pilots started | The new check was wrong, and counts from the spawn |
+| Seed 9808837: the harness found no process of the ended pilot | That process exits after a minute without a call | The new user calls it every 30 s |
+| Seed 4318624: the same symptom | That user's last call was just before all schedulers were killed. Presumably its new client gave up after 3 s without a connection, as documented; the harness had not printed the error | The user retries its first call, and errors are printed in any case |
+| Seed 6191498: no attempt ran into a loan's notice | The count omitted those that exit at their signal | It includes them. The full disk is now kept full too: purges freed it, and one run had a single incomplete output |

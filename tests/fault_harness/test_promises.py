@@ -188,9 +188,9 @@ def test_promises_hold_under_concurrent_faults(
         errors = [thread.exception() for thread in injectors]
         is_finished.set()
         errors += [thread.exception(DRAIN_TIMEOUT_S) for thread in users]
-    for error in filter(None, errors):
-        record.wrong_answers.append(f"a client or an injector has failed with {error!r}")
-        traceback.print_exception(error)
+        for error in filter(None, errors):
+            record.wrong_answers.append(f"a client or an injector has failed with {error!r}")
+            traceback.print_exception(error)
     read_final_state(client, record, task_users)
     (record.directory / "record.pickle").write_bytes(pickle.dumps(record))
 

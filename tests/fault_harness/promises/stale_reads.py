@@ -19,7 +19,7 @@ from nodelease import Client, TaskSpec
 from nodelease.client.config import load_client_config
 from tests.fault_harness.promises.cluster_users import OVERSIZED_NODE_COUNT
 from tests.fault_harness.promises.interfaces import HttpInterface
-from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, DirectAnswer
+from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, DirectAnswer, retry_call
 
 RESTARTED_PILOT, QUEUE_PILOT = "restarted", "queue"
 CLAIMED_NODE_COUNT = 1  # By a request with advance notice, which never starts.
@@ -106,6 +106,7 @@ def _create_scheduler_queries(released_spec, refused_id, quota_token, new_token)
 def query_deposed_leaders(config_path, record, is_finished):
     client, interface = Client(config_path, timeout_s=OUTAGE_TIMEOUT_S), HttpInterface(config_path)
     endpoints = load_client_config(config_path).endpoints
+    retry_call(client.get_status)
     quota_token, _ = client.create_token("nobody", "urgent", urgent_node_quota=CLAIMED_NODE_COUNT)
     client.start_pilot(RESTARTED_PILOT, 1, notice_s=0)
 
@@ -153,7 +154,7 @@ def _create_task_queries(purged_id, purged_key, new_id):
 def query_replaced_pilots(config_path, record, is_finished):
     """The pilot has ended, so its process only serves the queue."""
     client, interface = Client(config_path, timeout_s=OUTAGE_TIMEOUT_S), HttpInterface(config_path)
-    client.start_pilot(QUEUE_PILOT, 1)
+    retry_call(client.start_pilot, QUEUE_PILOT, 1)
     client.stop_pilot(QUEUE_PILOT)
     client.wait_for_pilot_end(QUEUE_PILOT, timeout_s=OUTAGE_TIMEOUT_S)
 
@@ -172,6 +173,7 @@ def query_replaced_pilots(config_path, record, is_finished):
             time.sleep(0.1)
         client.close()
         client = Client(config_path, timeout_s=OUTAGE_TIMEOUT_S)  # It does not wait for the former process.
+        retry_call(client.get_status)  # A new client waits only 3 s for its first connection.
         client.cancel_tasks(QUEUE_PILOT, [purged_id])
         client.purge_tasks(QUEUE_PILOT, [purged_id])
         queries = _create_task_queries(purged_id, purged_key, submit_task(client, f"new{index}"))
