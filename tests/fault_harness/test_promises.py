@@ -192,7 +192,7 @@ def test_promises_hold_under_concurrent_faults(
             record.wrong_answers.append(f"a client or an injector has failed with {error!r}")
             traceback.print_exception(error)
     read_final_state(client, record, task_users)
-    (record.directory / "record.pickle").write_bytes(pickle.dumps(record))
+    (record_path := record.directory / "record.pickle").write_bytes(pickle.dumps(record))
 
     print(coverage := count_coverage(cluster, record))
     violations = checks.find_violations(record)
@@ -200,4 +200,4 @@ def test_promises_hold_under_concurrent_faults(
         print(f"{name}: {len(messages)} violations", *messages[:5], sep="\n  ")
     assert not list(violations)
     assert all(coverage.values()), coverage
-    assert corruptions.list_undetected(record) == []
+    assert corruptions.list_undetected(record_path) == []

@@ -1,7 +1,9 @@
 """Changes of a clean record for each check, which that check must detect."""
 
 import math
+import multiprocessing
 import pickle
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import pairwise
 
@@ -10,6 +12,8 @@ from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
+
+WORKER_COUNT = 5
 
 
 def _find_success(record):
@@ -182,12 +186,14 @@ CORRUPTIONS = {
 }
 
 
-def list_undetected(record):
-    """Return each check that passes on a corrupted copy of `record`, with the corruption."""
-    encoded, undetected = pickle.dumps(record), []
-    for name, check in CHECKS.items():
-        for corrupt_record in CORRUPTIONS[name]:
-            corrupt_record(copy := pickle.loads(encoded))
-            if next(check(copy), None) is None:
-                undetected.append((name, corrupt_record))
-    return undetected
+def _is_detected(record_path, name, index):
+    CORRUPTIONS[name][index](record := pickle.loads(record_path.read_bytes()))
+    return next(CHECKS[name](record), None) is not None
+
+
+def list_undetected(record_path):
+    """Return each check that passes on a corrupted copy of the record, with the corruption's index."""
+    cases = [(name, index) for name in CHECKS for index in range(len(CORRUPTIONS[name]))]
+    with ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("spawn")) as executor:
+        futures = {case: executor.submit(_is_detected, record_path, *case) for case in cases}
+    return [case for case, future in futures.items() if not future.result()]
