@@ -3,11 +3,13 @@ from unittest.mock import Mock
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from nodelease.config import Timeouts
+from nodelease.protocol.allocation import Propose
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler import backfill
-from tests.scheduler.harness import Cluster
+from tests.scheduler.harness import DESCRIPTION, Cluster
 
 NODE_COUNT = 10
 
@@ -189,3 +191,57 @@ def test_jobs_that_exceed_the_usable_nodes_cost_one_search(monkeypatch):
     backfill.plan_queue(cluster.scheduler.ledger)
     assert reserve_nodes.call_count == 2
     assert cluster.scheduler.ledger.reservation.owner == f"job:{waiting_id}"
+
+
+def test_open_handoff_of_a_backfilled_job_admits_no_longer_job():
+    cluster = Cluster(6)
+    cluster.submit_job(2, 100)
+    big_job, long_job = cluster.submit_job(6, 10), cluster.submit_job(1, 150)
+    planned_start_time = cluster.get_run(big_job).planned_start_time
+    cluster.agents["n02"].is_muted = True  # It answers the probe after 0.1 s.
+    short_job = cluster.submit_job(1, 90)
+    assert (cluster.get_run(short_job).state, cluster.get_run(long_job).state) == ("starting", "queued")
+    cluster.agents["n02"].is_muted = False
+    cluster.send_report("n02")
+    cluster.advance_time(200)
+    assert cluster.get_run(big_job).start_time <= planned_start_time
+
+
+def test_proposal_gives_a_long_job_no_reserved_node():
+    cluster, labels = Cluster(4), {"gpu": "a100"}
+    for name in ("n00", "n01"):
+        cluster.agents[name].description = replace(DESCRIPTION, labels=labels)
+        cluster.connect_agent(name)
+    cluster.submit_job(1, 100, labels=labels)
+    cluster.start_pilot("a", 1, max_nodes=3)
+    gpu_job = cluster.submit_job(2, 10, labels=labels)
+    planned_start_time = cluster.get_run(gpu_job).planned_start_time
+    cluster.publish_costs("a", {"n02": 50, "n03": 60}, {"n02": 10, "n03": 10})
+    long_job = cluster.submit_job(1, 3000)
+    cluster.send_as_pilot("a", Propose({"n02": "n01"}))
+    cluster.advance_time(200)
+    assert cluster.get_run(long_job).nodes == ["n02"]
+    assert cluster.get_run(gpu_job).start_time <= planned_start_time
+
+
+def test_resume_withdraws_the_reclaim_of_a_drain():
+    cluster = Cluster(1)
+    cluster.start_pilot("a", 1)
+    epoch = cluster.agents["n00"].epoch
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    cluster.advance_time(1)
+    cluster.scheduler.resume_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    cluster.advance_time(60)
+    assert cluster.agents["n00"].epoch == epoch
+
+
+def test_reservation_reclaims_no_more_surplus_than_it_needs():
+    cluster = Cluster(7)
+    cluster.submit_job(3, 100)
+    cluster.start_pilot("a", 1, max_nodes=4)
+    cluster.advance_time(1)
+    job = cluster.submit_job(5, 10)
+    cluster.advance_time(105)
+    events = cluster.scheduler.ledger.events
+    assert cluster.get_run(job).state == "running"
+    assert sum(len(event.nodes) for event in events if event.kind == "reclaimed") == 2

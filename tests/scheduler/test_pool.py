@@ -263,3 +263,10 @@ def test_batch_script_needs_an_urgent_partition_and_time():
         Cluster(1).request_urgent(1, is_batch_script=True)
     with pytest.raises(InvalidInputError, match="deadline_s=9"):
         PoolCluster(1).request_urgent(1, is_batch_script=True, deadline_s=9)
+
+
+def test_job_that_outlasts_every_holder_needs_permanent_nodes():
+    cluster = PoolCluster(1)
+    with pytest.raises(InvalidInputError, match="holder_time_limit_s=14400"):
+        cluster.submit_job(2, POOL.holder_time_limit_s)
+    assert cluster.get_run(cluster.submit_job(1, POOL.holder_time_limit_s)).state == "running"

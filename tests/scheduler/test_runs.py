@@ -136,3 +136,18 @@ def test_ranks_have_the_order_of_the_node_list():
     cluster.elect_leader()
     nodes = cluster.get_run(cluster.submit_job(4, 60)).nodes
     assert nodes == expand_host_list("nodes", cluster.agents["node9"].grant.rank_command.node_list)
+
+
+def test_node_list_of_names_with_two_numbers_starts_with_rank_0():
+    cluster = Cluster(0)
+    cluster.agents = {name: ModelAgent("boot1") for name in ("r1n04", "r2n01", "r2n02", "r2n03")}
+    cluster.elect_leader()
+    assert cluster.get_run(cluster.request_urgent(4)).nodes == list(cluster.agents)
+    assert cluster.agents["r1n04"].grant.rank_command.node_list == "r1n04,r2n[01-03]"
+
+
+def test_request_is_refused_at_once_behind_one_that_waits_for_a_walltime():
+    cluster = Cluster(1)
+    cluster.submit_job(1, 50)
+    cluster.request_urgent(1, deadline_s=60, walltime_s=30)
+    assert cluster.get_run(cluster.request_urgent(1, deadline_s=60)).status == "refused"

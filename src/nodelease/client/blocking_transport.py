@@ -1,5 +1,6 @@
 """A thread-safe pool of HTTPS keep-alive connections. Its coroutines block, and never suspend."""
 
+import contextlib
 import http.client
 import os
 import socket
@@ -49,9 +50,10 @@ class BlockingTransport:
         time.sleep(duration_s)
 
     async def close(self) -> None:
-        while self._idle:
-            for connection in self._idle.popitem()[1]:
-                connection.close()
+        for idle in list(self._idle.values()):
+            with contextlib.suppress(IndexError):  # Other threads may take and return connections meanwhile.
+                while True:
+                    idle.pop().close()
 
     def _exchange(
         self,

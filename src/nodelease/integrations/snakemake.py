@@ -64,7 +64,6 @@ class Executor(RemoteExecutor):
         try:
             self._client = Client(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
-            self._max_slots = max((node.slots for node in self._client.list_nodes()), default=1)
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
 
@@ -116,10 +115,6 @@ class Executor(RemoteExecutor):
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
         try:
-            if job.threads > self._max_slots:
-                raise NodeleaseError(
-                    f"threads={job.threads} exceeds the largest node's slots={self._max_slots}"
-                )
             return create_spec(
                 TaskSpec,
                 **self._create_command_fields(self.format_job_exec(job)),

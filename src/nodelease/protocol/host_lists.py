@@ -1,5 +1,6 @@
 """Host lists such as `node[0001-0300]`."""
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterable
@@ -55,3 +56,9 @@ def format_host_list(names: Iterable[str]) -> str:
             patterns.append(name)
     patterns += (f"{prefix}[{','.join(group)}]{suffix}" for (prefix, suffix), group in numbers.items())
     return str(NodeSet.fromlist(patterns, resolver=RESOLVER_NOGROUP))
+
+
+def format_ordered_host_list(sorted_names: Iterable[str]) -> str:
+    """Fold only the last number of adjacent names. Folding several numbers would change their order."""
+    groups = itertools.groupby(sorted_names, lambda name: re.sub(r"[0-9]+(?=[^0-9]*$)", "#", name))
+    return ",".join(format_host_list(names) for _, names in groups)

@@ -4,9 +4,10 @@ import math
 from operator import itemgetter
 
 from nodelease.scheduler.entities import Node, Pilot, Reservation, Run
-from nodelease.scheduler.handoff import compute_required_stay_s, create_claim, open_claim, take_nodes
+from nodelease.scheduler.handoff import create_claim, open_claim, take_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import reclaim_nodes
+from nodelease.scheduler.runs import compute_required_stay_s
 from nodelease.scheduler.victims import (
     count_nodes_above_headroom,
     list_reclaimable_nodes,
@@ -123,7 +124,10 @@ def _get_available_time(ledger: Ledger, node: Node) -> float:
     record = node.record
     if record.claimant is not None:
         claim = ledger.claims[record.claimant]
-        time_s = claim.cutoff_time_s + claim.recipient.record.spec.walltime_s
+        # The cut-off of a queued entry is a timeout. A plan with it would admit longer entries meanwhile.
+        commit_time_s = max(claim.kill_time_s, ledger.now_s) + ledger.timeouts.start_margin_s
+        start_time_s = claim.cutoff_time_s if claim.is_urgent else commit_time_s
+        time_s = start_time_s + claim.recipient.record.spec.walltime_s
     elif record.owner is not None:
         time_s = record.end_time_s if record.reclaim_time_s is None else record.reclaim_time_s
     else:
@@ -154,7 +158,7 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
         key=itemgetter(0),
     )
     if ledger.config.pool is not None:
-        stay_s = compute_required_stay_s(ledger, entry)
+        stay_s = compute_required_stay_s(ledger, spec)
         candidates = [(t, node) for t, node in candidates if node.leave_time_s > max(t, now_s) + stay_s]
     usable = [
         (time_s, node)
@@ -169,7 +173,11 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
         node_count = min(len(usable), node_count + ledger.policy.get_headroom(len(ledger.nodes)))
     due_time_s = usable[node_count - 1][0]
     # Of the nodes that are available in time, take the latest, so that the fewest idle nodes wait.
-    nodes = [node for time_s, node in usable if time_s <= due_time_s][-node_count:]
+    nodes = [node for time_s, node in usable if time_s <= due_time_s]
+    if now_s >= due_time_s - ledger.policy.reclaim_grace_s:
+        # Reserved surplus is reclaimed now. A node that it has freed must not be replaced by another victim.
+        nodes.sort(key=lambda node: node not in surplus_nodes)
+    nodes = nodes[-node_count:]
     return Reservation(
         entry.owner,
         max(due_time_s, now_s),

@@ -9,7 +9,7 @@ from nodelease.protocol.resources import UrgentEstimate
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import enforce_node_limit, reclaim_nodes, start_pilot
-from nodelease.scheduler.runs import commit_transfer, end_run, note_step, start_run
+from nodelease.scheduler.runs import QUEUED_CLAIM_TIMEOUT_S, commit_transfer, end_run, note_step, start_run
 from nodelease.scheduler.victims import Selection, select_nodes
 
 MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
@@ -23,7 +23,6 @@ READY_NODES_PER_SILENT_NODE = 4
 ANSWER_TIMEOUT_FRACTION = 2 / 3
 MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
 REJOIN_WAIT_S = 60.0  # After its last report, an unreachable node can defer a refusal for this long.
-QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
 
 
 def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -> Claim:
@@ -64,13 +63,6 @@ def create_claim(ledger: Ledger, recipient: Pilot | Run, grace_s: float = 0.0) -
     elif isinstance(recipient, Run):
         claim.min_leave_time_s = claim.cutoff_time_s + spec.walltime_s
     return claim
-
-
-def compute_required_stay_s(ledger: Ledger, entry: Pilot | Run) -> float:
-    """Return how long a node must remain in the cluster after a queued entry's claim has opened."""
-    if isinstance(entry, Pilot):
-        return 0.0
-    return ledger.policy.reclaim_grace_s + QUEUED_CLAIM_TIMEOUT_S + entry.record.spec.walltime_s
 
 
 def recover_claims(ledger: Ledger) -> None:
@@ -175,9 +167,10 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
         if node is None or replacement is None or node.record.claimant is None:
             continue
         claim, kill_time_s = ledger.claims[node.record.claimant], node.record.reclaim_time_s
-        record = replacement.record
+        record, reserved = replacement.record, ledger.reservation.nodes if ledger.reservation else {}
         if (
             kill_time_s is not None
+            and (claim.is_urgent or name in reserved or replacement_name not in reserved)
             and (record.claimant, record.loan_id, record.reclaim_time_s) == (None, None, None)
             and replacement.is_usable
             and claim.can_use(replacement)
@@ -310,7 +303,10 @@ def _count_returning_nodes(ledger: Ledger, claim: Claim) -> int:
     """Count the nodes of other pending requests whose walltime can end before the cut-off of `claim`."""
     node_count = 0
     for other in ledger.claims.values():
-        end_time_s = max(ledger.now_s, other.start_time_s) + other.recipient.record.spec.walltime_s
+        records = [node.record for node in other.nodes.values()]
+        firm_end_times_s = [r.end_time_s for r in records if r.owner and r.reclaim_time_s is None]
+        start_time_s = max(ledger.now_s, other.start_time_s, *firm_end_times_s)
+        end_time_s = start_time_s + other.recipient.record.spec.walltime_s
         if other.is_urgent and not other.needs_holders and end_time_s < claim.cutoff_time_s:
             node_count += sum(node.is_usable and claim.can_use(node) for node in other.nodes.values())
     return node_count

@@ -11,7 +11,7 @@ from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Node, 
 from nodelease.scheduler.handoff import fail_node, note_report
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
-from nodelease.scheduler.pilots import derive_credential, reclaim_nodes
+from nodelease.scheduler.pilots import derive_credential, enforce_node_limit, reclaim_nodes
 from nodelease.scheduler.records import NodeRecord
 from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs, get_last_start_time
 
@@ -242,8 +242,11 @@ def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = _find_nodes(ledger, selection)
     for node in nodes:
         if not node.record.is_dismissed and node.record.transfer is None:
-            node.record.drain_reason = None
+            was_drained, node.record.drain_reason = node.record.drain_reason is not None, None
             ledger.mark_node(node)
+            if was_drained and (pilot := ledger.get_pilot_of(node)):
+                ledger.cancel_reclaim(node)
+                enforce_node_limit(ledger, pilot)
     ledger.record_event("resumed", None, nodes)
     return nodes
 

@@ -4,9 +4,9 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.pool import PoolNode, PoolReport, PoolState
 from nodelease.scheduler.departures import dismiss_nodes, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot
-from nodelease.scheduler.handoff import compute_required_stay_s
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.nodes import end_ownership
+from nodelease.scheduler.runs import compute_required_stay_s
 from nodelease.scheduler.transfers import apply_transfer_reports, list_transfers
 
 
@@ -67,7 +67,7 @@ def _match_demand(ledger: Ledger) -> tuple[int, set[Node]]:
                 [node for node in entry.list_kept_nodes() if _is_idle(node)][: max(0, -count)]
             )
         if count > 0 and not entry.record.spec.labels:
-            demands.append((compute_required_stay_s(ledger, entry), count))
+            demands.append((compute_required_stay_s(ledger, entry.record.spec), count))
     missing_count = 0
     for stay_s, count in sorted(demands, reverse=True):
         while count and free_nodes and free_nodes[-1].leave_time_s >= ledger.now_s + stay_s:

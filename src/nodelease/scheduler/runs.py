@@ -6,11 +6,11 @@ import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
-from nodelease.protocol.host_lists import format_host_list
+from nodelease.protocol.host_lists import format_ordered_host_list
 from nodelease.protocol.identifiers import format_owner, validate_name
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport
-from nodelease.protocol.resources import JobSpec, Principal, RankState, RunState, UrgentSpec
+from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, RankState, RunState, UrgentSpec
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
@@ -18,6 +18,7 @@ from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
+QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
 RANK_SAVE_DELAY_S = 1.0  # The ranks that end meanwhile share one write of their run's record.
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 OPEN_RANK_STATES = ("starting", "running")
@@ -39,6 +40,25 @@ def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str])
         raise InvalidInputError(
             f"nodes={node_count} exceeds the cluster's {matching_count} nodes"
             + (f" with {labels=}" if labels else "")
+        )
+
+
+def compute_required_stay_s(ledger: Ledger, spec: PilotSpec | JobSpec) -> float:
+    """Return how long a node must remain in the cluster after a queued entry's claim has opened."""
+    if isinstance(spec, PilotSpec):
+        return 0.0
+    return ledger.policy.reclaim_grace_s + QUEUED_CLAIM_TIMEOUT_S + spec.walltime_s
+
+
+def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
+    """Reject a job that needs holders' nodes, and would outlast every holder."""
+    pool, stay_s = ledger.config.pool, compute_required_stay_s(ledger, spec)
+    if pool is None or stay_s < pool.holder_time_limit_s:
+        return
+    if spec.nodes > sum(node.holder is None for node in ledger.nodes.values()):
+        raise InvalidInputError(
+            f"walltime_s={spec.walltime_s:g} and {stay_s - spec.walltime_s:g} s for the start do not fit in "
+            f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less"
         )
 
 
@@ -119,6 +139,7 @@ def submit_job(ledger: Ledger, spec: JobSpec, user: str) -> Run:
     if duplicate := find_duplicate(ledger, run):
         return duplicate
     validate_node_count(ledger, spec.nodes, spec.labels)
+    _validate_walltime(ledger, spec)
     add_run(ledger, run)
     ledger.waiting[run.owner] = run
     return run
@@ -176,7 +197,7 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
         name: rank for rank, name in enumerate(record.nodes) if record.rank_states[rank] in OPEN_RANK_STATES
     }
     run.starting_rank_count = record.rank_states.count("starting")
-    run.node_list = format_host_list(record.nodes)
+    run.node_list = format_ordered_host_list(record.nodes)
     _set_walltime_timer(ledger, run)
 
 
