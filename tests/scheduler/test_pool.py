@@ -270,3 +270,17 @@ def test_job_that_outlasts_every_holder_needs_permanent_nodes():
     with pytest.raises(InvalidInputError, match="holder_time_limit_s=14400"):
         cluster.submit_job(2, POOL.holder_time_limit_s)
     assert cluster.get_run(cluster.submit_job(1, POOL.holder_time_limit_s)).state == "running"
+
+
+def test_hello_of_a_dead_holder_ends_no_command_of_its_successor():
+    cluster = PoolCluster()
+    cluster.add_holders("h1")
+    dead_agent = cluster.agents["h1"]
+    cluster.stop_agent("h1")
+    cluster.add_holders("h1", job="next")
+    job_id = cluster.submit_job(1, 100)
+    cluster.agents["h1"], dead_agent.is_muted, dead_agent.boot_id = dead_agent, True, "dead"
+    cluster.elect_leader()
+    cluster.stop_agent("h1")
+    cluster.sync_pool(ended_holder_ids={"h1": "job-h1"})
+    assert cluster.get_run(job_id).state == "running"

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from nodelease.protocol.allocation import NodeCost, OfferKind
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.identifiers import format_owner
-from nodelease.protocol.node import Holder, NodeReport
+from nodelease.protocol.node import Holder, NodeDescription, NodeReport
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.records import NodeRecord, PilotRecord, RunRecord, TransferRecord
 
@@ -21,6 +21,7 @@ class Node:
     record: NodeRecord
     boot_id: str | None = None  # Of the connected agent.
     report: NodeReport | None = None  # The latest on that connection.
+    new_description: NodeDescription | None = None  # Of the latest hello, until the record has it.
     last_report_time_s: float = -math.inf
     clock: PeerClock = field(default_factory=PeerClock)
     problem: str | None = DISCONNECTED  # Why the node is quarantined.

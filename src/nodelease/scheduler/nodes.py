@@ -4,7 +4,15 @@ import math
 
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.errors import NotFoundError
-from nodelease.protocol.node import AgentHello, Grant, NodeReport, RankCommand, RenewNode, Revoke
+from nodelease.protocol.node import (
+    AgentHello,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    RankCommand,
+    RenewNode,
+    Revoke,
+)
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.departures import apply_leave_time, check_removal, remove_nodes, take_out_of_service
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Node, Pilot, Run
@@ -32,15 +40,21 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
         if node.holder is None:
             ledger.unreported_names.add(name)
         ledger.fence_node(node, ledger.now_s)
-    elif node.holder != hello.description.holder:
+    node.boot_id, node.clock, node.new_description = hello.boot_id, PeerClock(), hello.description
+    # Otherwise the hello may be from a dead predecessor of the owner's agent, until a report follows it.
+    if node.record.owner is None or node.record.boot_id == hello.boot_id:
+        _apply_description(ledger, node, hello.description)
+
+
+def _apply_description(ledger: Ledger, node: Node, description: NodeDescription) -> None:
+    if node.holder != description.holder:
         node.leave_time_s = math.inf
-        ledger.cancel_timer(f"leave/{name}")
+        ledger.cancel_timer(f"leave/{node.name}")
         if node.record.is_dismissed:
             node.record.is_dismissed, node.record.transfer, node.record.drain_reason = False, None, None
-    node.boot_id, node.clock = hello.boot_id, PeerClock()
-    ledger.node_sizes = add_node_size(ledger.node_sizes, hello.description)
-    if node.record.description != hello.description:
-        node.record.description = hello.description
+    node.new_description, ledger.node_sizes = None, add_node_size(ledger.node_sizes, description)
+    if node.record.description != description:
+        node.record.description = description
         ledger.mark_node(node)
 
 
@@ -88,6 +102,8 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
 
 
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
+    if node.new_description is not None:
+        _apply_description(ledger, node, node.new_description)
     record, was_available = node.record, node.problem is None and node.is_clean
     node.report, node.last_report_time_s = report, ledger.now_s
     if node.name in ledger.unreported_names:
