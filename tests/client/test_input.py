@@ -4,7 +4,7 @@ import pytest
 
 from nodelease import InvalidInputError, TaskSpec, read_task_file
 from nodelease.client.config import load_client_config
-from nodelease.protocol.host_lists import expand_host_list, format_host_list
+from nodelease.protocol.host_lists import expand_host_list, format_host_list, format_ordered_host_list
 
 ROWS = '{"command": ["echo", "é\u2028"], "estimate_s": 120}\n{"command": ["true"], "array": [[1, 9, 2]]}\n'
 TASKS = [
@@ -62,6 +62,15 @@ def test_host_list_keeps_padding():
 def test_folded_host_list_expands_to_its_names():
     names = ["login", "7", "8", "n9", "n09", "n10", "n010", "r1n1", "r1n2", "r2n1", "r2n2", "a1-ib", "a2-ib"]
     assert sorted(expand_host_list("nodes", format_host_list(names))) == sorted(names)
+
+
+@pytest.mark.parametrize(
+    "host_list",
+    ["cn[0001-0300].hpc2.example.org", "x[8-10]c[0-7]n[0-1]", "r1n04,r[2-3]n[01-03]", "[7-8],login,n[9,11]"],
+)
+def test_ordered_host_list_folds_every_number_that_keeps_the_order(host_list):
+    names = [name for part in re.split(r",(?![0-9])", host_list) for name in expand_host_list("nodes", part)]
+    assert format_ordered_host_list(names) == host_list
 
 
 @pytest.mark.parametrize("host_list", ["node[3-1]", "node[1-", "", "a[1-2000]b[1-2000]", "@group"])

@@ -12,6 +12,7 @@ from nodelease.scheduler import backfill
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 NODE_COUNT = 10
+GPU_LABELS = {"gpu": "a100"}
 
 
 def test_short_job_backfills_and_long_job_waits():
@@ -208,13 +209,10 @@ def test_open_handoff_of_a_backfilled_job_admits_no_longer_job():
 
 
 def test_proposal_gives_a_long_job_no_reserved_node():
-    cluster, labels = Cluster(4), {"gpu": "a100"}
-    for name in ("n00", "n01"):
-        cluster.agents[name].description = replace(DESCRIPTION, labels=labels)
-        cluster.connect_agent(name)
-    cluster.submit_job(1, 100, labels=labels)
+    cluster = create_labelled_cluster(4, ["n00", "n01"])
+    cluster.submit_job(1, 100, labels=GPU_LABELS)
     cluster.start_pilot("a", 1, max_nodes=3)
-    gpu_job = cluster.submit_job(2, 10, labels=labels)
+    gpu_job = cluster.submit_job(2, 10, labels=GPU_LABELS)
     planned_start_time = cluster.get_run(gpu_job).planned_start_time
     cluster.publish_costs("a", {"n02": 50, "n03": 60}, {"n02": 10, "n03": 10})
     long_job = cluster.submit_job(1, 3000)
@@ -245,3 +243,64 @@ def test_reservation_reclaims_no_more_surplus_than_it_needs():
     events = cluster.scheduler.ledger.events
     assert cluster.get_run(job).state == "running"
     assert sum(len(event.nodes) for event in events if event.kind == "reclaimed") == 2
+
+
+def create_labelled_cluster(node_count, labelled_names, **policy):
+    cluster = Cluster(node_count, **policy)
+    for name in labelled_names:
+        cluster.agents[name].description = replace(DESCRIPTION, labels=GPU_LABELS)
+        cluster.connect_agent(name)
+    return cluster
+
+
+def test_failover_during_a_handoff_keeps_the_planned_start():
+    cluster = Cluster(4)
+    cluster.start_pilot("a", 1, max_nodes=2, walltime_s=3000)
+    cluster.submit_job(2, 50)
+    cluster.publish_costs("a", {"n00": 500, "n01": 600}, {"n00": 20, "n01": 20})
+    first_job, big_job = cluster.submit_job(1, 100), cluster.submit_job(3, 10)
+    cluster.submit_job(1, 100)
+    planned_start_time = cluster.get_run(big_job).planned_start_time
+    cluster.advance_time(25)
+    cluster.elect_leader()
+    assert cluster.get_run(first_job).state == "starting"
+    assert cluster.get_run(big_job).planned_start_time <= planned_start_time
+
+
+def test_short_job_leaves_the_surplus_of_a_reservation_with_labels():
+    cluster = create_labelled_cluster(4, ["n00", "n01"])
+    cluster.submit_job(1, 100, labels=GPU_LABELS)
+    cluster.start_pilot("a", 2, max_nodes=3, walltime_s=3000)
+    gpu_job = cluster.submit_job(2, 10, labels=GPU_LABELS)
+    planned_start_time = cluster.get_run(gpu_job).planned_start_time
+    cluster.publish_costs("a", {"n01": 60, "n02": 5, "n03": 50})
+    cluster.submit_job(1, 20)
+    cluster.demands["a"] = 1
+    cluster.publish_costs("a", {})
+    cluster.advance_time(3100)
+    assert cluster.get_run(gpu_job).start_time <= planned_start_time
+
+
+def test_proposal_keeps_no_reserved_node_in_exchange_for_one_without_its_labels():
+    cluster = create_labelled_cluster(2, ["n00"])
+    cluster.start_pilot("a", 1, max_nodes=2, walltime_s=3000)
+    cluster.publish_costs("a", {"n00": 50, "n01": 60}, {"n00": 10})
+    cluster.submit_job(1, 100)
+    gpu_job = cluster.submit_job(1, 10, labels=GPU_LABELS)
+    planned_start_time = cluster.get_run(gpu_job).planned_start_time
+    cluster.demands["a"] = 1
+    cluster.publish_costs("a", {})
+    cluster.send_as_pilot("a", Propose({"n00": "n01"}))
+    cluster.advance_time(3100)
+    assert cluster.get_run(gpu_job).start_time <= planned_start_time
+
+
+def test_headroom_limits_the_count_of_loans_but_not_their_nodes():
+    cluster = create_labelled_cluster(6, ["n04", "n05"], urgent_headroom_nodes=3)
+    cluster.submit_job(1, 100)
+    cluster.start_pilot("a", 1, demand=1, max_nodes=2, labels=GPU_LABELS, walltime_s=100)
+    cluster.submit_job(6, 10)
+    cluster.demands["a"] = 2
+    cluster.publish_costs("a", {})
+    cluster.advance_time(5)
+    assert list(cluster.get_loans()) == ["n05"]

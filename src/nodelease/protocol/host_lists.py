@@ -3,10 +3,10 @@
 import itertools
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from ClusterShell.NodeSet import RESOLVER_NOGROUP, NodeSet, NodeSetException
-from ClusterShell.RangeSet import RangeSetException
+from ClusterShell.RangeSet import RangeSet, RangeSetException
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
@@ -59,6 +59,17 @@ def format_host_list(names: Iterable[str]) -> str:
 
 
 def format_ordered_host_list(sorted_names: Iterable[str]) -> str:
-    """Fold only the last number of adjacent names. Folding several numbers would change their order."""
-    groups = itertools.groupby(sorted_names, lambda name: re.sub(r"[0-9]+(?=[^0-9]*$)", "#", name))
-    return ",".join(format_host_list(names) for _, names in groups)
+    """Fold only adjacent names, from their last number to their first, so that the order stays."""
+    patterns = [_NUMBER_PATTERN.split(name) for name in sorted_names]
+    for index in reversed(range(1, max(map(len, patterns), default=0), 2)):
+        patterns = list(_fold_number(patterns, index))
+    return ",".join(map("".join, patterns))
+
+
+def _fold_number(patterns: list[list[str]], index: int) -> Iterator[list[str]]:
+    """Merge the adjacent patterns that differ only in the number at `index`."""
+    for _, group in itertools.groupby(patterns, lambda parts: parts[:index] + parts[index + 1 :]):
+        first, *others = group
+        if others:
+            first[index] = f"[{RangeSet(','.join(parts[index] for parts in (first, *others)))}]"
+        yield first

@@ -92,6 +92,8 @@ def _start_entry(
         slack_s = reservation.due_time_s - ledger.now_s - ledger.timeouts.start_margin_s - spec.walltime_s
         if slack_s >= 0:
             grace_s = min(grace_s, slack_s)
+            # The entry would use up a pilot's surplus, and might return nodes without the labels.
+            promised = reservation.surplus_nodes if reservation.labels else {}
         else:
             excluded, promised = reservation.nodes, reservation.surplus_nodes
     elif previous is not None and previous.owner == entry.owner:
@@ -184,6 +186,7 @@ def _reserve_nodes(ledger: Ledger, entry: Pilot | Run) -> Reservation | None:
         {node.name: node for node in nodes},
         {node.name: node for node in nodes if node in surplus_nodes and due_time_s > now_s},
         min(due_time_s, _compute_return_time(ledger, candidates, spec.nodes)),
+        spec.labels,
     )
 
 

@@ -203,6 +203,13 @@ class Reservation:
     nodes: dict[str, Node]
     surplus_nodes: dict[str, Node]  # Those that pilots hold above their `nodes`.
     return_time_s: float  # Of new loans: `due_time_s`, or earlier if the plan may soon move earlier.
+    labels: dict[str, str]
+
+    def allows_swap(self, node: Node, replacement: Node) -> bool:
+        """Return whether the plan holds if a pilot keeps `node` and gives up `replacement`."""
+        if node.name in self.nodes:
+            return replacement.has_labels(self.labels)
+        return replacement.name not in self.nodes
 
 
 @dataclass(slots=True, eq=False)

@@ -76,6 +76,10 @@ def recover_claims(ledger: Ledger) -> None:
             claim = ledger.claims[node.record.claimant]
             claim.nodes[node.name] = node
             ledger.request_report(node, claim)
+    for claim in ledger.claims.values():
+        if not claim.is_urgent:  # A new grace would move the planned start of the next entry.
+            records = (node.record for node in claim.nodes.values())
+            claim.kill_time_s = max((r.reclaim_time_s or r.kill_time_s for r in records), default=0.0)
 
 
 def open_claim(ledger: Ledger, claim: Claim) -> None:
@@ -167,10 +171,10 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
         if node is None or replacement is None or node.record.claimant is None:
             continue
         claim, kill_time_s = ledger.claims[node.record.claimant], node.record.reclaim_time_s
-        record, reserved = replacement.record, ledger.reservation.nodes if ledger.reservation else {}
+        record, reservation = replacement.record, ledger.reservation
         if (
             kill_time_s is not None
-            and (claim.is_urgent or name in reserved or replacement_name not in reserved)
+            and (claim.is_urgent or reservation is None or reservation.allows_swap(node, replacement))
             and (record.claimant, record.loan_id, record.reclaim_time_s) == (None, None, None)
             and replacement.is_usable
             and claim.can_use(replacement)

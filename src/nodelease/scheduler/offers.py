@@ -131,7 +131,7 @@ def _lend_nodes(ledger: Ledger, nodes: list[Node], return_time_s: float) -> None
     if nodes:
         offered_count = sum(_count_offered_nodes(pilot, "loan") for pilot in ledger.running_pilots.values())
         count = max(0, count_nodes_above_headroom(ledger) - offered_count)
-        _share_nodes(ledger, nodes[:count], "loan", _count_backlog_nodes, return_time_s)
+        _share_nodes(ledger, nodes, "loan", _count_backlog_nodes, return_time_s, count)
 
 
 def _offer_loans(ledger: Ledger, reservation: Reservation, nodes: list[Node]) -> None:
@@ -178,6 +178,7 @@ def _share_nodes(
     kind: OfferKind,
     count_demand: Callable[[Pilot], int],
     due_time_s: float | None = None,
+    max_count: float = math.inf,
 ) -> list[Node]:
     """Offer `nodes` and return the rest. Each goes to the pilot with the fewest nodes beyond its `nodes`."""
     if not nodes:
@@ -191,7 +192,7 @@ def _share_nodes(
     remaining = {node.name: node for node in nodes}
     candidates = {pilot: filter(lambda n: n.name in remaining, nodes) for *_, pilot in heap}
     shares: dict[Pilot, list[Node]] = {}
-    while heap and remaining:
+    while heap and remaining and len(nodes) - len(remaining) < max_count:
         extra_count, sequence, demand, pilot = heapq.heappop(heap)
         if node := next((n for n in candidates[pilot] if n.has_labels(pilot.record.spec.labels)), None):
             shares.setdefault(pilot, []).append(remaining.pop(node.name))
