@@ -231,8 +231,33 @@ requests under random faults. It still cannot see a needless revocation, or a re
 | --- | --- | --- |
 | Seeds 2665762 and 3746359: ranks that had exited with code 0 were `timed_out`, and their requests `failed` | The leader had not heard of the exit when the walltime ended, and decided by its own timer. Both times it was cut from the nodes for less than 4 s | Only the agent reports `timed_out`. The leader waits `node_timeout_s` longer, and then says `lost` |
 | Seed 3110026: a result named the wrong node | The pilot died before it logged the placement, and two nodes of one epoch then swapped run directories. The successor adopted the attempt on the node that offered its outcome | The spool names its node, and another node deletes it |
+| Seed 6659365: `Allocation.close()` raised `RuntimeError` | The transport iterated over its idle connections while the polling thread returned one | `close` drains them |
 | Seeds 3624842 and 1663539: granted ranks were `not_started` | All schedulers died 20 ms after the commit, and restarted with a stepped wall clock. The deadline was then unknown | None: witnesses give only a lower bound of the time. The manual states it |
 | Seed 2544383: two ranks ran for 12.2 s of 14 s | Perl needed 1.6 s to load while the pilots started | The new check was wrong, and counts from the spawn |
 | Seed 9808837: the harness found no process of the ended pilot | That process exits after a minute without a call | The new user calls it every 30 s |
 | Seed 4318624: the same symptom | That user's last call was just before all schedulers were killed. Presumably its new client gave up after 3 s without a connection, as documented; the harness had not printed the error | The user retries its first call, and errors are printed in any case |
 | Seed 6191498: no attempt ran into a loan's notice | The count omitted those that exit at their signal | It includes them. The full disk is now kept full too: purges freed it, and one run had a single incomplete output |
+
+### Results
+
+Each seed ran once. 7 of 37 failed: two for a fault of the product, one for the unstated limit, and four for the harness.
+The last 15 passed, with 484,042 tasks, 20,585 function calls, 4,242 urgent requests and 1,674 faults.
+The checks above are in the runs from `4ab2f1b` on. Applied to the earlier records, they also fail 2665762, 1663539 and 3746359.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| `e20829b` | 2665762, 9352294, 4122813, 9001427 | |
+| `e38d7c9` | 1663539, 6319566 | 3624842 |
+| `b8b17d4` | 3746359 | |
+| `9d4401b` | 3378500 | 3110026 |
+| `4ab2f1b` | 7493733 | 2544383, 9808837 |
+| `63245ce` | 5244386, 1410098 | 6191498 |
+| `4aeaee2` | 9622629, 2456100 | |
+| `64390a9` | | 4318624 |
+| `a190ae8` | 6784319, 2272414 | |
+| `75319bb` | | 6659365 |
+| `ff71d5f` | 4565337, 7513539, 7580950 | |
+| `16b2560` | 1151258 | |
+| `f90711c` | 4985594, 5496076, 4733009, 9406557, 9801147, 6925867, 2865312 | |
+| `14518b9` | 2227580, 6979954 | |
+| `df9e4df` | 1168647, 9462206 | |
