@@ -151,12 +151,12 @@ the walltime within one term still loses the rank, as in seed 308.
 | Seeds 881442 and 593168 on the final version, with 7 cores each | 593168 passed. **881442 failed twice over**, as below |
 | 20,800 simulator seeds on the final version | One failed, as below |
 
-- **Open:** a leader was cut from the nodes for 3.8 s from just before a commit. No start was reported within the walltime of 5 s, so the rank
+- **Fixed in 0.3.1 ([rank-results.md](rank-results.md)):** a leader was cut from the nodes for 3.8 s from just before a commit. No start was reported within the walltime of 5 s, so the rank
   was `lost`. The walltime timer should wait for a rank that has not started until the request's deadline.
-- **Open and untraced:** a `resize` of the pilot `ordered` found it ended. The log's last event is a stop, with no start after it.
+- **Fixed in 0.3.1; it was a [stale rejection](reading-for-races.md#stale-rejections):** a `resize` of the pilot `ordered` found it ended. The log's last event is a stop, with no start after it.
   It may be a delayed stop that took effect, or a start that was answered and not applied.
 
-**Simulator seed 9103213 is open**, and fails without that change too. With correct wall clocks, a new leader lost 1.1 s of cluster
+**Simulator seed 9103213** is [fixed in 0.3.1](cluster-time.md), and failed without that change too. With correct wall clocks, a new leader lost 1.1 s of cluster
 time, presumably because a lagging witness ruled its wall clock out. It then sent a loan's Grant again, whose end was that much later. That exceeds
 the simulator's `return_margin_s` of 1 s; the default is 2 s. 0.2.0 would have trusted the wall clock. Two untried remedies: an agent raises a loan's
 end only for an extension or within the drift allowance; a wall clock that is ahead by less than a connection's timeout wins over a witness.
