@@ -219,6 +219,18 @@ def test_task_that_would_outlast_a_holder_is_not_started():
     assert harness.queue.get_state(1) == "queued"
 
 
+@pytest.mark.parametrize(("stay_s", "expected_start_count"), [(20, 2), (15, 1)])
+def test_task_that_was_killed_late_starts_again_only_on_a_new_holder(stay_s, expected_start_count):
+    harness = Harness(node_count=2, holder=Holder("1"))
+    harness.submit(create_task(100))
+    harness.grant("n0", stay_s=20)
+    harness.run_for(21)
+    harness.revoke("n0")
+    harness.grant("n1", stay_s=stay_s)
+    harness.run_for(5)
+    assert len(harness.starts) == expected_start_count
+
+
 def test_silence_does_not_count_while_handshakes_are_queued():
     harness = start_harness(create_task(100), node_count=1)
     harness.nodes["n0"].is_partitioned = harness.dispatcher.has_queued_handshakes = True

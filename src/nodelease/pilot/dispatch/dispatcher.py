@@ -129,6 +129,7 @@ class Dispatcher:
                 session.grant = None
         for grant in grants.values():
             self._apply_grant(grant, now_s)
+        self.placement.record_grants(grants.values(), allocation.spec.walltime_s, now_s + clock_offset_s)
         self._slot_count = sum(grant.description.slots for grant in grants.values())
         self.capacities = {session.capacity for session in self.granted_sessions.values()} or self.capacities
         listed_grants = {(grant.node, grant.epoch) for grant in allocation.nodes}

@@ -1,15 +1,17 @@
 """The choice of the task that a node starts next."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from nodelease.pilot.dispatch.duration_affinity import DurationAffinity
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.queue.entries import Rank, Shape
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.allocation import NodeGrant
 
 # Added to a predicted duration. It covers the launch, and the agent's lead over its kernel timer.
 LAUNCH_OVERHEAD_S = 0.15
+NEW_HOLDER_FRACTION = 0.9  # Of the longest stay of a holder's node.
 
 
 class Placement:
@@ -22,6 +24,14 @@ class Placement:
         self._affinity = DurationAffinity(queue)
         # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
         self._reservations: dict[Shape, Session] = {}
+        self._longest_holder_stay_s = 0.0
+        self._has_permanent_node = False
+
+    def record_grants(self, grants: Collection[NodeGrant], walltime_s: float, cluster_time_s: float) -> None:
+        kept = [grant for grant in grants if not grant.is_loan]
+        stays_s = [grant.end_time_s - cluster_time_s for grant in kept if grant.description.holder]
+        self._longest_holder_stay_s = min(max([self._longest_holder_stay_s, *stays_s]), walltime_s)
+        self._has_permanent_node = len(stays_s) < len(kept)
 
     def select_task(
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
@@ -66,7 +76,9 @@ class Placement:
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
         end_margin_s = self._return_margin_s + (self.loan_notice_s if grant.is_loan else 0.0)
         if has_near_end and end_s + clock_offset_s > grant.end_time_s - end_margin_s:
-            return False
+            # Only an attempt corrects a learned prediction, so the longest stay admits any.
+            is_learned = duration_s != self._queue.tasks[task_id].entry.spec.estimate_s
+            return is_learned and self._is_longest_stay(grant, now_s + clock_offset_s)
         if grant.reclaim_time_s is None:
             return True
         signal_at_s = grant.reclaim_time_s - self.notice_s - clock_offset_s
@@ -75,6 +87,11 @@ class Placement:
         # A handoff waits for its last node. An idle slot loses as much as a kill, so a chance is enough.
         duration_s, _ = self._queue.predict_duration(task_id, is_optimistic=True)
         return now_s + duration_s + LAUNCH_OVERHEAD_S <= signal_at_s
+
+    def _is_longest_stay(self, grant: NodeGrant, cluster_time_s: float) -> bool:
+        if grant.is_loan or grant.reclaim_time_s is not None or self._has_permanent_node:
+            return False
+        return grant.end_time_s - cluster_time_s >= NEW_HOLDER_FRACTION * self._longest_holder_stay_s
 
     def _predict_empty_time_s(self, session: Session) -> float:
         empty_time_s = -math.inf
