@@ -7,7 +7,7 @@ ones soonest. Three ran side by side on the source of 0.3.0 and its fixes.
 
 | Method | Effort | Faults of the product |
 | --- | --- | --- |
-| The simulator | 80,000 seeds on 128 cores in 4 minutes, then twice 128,000, then 100,000 | 5 kinds, in 6 seeds |
+| The simulator | 80,000 seeds on 128 cores in 4 minutes, then twice 128,000 and twice 100,000 | 5 kinds, in 6 seeds |
 | The promise check on real processes | 6 minutes on 6 cores for each seed | See [promise-check.md](promise-check.md) |
 | Reading for the kinds of fault already seen, each confirmed by a script on the unit tests' harness | About 10 to 15 minutes for each of four readers. The last two also wrote a random driver of the planner | 38 findings, of which about 8 were regressions or gaps of the earlier fixes |
 
@@ -23,6 +23,7 @@ reported state was true, or in which order ranks are. The simulator alone found 
 | 11021353 | A slow commit delayed the announcement to a pilot that had just reconnected, so its lease ran out before it could renew | Its hello restarts the lease |
 | 12050239, 12084125 | A leader was paused for 2.7 s, and fired its timers before it read the renewals in its sockets. The default timeouts leave enough slack | After a step of over half of `leader_timeout_s`, it reads for 10 ms first |
 | 14056317 | A kill doubles the predicted duration. That exceeded the stay of every holder's node, so nothing started, and nothing could correct it | Without a permanent node, such a task starts on a holder with 90% of the longest stay that the pilot has seen |
+| 15078227 | After an outage of unverified duration, a Grant stated the submission's time as its last start. Cluster time had lost 26 s, so that was after the true deadline, though still in the past. Nothing could start | It states minus infinity, and the check stays as it is |
 | 11038185 | The check was wrong: a repeated `Accept` that crossed its outcome counted as unanswered | The check compares the accepted offers with the answered ones |
 
 One run of 128,000 seeds was wasted: 0.5% failed because the simulated client did not retry a new `unavailable` answer.

@@ -213,8 +213,11 @@ def test_attempts_do_not_overlap_if_a_service_host_has_other_timeouts(
     harness.run_until(lambda: len(harness.starts) == 2)  # `record_start` checks for an overlap.
 
 
-def test_task_that_would_outlast_a_holder_is_not_started():
-    harness = start_harness(create_task(1e9, estimate_s=1e7), node_count=1, holder=Holder("1"))
+@pytest.mark.parametrize("time_limit_s", [None, 5e6])
+def test_task_that_would_outlast_a_holder_is_not_started(time_limit_s):
+    harness = start_harness(
+        create_task(1e9, estimate_s=1e7, time_limit_s=time_limit_s), node_count=1, holder=Holder("1")
+    )
     harness.run_for(10)
     assert harness.queue.get_state(1) == "queued"
 

@@ -1,5 +1,7 @@
 """The result of a granted command, when reports are late and leaders change."""
 
+import math
+
 import pytest
 
 from nodelease.config import Timeouts
@@ -8,6 +10,7 @@ from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.records import decode_records
 from nodelease.scheduler.runs import check_urgent_quota
 from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
@@ -151,3 +154,11 @@ def test_request_is_refused_at_once_behind_one_that_waits_for_a_walltime():
     cluster.submit_job(1, 50)
     cluster.request_urgent(1, deadline_s=60, walltime_s=30)
     assert cluster.get_run(cluster.request_urgent(1, deadline_s=60)).status == "refused"
+
+
+def test_grant_permits_no_start_after_an_outage_of_unverified_duration():
+    cluster = Cluster(1)
+    cluster.request_urgent(1)
+    cluster.elect_leader(clock_id=2)
+    ledger = cluster.scheduler.ledger
+    assert build_node_message(ledger, ledger.nodes["n00"]).rank_command.start_by_s == -math.inf

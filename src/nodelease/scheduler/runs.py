@@ -1,5 +1,6 @@
 """The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
 
+import math
 from collections import deque
 
 import msgspec
@@ -203,6 +204,8 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
 
 def get_last_start_time(ledger: Ledger, run: Run) -> float:
     """Return the time until which a delayed Grant still starts a rank of the running `run`."""
+    if ledger.is_deadline_unknown(run):
+        return -math.inf
     first_send_time_s = max(run.record.start_time_s or 0.0, ledger.elected_time_s)
     return min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
 
