@@ -261,3 +261,41 @@ The checks above are in the runs from `4ab2f1b` on. Applied to the earlier recor
 | `f90711c` | 4985594, 5496076, 4733009, 9406557, 9801147, 6925867, 2865312 | |
 | `14518b9` | 2227580, 6979954 | |
 | `df9e4df` | 1168647, 9462206 | |
+
+### After the last fix
+
+`412069d` is the last change of the source. Two small fixes followed `32b4528`, so the check ran twice. Each run was made once, on
+cores of its own, and none failed.
+
+| Run | At `32b4528` | At `412069d` |
+| --- | --- | --- |
+| Seeds of `promises_hold` | 1766885, 8535588, 9467585, 8082414, 2836038, 6743911, 1175080, 8179461 | 2666623, 1599478, 7923689, 5304090, 9267910, 4010701, 4152994, 3204991 |
+| Their tasks, function calls, urgent requests and faults | 248,243; 10,585; 2,128; 866 | 293,501; 11,069; 2,228; 868 |
+| Their feasible requests that were refused in a step of the wall clock | 8 of 1,511 | 9 of 1,557 |
+| Random faults: granted requests | 2,043 of 2,043, seed 4255802206 | 2,127 of 2,127, seed 2183982950 |
+| Their answer latency: p50, p99 and maximum | 0.058, 1.63 and **16.0 s** | 0.059, 1.27 and 1.86 s |
+| The 22 other small fault tests | Passed | Passed |
+| `three_failures` on 1,000 nodes: start latency with all three together | 0.63 s, at `4d54d08` | 0.26 s |
+| `test-peers`; `test-fuzz` with a factor of 10 | | 32 passed; 19 passed |
+| `test-operations` from 0.3.0 | | 18 passed. 2 were skipped, without `NODELEASE_ETCD_RELEASES` |
+| `test-slurm` | | 38 passed. 3 were skipped, because `nobody` could not run the interpreter |
+
+**The 16 s.** A store follower was killed for 13 s just after another had rejoined with an empty disk. A learner is a child of the
+start gate. Once promoted it serves reads, so the harness took it for healthy. The gate then stops it and starts over, which needs a
+quorum of the other two. That sequence alone lost the quorum in 8 of 9 tries, until the killed member returned. It takes two failures and
+loses nothing, so the manual states it. An untried remedy: start etcd without the gate after a promotion, since the gate has held the
+data directory's lock throughout.
+
+A second review read the changed checks, and applied the doubtful ones to the 16 records.
+
+| Change | Verdict |
+| --- | --- |
+| `_has_lost_deadline` | A new allowance, and no wider than the manual. It covered 9 of 12,668 ranks, in 5 requests. In four the schedulers died within 0.07 s of the commit. In one they died after 0.94 s, and the leader had been cut from the nodes until 0.87 s before it: presumably TCP had not yet retransmitted. It does not bound that interval, so it would also excuse a Grant that a bug delays until such a restart |
+| The interval in which a node's fault excuses a rank | Mostly narrower, but it can begin 1.2 s earlier and ends 1.2 s later. No rank depended on that |
+| `list_due_signals` includes attempts that exit at their signal | As strict: it removes none. The added ones cannot fail, and only count as coverage. Every record also had at least 2 attempts that outlived a loan's signal |
+| `_drop_signal` also prolongs the attempt and forgets the faults | A coarser corruption, which those added attempts need. The check is unchanged |
+| A walltime counts from the spawn | Wider by the time to load Perl, which belongs to the command |
+| The gate's `repeated_task`; lost output, lost attempts, refusals and receipts | Stricter |
+
+No check requires that a grant's ranks equal its nodes, that a rank's final result stays the same, or that an end notice is not early.
+All three held in the 16 records.
