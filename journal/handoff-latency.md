@@ -290,3 +290,23 @@ median one took these milliseconds of a core for each node:
 
 The init also creates a rank's log before it starts the command, so a slow shared file system delays the start. It needs
 root for that, and regaining root after the start would clear its parent-death signal while the command runs.
+
+## The runs of 0.3.1
+
+0.3.1 changes no step of the handoff on purpose. Two series of `412069d` ran, each on a VM of its own, with 100 requests a run.
+Every run passed the gate, with every request granted.
+
+| | Series 1: baseline, 3 requests a run | Series 1: 0.3.1 | Series 2: 0.3.0 | Series 2: 0.3.1 |
+| --- | --- | --- | --- | --- |
+| Start latency, p50 | 1.34, 1.32, 1.14 s | 0.234, 0.200, 0.210 s | 0.213, 0.221, 0.211 s | 0.220, 0.202, 0.195 s |
+| Start latency, max | 1.40, 1.37, 1.16 s | 6.917, 0.261, 0.295 s | 0.285, 0.285, 0.266 s | 0.320, 0.258, 0.258 s |
+| Start latency, p99 of 300 | | 1.627 s | 0.267 s | 0.275 s |
+| Floor, p50 of 5 | | 0.129, 0.119, 0.126 s | 0.158, 0.132, 0.120 s | 0.129, 0.124, 0.129 s |
+| Slurm, p50 of 3 | | 2.46, 1.83, 1.74 s | | |
+| Time that the vCPUs waited for the host | 13, 3, 2 s | 73, 3, 4 s | 28, 15, 4 s | 30, 2, 3 s |
+
+The two releases do not differ by more than the host's noise. Series 2 was run to see whether the outliers of series 1 were
+a regression. They did not recur. The slowest spent 6.7 s before its plan; its logs were not kept, so the host's overload is an inference.
+
+Slurm had been timed only on a busy host, at 2.4 to 2.6 s. On a quiet one it takes 1.8 s, so the ratio is 8 to 9, and the earlier 10.7 was
+too favourable. Ten times would be 0.18 s, which is 1.45 times the floor; the median is at 1.6 to 1.7.
