@@ -12,7 +12,7 @@ from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.records import decode_records
-from nodelease.scheduler.runs import check_urgent_quota
+from nodelease.scheduler.submissions import check_urgent_quota
 from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
 from tests.scheduler.test_pool import PoolCluster
 

@@ -7,7 +7,7 @@ from nodelease.scheduler.entities import Node, Pilot, Reservation, Run
 from nodelease.scheduler.handoff import create_claim, open_claim, take_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import reclaim_nodes
-from nodelease.scheduler.runs import compute_required_stay_s
+from nodelease.scheduler.submissions import compute_required_stay_s
 from nodelease.scheduler.victims import (
     count_nodes_above_headroom,
     list_reclaimable_nodes,

@@ -20,7 +20,18 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import backfill, handoff, incarnations, nodes, offers, pilots, pool, runs, transfers
+from nodelease.scheduler import (
+    backfill,
+    handoff,
+    incarnations,
+    nodes,
+    offers,
+    pilots,
+    pool,
+    runs,
+    submissions,
+    transfers,
+)
 from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
 from nodelease.scheduler.ledger import Ledger, PeerRole
 from nodelease.scheduler.records import Record
@@ -214,21 +225,21 @@ class Scheduler:
     ) -> Run:
         """`clock_id` is that of `spec.sent_cluster_time_s`. The default is the present one."""
         ledger = self._set_time(now_s)
-        run = runs.create_urgent_run(ledger, spec, principal.user, clock_id)
-        if duplicate := runs.find_duplicate(ledger, run):
+        run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id)
+        if duplicate := submissions.find_duplicate(ledger, run):
             return duplicate
-        runs.check_urgent_quota(ledger, spec, principal)
-        runs.add_run(ledger, run)
+        submissions.check_urgent_quota(ledger, spec, principal)
+        submissions.add_run(ledger, run)
         transfers.set_transfer_timer(ledger, run)
         handoff.open_claim(ledger, handoff.create_claim(ledger, run))
         return run
 
     def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
         ledger = self._set_time(now_s)
-        return handoff.estimate_request(ledger, runs.create_urgent_run(ledger, spec, user))
+        return handoff.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
 
     def submit_job(self, spec: JobSpec, user: str, now_s: float) -> Run:
-        return runs.submit_job(self._set_time(now_s), spec, user)
+        return submissions.submit_job(self._set_time(now_s), spec, user)
 
     def extend_run(self, run: Run, walltime_s: float, now_s: float) -> None:
         runs.extend_run(self._set_time(now_s), run, walltime_s)

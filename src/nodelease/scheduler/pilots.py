@@ -23,7 +23,7 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.incarnations import end_incarnation, set_lease_timer, start_incarnation
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import PilotRecord
-from nodelease.scheduler.runs import validate_node_count
+from nodelease.scheduler.submissions import validate_node_count
 from nodelease.scheduler.victims import compute_kill_time, select_victims
 
 ACTIVE_STATES = ("queued", "starting", "running")

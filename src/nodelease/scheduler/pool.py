@@ -6,7 +6,7 @@ from nodelease.scheduler.departures import dismiss_nodes, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.nodes import end_ownership
-from nodelease.scheduler.runs import compute_required_stay_s
+from nodelease.scheduler.submissions import compute_required_stay_s
 from nodelease.scheduler.transfers import apply_transfer_reports, list_transfers
 
 

@@ -1,149 +1,21 @@
-"""The life of an urgent request or a batch job from its submission, and from its grant, to its end."""
+"""The life of an urgent request or a batch job from its grant or its refusal to its end."""
 
 import math
 from collections import deque
 
 import msgspec
 
-from nodelease.protocol.commands import validate_arguments, validate_context
-from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
+from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list
-from nodelease.protocol.identifiers import format_owner, validate_name
-from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport
-from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, RankState, RunState, UrgentSpec
+from nodelease.protocol.resources import RankState, RunState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
-MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
-MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
-QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
 RANK_SAVE_DELAY_S = 1.0  # The ranks that end meanwhile share one write of their run's record.
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 OPEN_RANK_STATES = ("starting", "running")
-
-
-def validate_command(command: Command) -> None:
-    if (byte_count := len(msgspec.msgpack.encode(command))) > MAX_COMMAND_BYTES:
-        raise InvalidInputError(f"command and environment have {byte_count=}, above {MAX_COMMAND_BYTES=}")
-    validate_arguments("", command.argv)
-    validate_context("", command.working_directory, command.environment)
-
-
-def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:
-    """Reject a size that would wait in the queue for ever."""
-    matching_count = sum(node.has_labels(labels) for node in ledger.nodes.values() if node.holder is None)
-    if ledger.config.pool and not labels:
-        matching_count += ledger.config.pool.max_nodes
-    if node_count > matching_count:
-        raise InvalidInputError(
-            f"nodes={node_count} exceeds the cluster's {matching_count} nodes"
-            + (f" with {labels=}" if labels else "")
-        )
-
-
-def compute_required_stay_s(ledger: Ledger, spec: PilotSpec | JobSpec) -> float:
-    """Return how long a node must remain in the cluster after a queued entry's claim has opened."""
-    if isinstance(spec, PilotSpec):
-        return 0.0
-    return ledger.policy.reclaim_grace_s + QUEUED_CLAIM_TIMEOUT_S + spec.walltime_s
-
-
-def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
-    """Reject a job that needs holders' nodes, and would outlast every holder."""
-    pool, stay_s = ledger.config.pool, compute_required_stay_s(ledger, spec)
-    if pool is None or stay_s < pool.holder_time_limit_s:
-        return
-    if spec.nodes > sum(node.holder is None for node in ledger.nodes.values()):
-        raise InvalidInputError(
-            f"walltime_s={spec.walltime_s:g} and {stay_s - spec.walltime_s:g} s for the start do not fit in "
-            f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less"
-        )
-
-
-def validate_urgent_spec(spec: UrgentSpec) -> None:
-    validate_name("id", spec.id)
-    validate_command(spec.command)
-    if spec.min_nodes is not None and spec.min_nodes > spec.nodes:
-        raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
-    if spec.start_after_s >= spec.deadline_s:
-        raise InvalidInputError(
-            f"start_after_s={spec.start_after_s} is not less than deadline_s={spec.deadline_s}"
-        )
-
-
-def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str, clock_id: int | None = None) -> Run:
-    """Return the run of `spec`, which is not yet in the ledger."""
-    validate_urgent_spec(spec)
-    sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
-    job_spec = JobSpec(
-        id=spec.id, nodes=spec.nodes, walltime_s=spec.walltime_s, command=spec.command, labels=spec.labels
-    )
-    urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
-    urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
-    if spec.is_batch_script:
-        if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
-            raise InvalidInputError("is_batch_script=True needs [pool] urgent_partition in site.toml")
-        if spec.deadline_s - spec.start_after_s < MIN_TRANSFER_WINDOW_S:
-            raise InvalidInputError(
-                f"deadline_s={spec.deadline_s} leaves a batch script less than {MIN_TRANSFER_WINDOW_S=}"
-            )
-        urgent.transfer = TransferRecord()
-    record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)
-    return Run(record.owner, record)
-
-
-def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
-    """Return the run that `run` retries. An urgent request keeps its first deadline."""
-
-    def get_content(record: RunRecord) -> object:
-        if record.urgent is None:
-            return record.user, record.spec
-        return record.user, msgspec.structs.replace(record.urgent.spec, deadline_s=1.0, grace_s=None)
-
-    existing = ledger.runs.get(run.owner)
-    if existing is not None and get_content(existing.record) != get_content(run.record):
-        raise ConflictError(f"id={run.record.spec.id!r} is already in use with other content; use a new id")
-    return existing
-
-
-def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
-    held_count = sum(
-        len(run.nodes) if run.ranks else run.record.spec.nodes
-        for run in ledger.open_runs.values()
-        if run.record.urgent and run.record.user == principal.user
-    )
-    quota = principal.urgent_node_quota
-    if principal.has_default_quota:
-        node_count = max(len(ledger.nodes), ledger.config.pool.max_nodes if ledger.config.pool else 0)
-        quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
-    if quota is not None and held_count + spec.nodes > quota:
-        raise ForbiddenError(
-            f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
-            f"urgent_node_quota={quota} of user {principal.user!r}; ask for a token with a larger one"
-        )
-
-
-def add_run(ledger: Ledger, run: Run) -> None:
-    run.record.sequence = ledger.issue_sequence()
-    ledger.runs[run.owner] = ledger.owners[run.owner] = ledger.open_runs[run.owner] = run
-    ledger.mark_run(run)
-    ledger.record_event("submitted", run.owner, detail=f"nodes={run.record.spec.nodes}")
-
-
-def submit_job(ledger: Ledger, spec: JobSpec, user: str) -> Run:
-    validate_name("id", spec.id)
-    validate_command(spec.command)
-    run = Run(format_owner("job", spec.id), RunRecord(user, spec, 0, "queued", ledger.now_s))
-    if duplicate := find_duplicate(ledger, run):
-        return duplicate
-    validate_node_count(ledger, spec.nodes, spec.labels)
-    _validate_walltime(ledger, spec)
-    add_run(ledger, run)
-    ledger.waiting[run.owner] = run
-    return run
 
 
 def recover_runs(ledger: Ledger) -> None:

@@ -38,9 +38,10 @@ from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
-from nodelease.scheduler.runs import OPEN_RANK_STATES, check_urgent_quota
+from nodelease.scheduler.runs import OPEN_RANK_STATES
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
+from nodelease.scheduler.submissions import check_urgent_quota
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
