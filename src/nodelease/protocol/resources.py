@@ -14,6 +14,8 @@ NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveDuration = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Priority = Annotated[int, Meta(ge=-1_000_000, le=1_000_000)]  # Higher starts first.
+ResourceCount = Annotated[int, Meta(ge=0, le=2**31)]
+LabelKey = Annotated[str, Meta(min_length=1, max_length=64)]
 
 Role = Literal["viewer", "user", "urgent", "admin"]
 NodeState = Literal["free", "offered", "owned", "draining", "reserved", "quarantined", "drained"]
@@ -81,6 +83,11 @@ class UrgentSpec(Spec, frozen=True, kw_only=True):
     # The cluster time of the first send, from `GET /v1/clock`. Default: the time of arrival.
     sent_cluster_time_s: float | None = None
     is_batch_script: bool = False  # The bridge submits `command` as one job of the batch system.
+    priority: Priority = 0  # Among pending requests.
+    is_immediate: bool = False  # Refuse it at once if it fits only when running work ends early.
+    gpus: ResourceCount = 0  # The least that each node has, as is the next.
+    memory_mb: ResourceCount = 0
+    same_label: LabelKey | None = None  # All nodes have one value of this label, such as one rack.
 
 
 class JobSpec(Spec, frozen=True, kw_only=True):
@@ -90,6 +97,22 @@ class JobSpec(Spec, frozen=True, kw_only=True):
     command: Command
     priority: Priority = 0
     labels: dict[str, str] = {}
+    gpus: ResourceCount = 0
+    memory_mb: ResourceCount = 0
+    same_label: LabelKey | None = None
+
+
+class ReservationSpec(Spec, frozen=True, kw_only=True):
+    """Guarantees `user` that urgent requests for up to `nodes` nodes are granted during a period."""
+
+    name: str
+    user: str
+    nodes: NodeCount
+    start_time: Annotated[float, Meta(ge=0, le=2**33)]  # Unix time. A time in the past means now.
+    duration_s: PositiveDuration  # From `start_time`.
+    labels: dict[str, str] = {}
+    gpus: ResourceCount = 0
+    memory_mb: ResourceCount = 0
 
 
 class Extension(Spec, frozen=True, kw_only=True):
@@ -198,6 +221,19 @@ class Loan(Struct):
     nodes: list[str]
     return_time: float
     waiting_owner: str | None
+
+
+class Reservation(Struct, kw_only=True):
+    name: str
+    user: str
+    state: Literal["pending", "active"]  # It is deleted at `end_time`.
+    node_count: int
+    used_node_count: int  # By the open urgent requests of `user`.
+    start_time: float
+    end_time: float
+    labels: dict[str, str]
+    gpus: int
+    memory_mb: int
 
 
 class Work(Struct, frozen=True, order=True):

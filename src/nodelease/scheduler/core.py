@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import NotFoundError, RefusedError
 from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
@@ -16,6 +16,8 @@ from nodelease.protocol.resources import (
     PilotResize,
     PilotSpec,
     Principal,
+    Reservation,
+    ReservationSpec,
     UrgentEstimate,
     UrgentSpec,
 )
@@ -238,7 +240,8 @@ class Scheduler:
         ledger = self._set_time(now_s)
         return handoff.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
 
-    def submit_job(self, spec: JobSpec, user: str, now_s: float) -> Run:
+    def submit_job(self, spec: JobSpec, user: str, now_s: float, *, is_admin: bool = False) -> Run:
+        """`is_admin` lifts the limits for users, here and for pilots."""
         return submissions.submit_job(self._set_time(now_s), spec, user)
 
     def extend_run(self, run: Run, walltime_s: float, now_s: float) -> None:
@@ -253,20 +256,31 @@ class Scheduler:
             self._close_claim(run.owner)
             runs.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
-    def submit_pilot(self, spec: PilotSpec, user: str, secret: bytes, now_s: float) -> Pilot:
+    def submit_pilot(
+        self, spec: PilotSpec, user: str, secret: bytes, now_s: float, *, is_admin: bool = False
+    ) -> Pilot:
         """`secret` is 16 to 64 random bytes."""
         return pilots.submit_pilot(self._set_time(now_s), spec, user, secret)
 
     def open_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.open_pilot(self._set_time(now_s), pilot)
 
-    def resize_pilot(self, pilot: Pilot, resize: PilotResize, now_s: float) -> None:
+    def resize_pilot(
+        self, pilot: Pilot, resize: PilotResize, now_s: float, *, is_admin: bool = False
+    ) -> None:
         pilots.resize_pilot(self._set_time(now_s), pilot, resize)
 
     def stop_pilot(self, pilot: Pilot, now_s: float) -> None:
         ledger = self._set_time(now_s)
         self._close_claim(pilot.owner)
         pilots.stop_pilot(ledger, pilot, "stopped by a user")
+
+    def create_reservation(self, spec: ReservationSpec, unix_offset_s: float, now_s: float) -> Reservation:
+        """`unix_offset_s` is Unix time minus cluster time. Raise `RefusedError` if it cannot be kept."""
+        raise RefusedError("this scheduler makes no reservations")
+
+    def delete_reservation(self, name: str, now_s: float) -> None:
+        raise NotFoundError(f"reservation {name!r} does not exist")
 
     def drain_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
         return nodes.drain_nodes(self._set_time(now_s), selection)

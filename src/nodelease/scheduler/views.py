@@ -154,6 +154,9 @@ class LedgerView:
             reserved_nodes=sorted(reservation.nodes) if reservation and planned_start_time else [],
         )
 
+    def list_reservations(self) -> list[resources.Reservation]:
+        return []
+
     def list_loans(self) -> list[resources.Loan]:
         loans: dict[str, resources.Loan] = {}
         for pilot in self._ledger.running_pilots.values():

@@ -194,7 +194,13 @@ def _require_queue_space(call: Call) -> None:
 async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
     if body.name not in call.scheduler.ledger.pilots:
         _require_queue_space(call)
-    pilot = call.scheduler.submit_pilot(body, call.principal.user, secrets.token_bytes(32), call.now_s)
+    pilot = call.scheduler.submit_pilot(
+        body,
+        call.principal.user,
+        secrets.token_bytes(32),
+        call.now_s,
+        is_admin=call.principal.role == "admin",
+    )
     return call.view.build_pilot(pilot)
 
 
@@ -204,7 +210,7 @@ async def _get_pilot(call: Call) -> resources.Pilot:
 
 async def _resize_pilot(call: Call, body: PilotResize) -> resources.Pilot:
     pilot = call.get_pilot()
-    call.scheduler.resize_pilot(pilot, body, call.now_s)
+    call.scheduler.resize_pilot(pilot, body, call.now_s, is_admin=call.principal.role == "admin")
     return call.view.build_pilot(pilot)
 
 
@@ -257,7 +263,9 @@ async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEsti
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
     if format_owner("job", body.id) not in call.scheduler.ledger.runs:
         _require_queue_space(call)
-    run = call.scheduler.submit_job(body, call.principal.user, call.now_s)
+    run = call.scheduler.submit_job(
+        body, call.principal.user, call.now_s, is_admin=call.principal.role == "admin"
+    )
     return _build_run(call, run, resources.Job)
 
 
