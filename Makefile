@@ -31,7 +31,7 @@ test-slow: install
 
 SEEDS ?= 200
 test-simulator: install
-	$(BIN)/python -m nodelease.simulation.faults --seeds $(SEEDS)
+	$(BIN)/python -m tests.simulation.faults --seeds $(SEEDS)
 
 # The peers have their own environment, because they need an older pytest.
 .venv/peers/installed: pyproject.toml | install
@@ -55,7 +55,7 @@ test-fuzz: install
 	NODELEASE_FUZZ_FACTOR=$(FUZZ_FACTOR) $(BIN)/pytest tests/fuzz --timeout 0 --numprocesses 3 $(ARGS)
 
 test-slurm: install
-	$(BIN)/python -m nodelease.verify.private_slurm $(BIN)/pytest --numprocesses 3 tests/slurm/check_*.py $(ARGS)
+	$(BIN)/python -m tests.slurm.private_slurm $(BIN)/pytest --numprocesses 3 tests/slurm/check_*.py $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -1,14 +1,19 @@
 """Races a loan's acceptance against an urgent request with random delays, on several local clusters."""
 
 import os
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 from command_line import create_parser, parse_count
 
-from nodelease.verify.offer_race import NODE_COUNT, POLICY, run_races
 from nodelease.verify.temporary_cluster import start_temporary_cluster
+
+sys.path.append(str(Path(__file__).parent.parent))
+
+from tests.loans.offer_race import NODE_COUNT, POLICY, run_races
 
 
 def run_cluster(race_count: int) -> Counter:

@@ -8,19 +8,24 @@ import itertools
 import json
 import random
 import statistics
+import sys
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 from command_line import create_parser, parse_count, run_main
 
-from nodelease.verify.private_slurm import (
+from nodelease.verify.waiting import wait_until
+
+sys.path.append(str(Path(__file__).parent.parent))
+
+from tests.slurm.private_slurm import (
     PrivateSlurm,
     enter_namespaces,
     replace_config_lines,
     run_slurm_command,
     start_private_slurm,
 )
-from nodelease.verify.waiting import wait_until
 
 SLOTS = 7
 TIMEOUT_S = 300.0

@@ -7,14 +7,18 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 from command_line import create_parser, parse_count
 
-from nodelease.verify.private_slurm import enter_namespaces, run_slurm_command, start_private_slurm
 from nodelease.verify.waiting import wait_until
+
+sys.path.append(str(Path(__file__).parent.parent))
+
+from tests.slurm.private_slurm import enter_namespaces, run_slurm_command, start_private_slurm
 
 CASE_TIMEOUT_S = 100.0
 LONG_TIMEOUT = "MessageTimeout=60"

@@ -8,14 +8,18 @@ import argparse
 import json
 import sys
 import time
+from pathlib import Path
 
 from command_line import create_parser, parse_count
 from slurm_preemption import CONFIG_LINES, SLOTS, measure_preemption
 
 from nodelease.verify.metrics import measure_start_latency
-from nodelease.verify.private_slurm import enter_namespaces, replace_config_lines, run_slurm_command
-from nodelease.verify.slurm_site import CONFIG_LINES as SITE_LINES
-from nodelease.verify.slurm_site import SlurmSite, start_slurm_site
+
+sys.path.append(str(Path(__file__).parent.parent))
+
+from tests.slurm.private_slurm import enter_namespaces, replace_config_lines, run_slurm_command
+from tests.slurm.slurm_site import CONFIG_LINES as SITE_LINES
+from tests.slurm.slurm_site import SlurmSite, start_slurm_site
 
 DEADLINE_S = 120.0
 FILL_TIMEOUT_S = 400.0

@@ -6,6 +6,7 @@ It prints one line for each scenario, or with --plot draws the waste against the
 
 import argparse
 import os
+import sys
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -15,9 +16,12 @@ from typing import TypeVar
 
 from command_line import parse_count
 
-from nodelease.simulation.waste.runner import Result, simulate_scenario
-from nodelease.simulation.waste.scenario import Scenario
 from nodelease.verify.waste import compute_mean_waste, format_waste
+
+sys.path.append(str(Path(__file__).parent.parent))
+
+from tests.simulation.waste.runner import Result, simulate_scenario
+from tests.simulation.waste.scenario import Scenario
 
 KeyT = TypeVar("KeyT")
 

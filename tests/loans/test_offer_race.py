@@ -1,4 +1,4 @@
-from nodelease.verify.offer_race import NODE_COUNT, POLICY, run_races
+from tests.loans.offer_race import NODE_COUNT, POLICY, run_races
 
 RACE_COUNT = 15
 

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from nodelease.simulation.faults.event_loop import EventLoop
-from nodelease.simulation.faults.runner import FEASIBILITY_PROFILES, draw_profile, run_seed
+from tests.simulation.faults.event_loop import EventLoop
+from tests.simulation.faults.runner import FEASIBILITY_PROFILES, draw_profile, run_seed
 
 
 @pytest.mark.parametrize("first_seed", range(0, 24, 6))
@@ -37,7 +37,7 @@ def test_seeds_reach_every_kind_of_fault_and_work():
 
 def run_command(*arguments, hash_seed="0"):
     return subprocess.run(
-        [sys.executable, "-m", "nodelease.simulation.faults", *arguments],
+        [sys.executable, "-m", "tests.simulation.faults", *arguments],
         env=os.environ | {"PYTHONHASHSEED": hash_seed},
         capture_output=True,
         text=True,

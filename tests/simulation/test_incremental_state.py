@@ -7,7 +7,7 @@ import msgspec
 from nodelease.protocol.allocation import AllocationDelta
 from nodelease.scheduler import pilots
 from nodelease.scheduler.views import LedgerView
-from nodelease.simulation.faults.runner import run_seed
+from tests.simulation.faults.runner import run_seed
 
 
 def sort_grants(allocation):

@@ -18,9 +18,9 @@ from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
-from nodelease.simulation.faults import runner
-from nodelease.simulation.faults.agent import AgentProcess
-from nodelease.simulation.faults.store import Writer
+from tests.simulation.faults import runner
+from tests.simulation.faults.agent import AgentProcess
+from tests.simulation.faults.store import Writer
 
 MAX_SEED_COUNT = 300
 

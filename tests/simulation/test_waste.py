@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from nodelease.simulation.waste.runner import simulate_scenario
-from nodelease.simulation.waste.scenario import Scenario
 from nodelease.verify.waste import compute_mean_waste
+from tests.simulation.waste.runner import simulate_scenario
+from tests.simulation.waste.scenario import Scenario
 
 EQUAL = Scenario(node_count=30, pilot_count=2, request_node_count=9, warm_up_s=150)
 LOG_NORMAL = replace(EQUAL, duration_sigma=1, warm_up_s=900, request_count=3, pause_s=200)

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from nodelease.verify.private_slurm import start_private_slurm
 from nodelease.verify.waiting import wait_until
+from tests.slurm.private_slurm import start_private_slurm
 
 TASK_COUNT = 8
 START_PILOT = 'nodelease pilot start work --nodes "$SLURM_JOB_NUM_NODES" --wait\n'

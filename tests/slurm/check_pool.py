@@ -12,8 +12,8 @@ import pytest
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.commands import SlurmSystem
 from nodelease.protocol.clock import read_clock_s
-from nodelease.verify.private_slurm import run_slurm_command
 from nodelease.verify.waiting import start_thread
+from tests.slurm.private_slurm import run_slurm_command
 from tests.slurm.support import (
     NODE_COUNT,
     TIMEOUT_S,

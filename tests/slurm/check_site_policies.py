@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from nodelease.verify.private_slurm import replace_config_lines, run_slurm_command
+from tests.slurm.private_slurm import replace_config_lines, run_slurm_command
 from tests.slurm.support import (
     NODE_COUNT,
     TIMEOUT_S,

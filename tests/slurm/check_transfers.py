@@ -10,8 +10,8 @@ import sys
 import pytest
 
 from nodelease import Client
-from nodelease.verify.private_slurm import run_slurm_command
 from nodelease.verify.waiting import start_thread
+from tests.slurm.private_slurm import run_slurm_command
 from tests.slurm.support import (
     NODE_COUNT,
     TIMEOUT_S,

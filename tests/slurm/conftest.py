@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from nodelease.verify.private_slurm import BASE_PORT
-from nodelease.verify.slurm_site import start_slurm_site
+from tests.slurm.private_slurm import BASE_PORT
+from tests.slurm.slurm_site import start_slurm_site
 from tests.slurm.support import (
     NODE_COUNT,
 )

@@ -7,8 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from nodelease.verify.private_slurm import run_slurm_command
 from nodelease.verify.waiting import wait_until
+from tests.slurm.private_slurm import run_slurm_command
 
 NODE_COUNT = 8
 TIMEOUT_S = 90

@@ -16,13 +16,13 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence, PilotCommand
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
-from nodelease.simulation.faults.containment import Containment, Spool
-from nodelease.simulation.faults.event_loop import Machine, Process
-from nodelease.simulation.faults.evidence import ViolationError
-from nodelease.simulation.faults.network import SimulatedLeaderLink
-from nodelease.simulation.faults.site import Site
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
+from tests.simulation.faults.containment import Containment, Spool
+from tests.simulation.faults.event_loop import Machine, Process
+from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.network import SimulatedLeaderLink
+from tests.simulation.faults.site import Site
 
 SLOT_COUNT = 2
 TIMER_RESOLUTION_S = 0.001

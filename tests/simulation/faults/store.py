@@ -4,8 +4,8 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.simulation.faults.event_loop import Future, Process
-from nodelease.simulation.faults.network import Network
+from tests.simulation.faults.event_loop import Future, Process
+from tests.simulation.faults.network import Network
 
 STORE_MACHINE = "store"
 RETRY_INTERVAL_S = 0.25

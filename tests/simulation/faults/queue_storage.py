@@ -5,9 +5,9 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 from nodelease.pilot.log.segments import KeyRange
-from nodelease.simulation.faults.event_loop import Future, Process
-from nodelease.simulation.faults.site import Site
-from nodelease.simulation.faults.store import Writer
+from tests.simulation.faults.event_loop import Future, Process
+from tests.simulation.faults.site import Site
+from tests.simulation.faults.store import Writer
 
 MAX_FILE_LATENCY_S = 0.02
 

@@ -9,9 +9,9 @@ from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.resources import PilotResize, PilotSpec, PilotState
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskSelection, TaskSpec
 from nodelease.scheduler.core import Scheduler
-from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
-from nodelease.simulation.faults.commands import draw_argv
-from nodelease.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from tests.simulation.faults.commands import draw_argv
+from tests.simulation.faults.evidence import ViolationError
 
 MAX_BACKLOG_TASKS = 16
 

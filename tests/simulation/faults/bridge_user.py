@@ -7,8 +7,8 @@ from nodelease.protocol.pool import PoolReport, PoolState, TransferReport, Trans
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.pool import build_pool_state
-from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
-from nodelease.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from tests.simulation.faults.evidence import ViolationError
 
 RELEASE_PROBABILITY = 0.03  # For each holder and poll.
 REQUEST_PROBABILITY = 0.2

@@ -6,9 +6,9 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from nodelease.simulation.faults.runner import SeedResult, run_seed
+from tests.simulation.faults.runner import SeedResult, run_seed
 
-COMMAND = "python -m nodelease.simulation.faults"
+COMMAND = "python -m tests.simulation.faults"
 
 
 def _parse_count(text: str) -> int:

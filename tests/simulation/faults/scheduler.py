@@ -8,12 +8,12 @@ from nodelease.scheduler.records import LEDGER_PREFIX
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
 from nodelease.scheduler.service.peers import Peers
-from nodelease.simulation.faults.event_loop import Future, Machine, Process
-from nodelease.simulation.faults.site import Site
-from nodelease.simulation.faults.store import Guard, Writer
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
 from nodelease.transport.tls import Identity
+from tests.simulation.faults.event_loop import Future, Machine, Process
+from tests.simulation.faults.site import Site
+from tests.simulation.faults.store import Guard, Writer
 
 LEADER_KEY = "leader"
 POLL_INTERVAL_S = 0.1

@@ -5,7 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from nodelease.protocol.node import Holder, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent
-from nodelease.simulation.faults.agent import AgentProcess
+from tests.simulation.faults.agent import AgentProcess
 
 LONG_STAY_S = 1e5
 EXIT_POLL_INTERVAL_S = 0.2

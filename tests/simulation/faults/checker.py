@@ -9,9 +9,9 @@ from nodelease.pilot.queue.records import Ended, Record, Withdrawn
 from nodelease.protocol.node import Grant, NodeReport
 from nodelease.protocol.resources import Run
 from nodelease.protocol.tasks import Task
-from nodelease.simulation.faults.event_loop import EventLoop, Machine
-from nodelease.simulation.faults.evidence import Execution, ViolationError
-from nodelease.simulation.faults.ledger_checker import GrantKey, LedgerChecker
+from tests.simulation.faults.event_loop import EventLoop, Machine
+from tests.simulation.faults.evidence import Execution, ViolationError
+from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
 
 MAX_CLOCK_JUMP_S = 1.2
 

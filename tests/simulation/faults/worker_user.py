@@ -9,12 +9,12 @@ from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.resources import PilotSpec
 from nodelease.protocol.workers import Work, WorkerCost, WorkerPoolReport, WorkerPoolSpec, WorkerPoolStatus
-from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
-from nodelease.simulation.faults.cluster import Cluster
-from nodelease.simulation.faults.commands import Program
-from nodelease.simulation.faults.evidence import WORKER_KEY
-from nodelease.simulation.faults.pilot import PilotProcess
-from nodelease.simulation.faults.pilot_user import stop_pilot
+from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from tests.simulation.faults.cluster import Cluster
+from tests.simulation.faults.commands import Program
+from tests.simulation.faults.evidence import WORKER_KEY
+from tests.simulation.faults.pilot import PilotProcess
+from tests.simulation.faults.pilot_user import stop_pilot
 
 LEASE_S = 8.0
 

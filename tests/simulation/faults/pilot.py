@@ -15,13 +15,13 @@ from nodelease.protocol.allocation import Accept, OfferOutcome, PilotHello, Pilo
 from nodelease.protocol.attempts import AgentToPilot
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.service_host import PilotProcess as PilotId
-from nodelease.simulation.faults.event_loop import Future, Machine, Process
-from nodelease.simulation.faults.network import Dialer, SimulatedLeaderLink
-from nodelease.simulation.faults.queue_storage import SimulatedStorage
-from nodelease.simulation.faults.site import Site
-from nodelease.simulation.faults.store import Guard, Writer
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
+from tests.simulation.faults.event_loop import Future, Machine, Process
+from tests.simulation.faults.network import Dialer, SimulatedLeaderLink
+from tests.simulation.faults.queue_storage import SimulatedStorage
+from tests.simulation.faults.site import Site
+from tests.simulation.faults.store import Guard, Writer
 
 SLOW_RECOVERY_PROBABILITY = 0.1  # Of a replay of the log during which only the leader renews node leases.
 SNAPSHOT_LOG_BYTES = (200, 2000, 20_000)

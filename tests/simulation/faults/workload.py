@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
 from nodelease.scheduler.runs import CANCEL_NOTICE_S
-from nodelease.simulation.faults.bridge_user import BridgeUser
-from nodelease.simulation.faults.client import Client
-from nodelease.simulation.faults.cluster import Cluster
-from nodelease.simulation.faults.commands import Program, draw_argv
-from nodelease.simulation.faults.evidence import ViolationError
-from nodelease.simulation.faults.pilot_user import PilotUser
-from nodelease.simulation.faults.run_user import RunUser
-from nodelease.simulation.faults.worker_user import WorkerUser
+from tests.simulation.faults.bridge_user import BridgeUser
+from tests.simulation.faults.client import Client
+from tests.simulation.faults.cluster import Cluster
+from tests.simulation.faults.commands import Program, draw_argv
+from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.pilot_user import PilotUser
+from tests.simulation.faults.run_user import RunUser
+from tests.simulation.faults.worker_user import WorkerUser
 
 UserFunction = Callable[[], Coroutine[Any, None, None]]
 

@@ -15,10 +15,10 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind
-from nodelease.simulation.faults.commands import parse_argv
-from nodelease.simulation.faults.event_loop import Machine
-from nodelease.simulation.faults.evidence import Execution
-from nodelease.simulation.faults.site import Site
+from tests.simulation.faults.commands import parse_argv
+from tests.simulation.faults.event_loop import Machine
+from tests.simulation.faults.evidence import Execution
+from tests.simulation.faults.site import Site
 
 InitCommand = StartProcess | KillAttempt | SignalProcesses | CloseContainment
 Spool = dict[tuple[int, AttemptId], tuple[str, Outcome]]  # By epoch and attempt: (queue id, outcome).

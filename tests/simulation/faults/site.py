@@ -4,10 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from nodelease.config import SiteConfig
-from nodelease.simulation.faults.checker import Checker
-from nodelease.simulation.faults.event_loop import EventLoop, Process
-from nodelease.simulation.faults.network import Network
-from nodelease.simulation.faults.store import Store
+from tests.simulation.faults.checker import Checker
+from tests.simulation.faults.event_loop import EventLoop, Process
+from tests.simulation.faults.network import Network
+from tests.simulation.faults.store import Store
 
 
 @dataclass

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
 from nodelease.scheduler.records import NodeRecord, OfferRecord, decode_records
-from nodelease.simulation.faults.event_loop import EventLoop
-from nodelease.simulation.faults.evidence import Execution, ViolationError
+from tests.simulation.faults.event_loop import EventLoop
+from tests.simulation.faults.evidence import Execution, ViolationError
 
 GrantKey = tuple[str, int]  # (node, epoch)
 

@@ -2,11 +2,11 @@
 
 from nodelease.protocol.service_host import PilotProcess as PilotId
 from nodelease.protocol.service_host import RunPilots, SchedulerToService, ServiceHello, ServiceReport
-from nodelease.simulation.faults.event_loop import Machine, Process
-from nodelease.simulation.faults.network import SimulatedLeaderLink
-from nodelease.simulation.faults.pilot import PilotProcess
-from nodelease.simulation.faults.site import Site
 from nodelease.transport.tls import Identity
+from tests.simulation.faults.event_loop import Machine, Process
+from tests.simulation.faults.network import SimulatedLeaderLink
+from tests.simulation.faults.pilot import PilotProcess
+from tests.simulation.faults.site import Site
 
 
 class ServiceHostProcess(Process):

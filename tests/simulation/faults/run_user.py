@@ -10,7 +10,7 @@ from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.resources import JobSpec, Principal, Run, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.views import LedgerView
-from nodelease.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
 
 CANCEL_PROBABILITY = 0.01  # For each poll, as is the next.
 EXTEND_PROBABILITY = 0.06

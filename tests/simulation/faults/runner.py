@@ -6,15 +6,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from nodelease.config import Hook, Policy, Pool, SchedulerReplica, SiteConfig, Timeouts
-from nodelease.simulation.faults.checker import Checker
-from nodelease.simulation.faults.cluster import Cluster
-from nodelease.simulation.faults.event_loop import EventLoop
-from nodelease.simulation.faults.evidence import ViolationError
-from nodelease.simulation.faults.injector import Injector, Profile
-from nodelease.simulation.faults.network import Network
-from nodelease.simulation.faults.site import Site
-from nodelease.simulation.faults.store import Store
-from nodelease.simulation.faults.workload import Workload
+from tests.simulation.faults.checker import Checker
+from tests.simulation.faults.cluster import Cluster
+from tests.simulation.faults.event_loop import EventLoop
+from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.injector import Injector, Profile
+from tests.simulation.faults.network import Network
+from tests.simulation.faults.site import Site
+from tests.simulation.faults.store import Store
+from tests.simulation.faults.workload import Workload
 
 STARTUP_S = 1.0
 HEAL_TIME_S = 40.0

@@ -17,11 +17,11 @@ from nodelease.scheduler.ledger import PeerRole
 from nodelease.simulation.replay.agents import BOOT_ID
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER
-from nodelease.simulation.waste.nodes import Observations, SimulatedNode
-from nodelease.simulation.waste.pilots import SimulatedPilot
-from nodelease.simulation.waste.scenario import Scenario
 from nodelease.verify.waste import Handoff, Waste, compute_wastes
 from nodelease.verify.workload import compute_pilot_sizes
+from tests.simulation.waste.nodes import Observations, SimulatedNode
+from tests.simulation.waste.pilots import SimulatedPilot
+from tests.simulation.waste.scenario import Scenario
 
 _DEADLINE_MARGIN_S = 30.0  # Beyond the grace, so that the deadline never shortens it.
 _TIMEOUTS = Timeouts(

@@ -9,11 +9,11 @@ import msgspec
 
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import Grant, RenewNode, Revoke
-from nodelease.simulation.faults.event_loop import EventLoop, Process
 from nodelease.transport.connection import SERIAL_NUMBERS, Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, MIN_BACKOFF_S
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity
+from tests.simulation.faults.event_loop import EventLoop, Process
 
 RETRANSMISSION_INTERVAL_S = 0.2
 UNACKNOWLEDGED_TIMEOUT_RANGE_S = (2.0, 15.0)

@@ -10,15 +10,15 @@ from typing import Any
 
 from nodelease import Client
 from nodelease.local.cluster import LocalCluster
-from nodelease.verify.private_slurm import (
+from nodelease.verify.temporary_cluster import start_temporary_cluster
+from nodelease.verify.workload import Workload
+from tests.slurm.private_slurm import (
     BASE_PORT,
     PrivateSlurm,
     replace_config_lines,
     run_slurm_command,
     start_private_slurm,
 )
-from nodelease.verify.temporary_cluster import start_temporary_cluster
-from nodelease.verify.workload import Workload
 
 # The lines of docs/slurm.md, except for SchedulerParameters.
 CONFIG_LINES = (

@@ -1,13 +1,13 @@
 """The machines of one seed, and the daemon that runs on each."""
 
 from nodelease.protocol.clock import MAX_CLOCK_DRIFT
-from nodelease.simulation.faults.agent import AgentProcess, NodeState
-from nodelease.simulation.faults.event_loop import Machine, Process
-from nodelease.simulation.faults.holder import HolderProcess
-from nodelease.simulation.faults.pilot import PilotProcess
-from nodelease.simulation.faults.scheduler import ReplicaProcess
-from nodelease.simulation.faults.service_host import ServiceHostProcess
-from nodelease.simulation.faults.site import Site
+from tests.simulation.faults.agent import AgentProcess, NodeState
+from tests.simulation.faults.event_loop import Machine, Process
+from tests.simulation.faults.holder import HolderProcess
+from tests.simulation.faults.pilot import PilotProcess
+from tests.simulation.faults.scheduler import ReplicaProcess
+from tests.simulation.faults.service_host import ServiceHostProcess
+from tests.simulation.faults.site import Site
 
 SERVICE_HOST_NAMES = ("service1", "service2")
 

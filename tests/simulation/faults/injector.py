@@ -4,11 +4,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Literal
 
-from nodelease.simulation.faults.cluster import SERVICE_HOST_NAMES, Cluster
-from nodelease.simulation.faults.event_loop import Process
-from nodelease.simulation.faults.pilot import PilotProcess
-from nodelease.simulation.faults.scheduler import ReplicaProcess
-from nodelease.simulation.faults.store import STORE_MACHINE
+from tests.simulation.faults.cluster import SERVICE_HOST_NAMES, Cluster
+from tests.simulation.faults.event_loop import Process
+from tests.simulation.faults.pilot import PilotProcess
+from tests.simulation.faults.scheduler import ReplicaProcess
+from tests.simulation.faults.store import STORE_MACHINE
 
 # Only "mixed" has faults that may cost a running attempt.
 Profile = Literal["none", "pilot", "scheduler", "mixed"]

@@ -7,11 +7,11 @@ from typing import TypeVar
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.scheduler.core import Scheduler
-from nodelease.simulation.faults.cluster import Cluster
-from nodelease.simulation.faults.event_loop import Future, Machine, Process
-from nodelease.simulation.faults.evidence import ViolationError
-from nodelease.simulation.faults.pilot import PilotProcess
-from nodelease.simulation.faults.scheduler import SimulatedLeader
+from tests.simulation.faults.cluster import Cluster
+from tests.simulation.faults.event_loop import Future, Machine, Process
+from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.pilot import PilotProcess
+from tests.simulation.faults.scheduler import SimulatedLeader
 
 USER = "user"
 POLL_INTERVAL_S = 1.0

@@ -1,6 +1,6 @@
 """A real Slurm of many nodes on one machine, for tests and benchmarks. It needs root on Debian or Ubuntu.
 
-Usage: python -m nodelease.verify.private_slurm COMMAND...
+Usage: python -m tests.slurm.private_slurm COMMAND...
 
 That runs COMMAND in the namespaces that `start_private_slurm` needs. A script can call `enter_namespaces`
 instead. The network has only the loopback device, and every daemon ends with the PID namespace.

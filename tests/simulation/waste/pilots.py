@@ -15,8 +15,8 @@ from nodelease.protocol.service_host import PilotProcess
 from nodelease.protocol.tasks import Submission
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER
-from nodelease.simulation.waste.nodes import SimulatedNode
-from nodelease.simulation.waste.scenario import Scenario
+from tests.simulation.waste.nodes import SimulatedNode
+from tests.simulation.waste.scenario import Scenario
 
 BACKLOG_PER_SLOT = 3
 
