@@ -95,6 +95,7 @@ class Policy(Section, frozen=True, kw_only=True):
     max_pilot_min_nodes: Annotated[int, Meta(ge=0)] | None = None
     reclaim_grace_s: Duration = 30.0  # For every reclaim but an urgent request's.
     idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
+    fault_exclusion_s: Seconds = 600.0  # A node that a pilot finds faulty is out of use for this time.
     refuses_oversized_tasks: bool = True  # Those that fit no registered node.
     lends_nodes: bool = True
     min_loan_s: Seconds = 3.0

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Literal, assert_never
+from typing import assert_never
 
 from nodelease.allocation.workload import Progress, Workload
 from nodelease.config import Policy, Timeouts
@@ -19,14 +19,13 @@ from nodelease.protocol.allocation import (
     PilotToScheduler,
     Propose,
     Release,
+    ReleaseReason,
     Renew,
     SchedulerToPilot,
 )
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.message import LeaderAnnouncement
 from nodelease.protocol.resources import MAX_NODE_COUNT
-
-ReleaseReason = Literal["drained", "idle", "unreachable"]
 
 # A replacement is proposed if it loses less than this fraction of the reclaimed node's loss.
 PROPOSAL_LOSS_FRACTION = 0.8

@@ -14,6 +14,8 @@ from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
 
 OfferKind = Literal["regrow", "grow", "loan", "extension"]
+# faulty: tasks fail on the node that succeed elsewhere, so the scheduler takes it out of use for a time.
+ReleaseReason = Literal["drained", "idle", "unreachable", "faulty"]
 
 # active:   the pilot waits in the queue or holds nodes.
 # stopping: its nodes are revoked; it records their outcomes, then sends `Renew(is_settled=True)`.
@@ -68,13 +70,16 @@ class Renew(Message):
     killed_slot_s: float = 0.0  # Totals over the life of the queue.
     completed_slot_s: float = 0.0
     accepts_deltas: bool = False  # The pilot understands `AllocationDelta`.
+    # A node is useful if it covers one of these, the minimal sizes of the waiting tasks. Empty: any node is.
+    required_sizes: list[NodeSize] = []
 
 
 class Release(Message):
     """Gives nodes up. What still runs on them is killed."""
 
     nodes: dict[str, int]  # Node name to the epoch of its grant.
-    reason: Literal["drained", "idle", "unreachable"]
+    reason: ReleaseReason
+    detail: str = ""  # For "faulty": the evidence, which `node list` shows.
 
 
 class Propose(Message):

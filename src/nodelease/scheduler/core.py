@@ -26,6 +26,7 @@ from nodelease.scheduler import (
     backfill,
     handoff,
     incarnations,
+    node_faults,
     nodes,
     offers,
     pilots,
@@ -73,6 +74,8 @@ class Scheduler:
         handoff.recover_claims(ledger)
         pilots.recover_pilots(ledger)
         nodes.set_silent_run_timer(ledger)
+        for node in ledger.unowned_nodes.values():
+            node_faults.set_fault_timer(ledger, node)
         for run in ledger.open_runs.values():
             transfers.set_transfer_timer(ledger, run)
         ledger.set_timer("recovery", now_s + config.timeouts.node_timeout_s, ledger.request_plan)
@@ -176,6 +179,8 @@ class Scheduler:
                 ledger.request_plan()
             case Renew():
                 pilots.apply_renewal(ledger, pilot, message)
+            case Release(reason="faulty"):
+                node_faults.apply_faulty_release(ledger, pilot, message)
             case Release():
                 pilots.apply_release(ledger, pilot, message)
             case Propose():

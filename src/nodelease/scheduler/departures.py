@@ -14,7 +14,7 @@ LEAVE_TIME_TOLERANCE_S = 0.5  # A smaller change between two reports is delay in
 
 def take_out_of_service(ledger: Ledger, node: Node, reason: str) -> None:
     """Give `node` to no new owner."""
-    node.record.drain_reason = reason
+    node.record.drain_reason, node.record.fault_report = reason, None
     ledger.rescind_offer(node)
     ledger.set_home(node, None)
     ledger.mark_node(node)

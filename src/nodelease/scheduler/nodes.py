@@ -259,6 +259,7 @@ def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     for node in nodes:
         if not node.record.is_dismissed and node.record.transfer is None:
             was_drained, node.record.drain_reason = node.record.drain_reason is not None, None
+            node.record.fault_report = None
             ledger.mark_node(node)
             if was_drained and (pilot := ledger.get_pilot_of(node)):
                 ledger.cancel_reclaim(node)

@@ -35,6 +35,13 @@ class CounterRecord(StoredRecord):
         return f"{LEDGER_PREFIX}counters"
 
 
+class FaultReport(Struct, frozen=True):
+    """A pilot of `user` has released the node as faulty."""
+
+    user: str
+    expiry_time_s: float
+
+
 class NodeRecord(StoredRecord):
     name: str
     description: NodeDescription
@@ -43,6 +50,7 @@ class NodeRecord(StoredRecord):
     claimant: str | None = None  # The handoff for which the node is set aside.
     home: str | None = None  # The shrunk pilot to which the node is offered first.
     drain_reason: str | None = None
+    fault_report: FaultReport | None = None  # The cause of `drain_reason`, which ends with it.
     # Each of the next two comes with a `drain_reason`, and ends with the node's holder.
     transfer: str | None = None  # The urgent request whose batch job gets the node.
     is_dismissed: bool = False
