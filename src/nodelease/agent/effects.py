@@ -59,6 +59,7 @@ class StartProcess(Message):
     start_by_s: float | None = None
     spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it for a task.
     stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
+    cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
 
 
 class KillAttempt(Message):

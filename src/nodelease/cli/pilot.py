@@ -33,6 +33,7 @@ from nodelease.cli.display import (
     show_progress,
 )
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import Pilot
 
 app = typer.Typer()
@@ -61,6 +62,10 @@ def start_pilot(
     notice: Annotated[
         str | None, create_duration_option("From that signal until SIGKILL. Default: 2s.")
     ] = None,
+    signal_target: Annotated[
+        SignalTarget,
+        typer.Option(case_sensitive=False, help="Signal every process of a task, or only its main process."),
+    ] = "all",
     worker_command: Annotated[
         str | None,
         typer.Option(metavar="COMMAND", help="Keep this running on each node. Quote it; no shell runs it."),
@@ -88,6 +93,7 @@ def start_pilot(
             labels=parse_assignments("--label", label),
             signal_number=_parse_signal(signal_name),
             notice_s=parse_duration_option("--notice", notice),
+            signal_target=signal_target,
         )
         if worker_argv is not None:
             client.start_workers(

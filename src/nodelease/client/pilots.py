@@ -6,6 +6,7 @@ from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, create_spec
 from nodelease.client.waiting import wait_until
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import Pilot, PilotResize, PilotSpec
 
 
@@ -24,6 +25,7 @@ class PilotMethods:
         labels: Mapping[str, str] | None = None,
         signal_number: int | None = None,
         notice_s: DurationLike | None = None,
+        signal_target: SignalTarget | None = None,
     ) -> Pilot:
         """Queue a pilot. If an ended pilot had this name, its unfinished tasks resume."""
         spec = create_spec(
@@ -37,6 +39,7 @@ class PilotMethods:
             labels=labels,
             signal_number=signal_number,
             notice_s=notice_s,
+            signal_target=signal_target,
         )
         return await self._session.request("POST", "/v1/pilots", Pilot, spec, is_ordered=True)
 

@@ -99,6 +99,12 @@ class Outcome(Part, frozen=True):
     duration_s: float
     stdout: Output | None = None
     stderr: Output | None = None
+    # Why the node could not start the command, through no fault of the task: a failed account lookup, an I/O
+    # error of a mount, or a lack of descriptors, processes or memory. `kind` is "exited", `exit_code` 127.
+    node_error: str = ""
+    # From wait4, so of the main process and the descendants for which it waited. None for a worker's request.
+    cpu_time_s: float | None = None  # User plus system time.
+    peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
 
     @property
     def output_error(self) -> str:

@@ -1,9 +1,14 @@
 """The base types of the wire protocol."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 # Peers with different versions refuse each other. Appending a field with a default keeps the version.
 PROTOCOL_VERSION = 1
+
+# Who gets the signal of a notice: every process of an attempt, or only its main process.
+SignalTarget = Literal["all", "main"]
 
 
 class Message(Struct, array_like=True, tag=True):

@@ -8,7 +8,7 @@ state, so a duplicate or a late message is harmless. The agent answers each `Lea
 
 from typing import Literal
 
-from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement, Message, Part
+from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement, Message, Part, SignalTarget
 
 # clean:    no owner, and the node is proven empty.
 # owned:    the grant of `epoch` is in force.
@@ -61,6 +61,9 @@ class NodeReport(Message):
     output_error: str = ""  # Why a part of the output of the Grant's command is missing.
     start_delay_s: float = 0.0  # From `granted_at_s`, if the command's walltime counts from its late start.
     term: int | None = None  # Of the sender's latest `LeaderAnnouncement`. `LeaderLink` sets it.
+    # While killed processes exit: the seconds from `clock_s` until the node is empty, predicted from the rate
+    # at which their memory falls. None if that is unknown.
+    exit_estimate_s: float | None = None
 
 
 class RankCommand(Part, frozen=True):
@@ -97,6 +100,7 @@ class Grant(Message):
     rank_command: RankCommand | None = None
     notice_s: float = 0.0  # From `signal_number` until the SIGKILL for `end_by_s`. With 0 it is not sent.
     signal_number: int = 15
+    signal_target: SignalTarget = "all"  # Also of the signal of a Revoke.
 
 
 class Revoke(Message):

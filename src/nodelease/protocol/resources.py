@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from nodelease.protocol.durations import MAX_DURATION_S
-from nodelease.protocol.message import Command
+from nodelease.protocol.message import Command, SignalTarget
 
 DEFAULT_NOTICE_S = 2.0
 DEFAULT_SIGNAL_NUMBER = 15
@@ -49,6 +49,7 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     # Sent `notice_s` before SIGKILL.
     signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = DEFAULT_NOTICE_S  # Shortened to the grace of the reclaim.
+    signal_target: SignalTarget = "all"
 
     @property
     def node_limit(self) -> int:
