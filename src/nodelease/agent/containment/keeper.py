@@ -6,20 +6,16 @@ creates the next on request, which saves a fork and an exit of the agent's addre
 """
 
 import contextlib
-import gc
-import logging
 import math
 import os
-import signal
 import socket
 import struct
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn
 
 from nodelease import linux
 from nodelease.agent.containment.init import run_init
+from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.spool import Spool
 
@@ -27,8 +23,6 @@ from nodelease.agent.spool import Spool
 # the init's pid in decimal, or with an error message.
 CREATE_INIT_PACKET = b"c"
 DEADLINE_FORMAT = struct.Struct("d")
-
-_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,28 +37,12 @@ class ContainmentSettings:
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
     """Return the keeper's pid. Call it on the main thread: the parent-death signal follows the thread."""
     agent_pid = os.getpid()
-    # Until the child has reset the handlers, they would write to the agent's wakeup descriptor.
-    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGINT))
-    try:
-        if (pid := os.fork()) == 0:
-            _run_and_exit(lambda: _run_keeper(settings, agent_pid, agent_socket))
-        return pid
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
-
-
-def _run_and_exit(function: Callable[[], None]) -> NoReturn:
-    try:
-        function()
-        os._exit(0)
-    except BaseException:
-        _logger.exception("a containment process failed")
-    finally:
-        os._exit(1)
+    return fork_detached_child(
+        b"nodelease-keep", agent_socket.fileno(), lambda: _run_keeper(settings, agent_pid, agent_socket)
+    )
 
 
 def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: socket.socket) -> None:
-    _detach_from_agent(agent_socket.fileno())
     if settings.shares_session:
         os.setpgid(0, 0)
     else:
@@ -109,27 +87,10 @@ def _fork_init(
         if (pid := os.fork()) == 0:
             own_end.close()
             agent_socket.close()
-            _run_and_exit(lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory))
+            run_and_exit(lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory))
     if not own_end.recv(1):
         raise OSError("the init failed at its start; its error is in the agent's log")
     return pid, own_end
-
-
-def _detach_from_agent(kept_descriptor: int) -> None:
-    """Give up the agent's signal handlers, sockets and lock. Standard error stays, for the log."""
-    gc.freeze()  # A collection would copy the agent's pages, and run the finalizers of its objects.
-    signal.set_wakeup_fd(-1)
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, signal.SIG_IGN)
-    os.chdir("/")
-    linux.set_process_option(linux.PR_SET_NAME, b"nodelease-keep")
-    null_descriptor = os.open(os.devnull, os.O_RDWR)
-    os.dup2(null_descriptor, 0)
-    os.dup2(null_descriptor, 1)
-    for name in os.listdir("/proc/self/fd"):
-        if int(name) > 2 and int(name) not in (kept_descriptor, null_descriptor):
-            # The number stays in use: after each fork, libuv closes descriptors that it believes to own.
-            os.dup2(null_descriptor, int(name), inheritable=False)
 
 
 def _unshare_pid_namespace() -> None:
