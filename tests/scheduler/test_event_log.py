@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NotFoundError
 from nodelease.scheduler import pacing
+from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.records import decode_records
 from tests.scheduler.harness import Cluster
 
 KEPT_EVENT_COUNT = 8
@@ -23,6 +25,7 @@ class LoggedCluster(Cluster):
         super().__init__(6, history_event_count=KEPT_EVENT_COUNT)
         self.config = replace(self.config, archive_directory=archive_directory and str(archive_directory))
         self.wall_offset_s = 0.0
+        self.segment_values = {}  # The keys of the store that are no records.
         clock = types.SimpleNamespace(
             **vars(event_log.time) | {"time": lambda: self.now_s + self.wall_offset_s}
         )
@@ -32,16 +35,23 @@ class LoggedCluster(Cluster):
         self.start_term()
 
     def start_term(self):
-        async def read_key(key):
-            return self.store.get(key)
-
         async def commit():
             self.advance_time(0)
 
         self.elect_leader()
-        self.log = EventLog(self.scheduler.ledger, lambda: self.now_s, commit)
-        asyncio.run(self.log.load_checkpoint(read_key))
+        self.log = EventLog(self.scheduler.ledger, self, lambda: self.now_s, commit)
+        asyncio.run(self.log.load_checkpoint(decode_records))
         self.advance_time(0)
+
+    async def get_prefix(self, prefix):
+        values = self.store | self.segment_values
+        return {key: value for key, value in sorted(values.items()) if key.startswith(prefix)}
+
+    async def put(self, key, value):
+        self.segment_values[key] = value
+
+    async def delete(self, key):
+        self.segment_values.pop(key, None)
 
     def _run_step(self):
         self.scheduler.ledger.max_event_count = float("inf")  # A replica attaches the log before any step.
@@ -70,9 +80,16 @@ class LoggedCluster(Cluster):
         return sum(key.startswith("ledger/events/") for key in self.store)
 
 
-def test_archive_answers_for_every_time_while_the_store_stays_flat(monkeypatch, tmp_path):
-    cluster = LoggedCluster(monkeypatch, tmp_path)
+@pytest.mark.parametrize("archive_state", ["writable", "unset", "missing", "repaired"])
+def test_log_answers_for_every_time_while_the_ledger_stays_flat(monkeypatch, tmp_path, archive_state):
+    directory = {"writable": tmp_path, "unset": None}.get(archive_state, tmp_path / "archive")
+    cluster = LoggedCluster(monkeypatch, directory)
     cluster.run_workload(15)
+    if archive_state == "repaired":
+        directory.mkdir()
+    asyncio.run(cluster.log.move_stored_segments())
+    cluster.start_term()
+    assert bool(cluster.segment_values) == (archive_state in ("unset", "missing"))
     assert cluster.count_stored_events() < 2 * KEPT_EVENT_COUNT
     for unix_time, owners in cluster.samples:
         histories = [asyncio.run(cluster.log.get_node_history(name, unix_time)) for name in owners]
@@ -143,15 +160,23 @@ def test_work_is_reported_for_its_period_and_its_user(monkeypatch):
     assert asyncio.run(cluster.log.get_usage(None, None, "other")).allocations == []
 
 
-@pytest.mark.parametrize("directory_name", [None, "missing"])
-def test_totals_stay_right_and_old_times_are_an_error_without_an_archive(
-    monkeypatch, tmp_path, directory_name
-):
-    cluster = LoggedCluster(monkeypatch, directory_name and tmp_path / directory_name)
+def test_events_with_many_nodes_are_sealed_early(monkeypatch):
+    monkeypatch.setattr(event_log, "MAX_KEPT_NODE_NAME_COUNT", 10)
+    monkeypatch.setattr(event_log, "SEGMENT_NODE_NAME_COUNT", 3)
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.run_workload(5)
+    assert 0 < sum(len(event.nodes) for event in cluster.view.list_events(0, 10_000, None)) <= 10
+    events = asyncio.run(cluster.log.list_events(0, 10_000, None))
+    assert sum(event.kind == "succeeded" for event in events) == 5
+
+
+def test_totals_stay_right_and_old_times_are_an_error_beyond_the_share_of_the_store(monkeypatch):
+    max_stored_bytes = 3000
+    monkeypatch.setattr(archive, "MAX_STORE_FRACTION", max_stored_bytes / (6400 << 20))
+    cluster = LoggedCluster(monkeypatch, None)
     cluster.run_workload(30)
-    backlog_factor = event_log.MAX_BACKLOG_FACTOR if directory_name else 2
-    assert (backlog_factor - 1) * KEPT_EVENT_COUNT <= cluster.count_stored_events()
-    assert cluster.count_stored_events() < backlog_factor * KEPT_EVENT_COUNT
+    segments = asyncio.run(cluster.get_prefix(archive.SEGMENT_PREFIX))
+    assert max_stored_bytes / 2 < sum(map(len, segments.values())) <= max_stored_bytes
     report = asyncio.run(cluster.log.get_usage(None, None, None))
     assert report.users[0].node_s == pytest.approx(6 * (report.end_time - report.start_time), rel=0.01)
     with pytest.raises(NotFoundError, match="does not cover"):

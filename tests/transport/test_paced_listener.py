@@ -12,7 +12,7 @@ import uvloop
 
 from nodelease.certificates import create_certificates
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.node import AgentHello, NodeDescription
+from nodelease.protocol.service_host import RunPilots
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, is_connection_refused, maintain_connection
 from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
@@ -39,10 +39,10 @@ class Listener:
     def __init__(self, directory: Path, address: tuple[str, int]) -> None:
         self.directory, self.address, self.pool = directory, address, RecordingPool()
         self.opened: list[Connection] = []
-        self.messages: list[AgentHello] = []
+        self.messages: list[RunPilots] = []
         self.tasks: list[asyncio.Task[None]] = []
         self.handler = Handler(
-            AgentHello,
+            RunPilots,
             self.opened.append,
             lambda _, message: self.messages.append(message),
             lambda _: None,
@@ -52,13 +52,13 @@ class Listener:
     def dial(
         self, identity: Identity, server_name: str | None = None, boot_ids: tuple[str, ...] = ()
     ) -> None:
-        def send_hellos(connection: Connection) -> None:
+        def send_messages(connection: Connection) -> None:
             for boot_id in boot_ids:
-                connection.send(AgentHello(boot_id, NodeDescription("", 1)))
+                connection.send(RunPilots(boot_id, []))
                 connection.flush()
 
         context = create_context(str(self.directory), identity, is_server=False)
-        handler = Handler(AgentHello, send_hellos, lambda *_: None, lambda _: None)
+        handler = Handler(RunPilots, send_messages, lambda *_: None, lambda _: None)
         dialer = maintain_connection(
             "{}:{}".format(*self.address), context, SCHEDULER, handler, None, server_name
         )

@@ -25,6 +25,7 @@ from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
+from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.node import NodeDescription
 from nodelease.transport.connection import Handler
 from nodelease.transport.endpoints import start_listener
@@ -50,6 +51,7 @@ class AgentOptions:
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
+        validate_labels(self.labels)
         split_address(self.address)
         if split_address(self.advertised_address or self.address)[0] in ("0.0.0.0", "::"):
             raise InvalidInputError(

@@ -5,14 +5,17 @@ A pilot repeats `Accept` until its `OfferOutcome` arrives, and `Release` until t
 """
 
 import math
-from typing import Literal
+from typing import Annotated, Literal
 
+from msgspec import Meta
 from msgspec.structs import replace
 
+from nodelease.protocol.limits import Count, FiniteFloat, ShortText, truncate_text
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, LeaseTimeouts, Message, Part
 from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
 
+TaskStateName = Annotated[str, Meta(max_length=32)]
 OfferKind = Literal["regrow", "grow", "loan", "extension"]
 # faulty: tasks fail on the node that succeed elsewhere, so the scheduler takes it out of use for a time.
 ReleaseReason = Literal["drained", "idle", "unreachable", "faulty"]
@@ -28,7 +31,7 @@ class PilotHello(Message):
 
     name: str
     incarnation: int
-    endpoint: str  # "https://host:port" of the task API.
+    endpoint: ShortText  # "https://host:port" of the task API.
     witness: ClockWitness | None = None
 
 
@@ -36,12 +39,13 @@ class NodeCost(Part, frozen=True):
     """What a reclaim of one node would lose."""
 
     node: str
-    busy_slots: int
-    start_time_sum_s: float  # Over busy slots: a kill at time t loses `busy_slots * t - start_time_sum_s`.
-    penalty_s: float = 0.0  # Slot-seconds added for work that these tasks lost to earlier reclaims.
+    busy_slots: Count
+    # Over busy slots: a kill at time t loses `busy_slots * t - start_time_sum_s`.
+    start_time_sum_s: FiniteFloat
+    penalty_s: FiniteFloat = 0.0  # Slot-seconds added for work that these tasks lost to earlier reclaims.
     # (start time, expected end time, slots) of each attempt whose end can be estimated.
-    expected_ends: list[tuple[float, float, int]] = []
-    refill_s: float = 0.0  # The duration of the shortest task that could fill a draining slot; 0 if none.
+    expected_ends: list[tuple[FiniteFloat, FiniteFloat, Count]] = []
+    refill_s: FiniteFloat = 0.0  # Of the shortest task that could fill a draining slot; 0 if none.
 
     def estimate_waste(self, now_s: float, kill_time_s: float, notice_s: float) -> float:
         """Return the slot-seconds that are killed or idle if the node drains from now until `kill_time_s`.
@@ -64,11 +68,11 @@ class Renew(Message):
     clock_s: float  # The pilot's own clock; `LeaseRenewed` returns it.
     desired_node_count: int  # The nodes that its running and queued tasks could fill.
     costs: list[NodeCost] = []  # Changed nodes only; all nodes after a `LeaderAnnouncement`.
-    task_counts: dict[str, int] = {}  # By task state.
+    task_counts: Annotated[dict[TaskStateName, Count], Meta(max_length=32)] = {}  # By task state.
     is_settled: bool = False  # No attempt is unresolved, and every outcome is recorded.
     is_idle: bool = False  # No client has called for a while, so an ended pilot's process may exit.
-    killed_slot_s: float = 0.0  # Totals over the life of the queue.
-    completed_slot_s: float = 0.0
+    killed_slot_s: FiniteFloat = 0.0  # Totals over the life of the queue.
+    completed_slot_s: FiniteFloat = 0.0
     accepts_deltas: bool = False  # The pilot understands `AllocationDelta`.
     # A node is useful if it covers one of these, the minimal sizes of the waiting tasks. Empty: any node is.
     required_sizes: list[NodeSize] = []
@@ -80,6 +84,9 @@ class Release(Message):
     nodes: dict[str, int]  # Node name to the epoch of its grant.
     reason: ReleaseReason
     detail: str = ""  # For "faulty": the evidence, which `node list` shows.
+
+    def __post_init__(self) -> None:
+        self.detail = truncate_text(self.detail)
 
 
 class Propose(Message):

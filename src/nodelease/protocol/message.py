@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nodelease.protocol.limits import FiniteFloat
+
 # Peers with different versions refuse each other. Appending a field with a default keeps the version.
 PROTOCOL_VERSION = 1
 
@@ -30,7 +32,7 @@ class ClockWitness(Part, frozen=True):
     """In a hello: a lower bound of cluster time, from the announcement of `term` and the sender's clock."""
 
     term: int
-    cluster_time_s: float
+    cluster_time_s: FiniteFloat
 
 
 class LeaseTimeouts(Part, frozen=True):

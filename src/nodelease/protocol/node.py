@@ -8,6 +8,16 @@ state, so a duplicate or a late message is harmless. The agent answers each `Lea
 
 from typing import Literal
 
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.limits import (
+    MAX_TEXT_LENGTH,
+    Count,
+    Epoch,
+    FiniteFloat,
+    ShortText,
+    truncate_text,
+    validate_labels,
+)
 from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement, Message, Part, SignalTarget
 
 # clean:    no owner, and the node is proven empty.
@@ -39,31 +49,48 @@ class NodeDescription(Part, frozen=True):
     holder: Holder | None = None
 
 
+def validate_description(description: NodeDescription) -> None:
+    validate_labels(description.labels)
+    holder_id = description.holder.id if description.holder else ""
+    if (length := max(len(description.address), len(holder_id))) > MAX_TEXT_LENGTH:
+        raise InvalidInputError(f"the address or the holder's id has {length=}, above {MAX_TEXT_LENGTH=}")
+
+
 class AgentHello(Message):
     """The first message to every replica. The node's name is the one in its certificate."""
 
-    boot_id: str
+    boot_id: ShortText
     description: NodeDescription
     witness: ClockWitness | None = None
 
+    def __post_init__(self) -> None:
+        try:
+            validate_description(self.description)
+        except InvalidInputError as error:
+            raise ValueError(error) from None  # The decoder reports only this type as an invalid message.
+
 
 class NodeReport(Message):
-    epoch: int  # The highest epoch of an applied Grant or Revoke; 0 after a start.
+    epoch: Epoch  # The highest epoch of an applied Grant or Revoke; 0 after a start.
     state: AgentState
-    clock_s: float
-    version: int = 0  # Of the applied Grant.
-    lease_until_s: float | None = None
+    clock_s: FiniteFloat
+    version: Count = 0  # Of the applied Grant.
+    lease_until_s: FiniteFloat | None = None
     is_started: bool = False  # The Grant's command was executed, or failed to execute with exit code 127.
     exit_code: int | None = None  # Of that command if it ended before we signalled it; -N for signal N.
     end_reason: EndReason | None = None
     detail: str = ""
-    leave_at_s: float | None = None  # A holder's agent kills every process then. It only moves earlier.
+    leave_at_s: FiniteFloat | None = None  # A holder's agent kills every process then. It only moves earlier.
     output_error: str = ""  # Why a part of the output of the Grant's command is missing.
-    start_delay_s: float = 0.0  # From `granted_at_s`, if the command's walltime counts from its late start.
+    start_delay_s: FiniteFloat = 0.0  # From `granted_at_s`, if the walltime counts from the late start.
     term: int | None = None  # Of the sender's latest `LeaderAnnouncement`. `LeaderLink` sets it.
     # While killed processes exit: the seconds from `clock_s` until the node is empty, predicted from the rate
     # at which their memory falls. None if that is unknown.
     exit_estimate_s: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.detail or self.output_error:
+            self.detail, self.output_error = truncate_text(self.detail), truncate_text(self.output_error)
 
 
 class RankCommand(Part, frozen=True):

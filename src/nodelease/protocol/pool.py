@@ -6,7 +6,9 @@ Both state a complete state, so a repeated or lost call is harmless. Every `*_s`
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
+from nodelease.protocol.limits import ShortText, truncate_text
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import Spec
 
@@ -19,12 +21,15 @@ TransferState = Literal["held", "running", "succeeded", "failed", "refused", "un
 class TransferReport(Spec, frozen=True, kw_only=True):
     key: str
     state: TransferState
-    job_id: str | None = None
+    job_id: ShortText | None = None
     reason: str | None = None
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "reason", self.reason and truncate_text(self.reason))
 
 
 class PoolReport(Spec, frozen=True, kw_only=True):
-    bridge_id: str  # Random for each start.
+    bridge_id: ShortText  # Random for each start.
     version: int | None = None  # Of the last `PoolState`. None replaces any other bridge.
     released_holder_ids: list[str] = []  # Their agents exit as soon as the nodes are clean.
     # By node: a holder that no longer runs there. A controller that crashed may start one id again elsewhere.

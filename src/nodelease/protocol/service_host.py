@@ -1,5 +1,6 @@
 """Messages between the scheduler and a service host, which runs pilot processes."""
 
+from nodelease.protocol.limits import ShortText
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
 
 
@@ -11,7 +12,7 @@ class PilotProcess(Part, frozen=True):
 class ServiceHello(Message):
     """The first message to every replica. No pilot process outlives the `boot_id` that started it."""
 
-    boot_id: str
+    boot_id: ShortText
     witness: ClockWitness | None = None
 
 

@@ -57,6 +57,7 @@ class Handler:
     on_close: Callable[["Connection"], None]
     # Messages in each `READ_BUDGET_INTERVAL_S`. Above it reading pauses, so TCP slows the sender.
     read_budget: float = math.inf
+    max_frame_bytes: int = MAX_FRAME_BYTES
 
 
 class Connection(asyncio.Protocol):
@@ -185,8 +186,8 @@ class Connection(asyncio.Protocol):
         if len(buffer) < _LENGTH.size:
             return False
         frame_end = _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
-        if frame_end > MAX_FRAME_BYTES:
-            self._fail(f"a frame of {frame_end} bytes exceeds {MAX_FRAME_BYTES=}")
+        if frame_end > handler.max_frame_bytes:
+            self._fail(f"a frame of {frame_end} bytes exceeds max_frame_bytes={handler.max_frame_bytes}")
             return False
         if len(buffer) < frame_end:
             return False

@@ -23,6 +23,11 @@ MAX_USER_REPLAY_COUNT = 4  # Replays of the event log run one at a time; one use
 UnixTime = Annotated[float, Meta(ge=0, le=2**37)]
 
 
+def _get_newest_sequence(call: Call) -> int:
+    events = call.scheduler.ledger.events
+    return events[-1].sequence if events else 0
+
+
 class HistoryRoutes:
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
@@ -50,6 +55,8 @@ class HistoryRoutes:
     ) -> list[Event]:
         """The first events after sequence number `after`, or the newest without it."""
         limit = min(limit, MAX_EVENT_COUNT)
+        # Read first, because further events can follow while the archive is read.
+        newest_sequence = checked_sequence = max(after or 0, _get_newest_sequence(call))
         if after is not None and call.replica.event_log.is_sealed(after):
             async with self._lock_event_log(call) as event_log:
                 events = await event_log.list_events(after, limit, node)
@@ -59,8 +66,17 @@ class HistoryRoutes:
             return events
         if node is not None and node not in call.scheduler.ledger.nodes:
             raise NotFoundError(f"{node=} is not in the cluster")
-        await call.leader.wait_until(EVENTS_TOPIC, lambda: bool(call.view.list_events(after, 1, node)), wait)
-        return call.view.list_events(after, limit, node)
+
+        def has_new_event() -> bool:
+            """It reads each event once, because every waiter calls it after every event."""
+            nonlocal checked_sequence
+            if call.view.list_events(checked_sequence, 1, node):
+                return True
+            checked_sequence = max(checked_sequence, _get_newest_sequence(call))
+            return False
+
+        await call.leader.wait_until(EVENTS_TOPIC, has_new_event, wait)
+        return call.view.list_events(newest_sequence, limit, node)
 
     async def get_node_history(self, call: Call, name: str, at: UnixTime | None = None) -> NodeHistory:
         """The node's recent ownerships, or the last that started by `at` and the next."""

@@ -20,6 +20,7 @@ from nodelease.protocol.errors import (
     UnavailableError,
 )
 from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
 from nodelease.protocol.resources import (
@@ -39,6 +40,7 @@ from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
 from nodelease.scheduler.runs import OPEN_RANK_STATES
+from nodelease.scheduler.service.command_quota import require_launch_size
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.submissions import check_urgent_quota
@@ -47,6 +49,7 @@ MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or af
 OPEN_WAIT_S = 1.0
 MAX_LOG_CHUNK_BYTES = 2**20
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
+MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
 
 
 Operation = Callable[..., Awaitable[object]]
@@ -117,10 +120,11 @@ class SchedulerRoutes:
             store_client = self._replica.store_client
             call.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         try:
-            if endpoint.function is _request_urgent:
+            body_bytes = get_body_bytes(endpoint, request)
+            if endpoint.function is _request_urgent and body_bytes <= MAX_UNQUEUED_BODY_BYTES:
                 response = await endpoint.call_function(request, call)
             else:
-                await self._wait_for_admission(request, get_body_bytes(endpoint, request))
+                await self._wait_for_admission(request, body_bytes)
                 response = await self._admission.run_call(endpoint.call_function(request, call))
         except (InvalidInputError, RefusedError):
             await call.leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
@@ -191,7 +195,18 @@ def _require_queue_space(call: Call) -> None:
         raise RefusedError(f"the queue of jobs and pilots is full ({MAX_WAITING_COUNT=}); submit again later")
 
 
+def _admit_run(call: Call, spec: UrgentSpec | JobSpec) -> None:
+    """Apply the limits of size, unless `spec` is a retry."""
+    ledger, owner = call.scheduler.ledger, format_owner(call.kind, spec.id)
+    if owner in ledger.runs:
+        return
+    validate_labels(spec.labels)
+    require_launch_size(spec.command, min(spec.nodes, len(ledger.nodes)))
+    call.leader.get_command_quota(call.kind).charge_command(owner, call.principal.user, spec.command)
+
+
 async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
+    validate_labels(body.labels)
     if body.name not in call.scheduler.ledger.pilots:
         _require_queue_space(call)
     pilot = call.scheduler.submit_pilot(
@@ -242,6 +257,7 @@ async def _request_urgent(
         body = replace(body, sent_cluster_time_s=call.now_s)
     # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
     await call.leader.wait_for_commit()
+    _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id)
     wait_end_time_s = call.now_s + wait
     await call.leader.wait_until(run.owner, lambda: run.record.state != "starting", wait)
@@ -256,6 +272,7 @@ async def _request_urgent(
 
 
 async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEstimate:
+    validate_labels(body.labels)
     check_urgent_quota(call.scheduler.ledger, body, call.principal)
     return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
 
@@ -263,6 +280,7 @@ async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEsti
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
     if format_owner("job", body.id) not in call.scheduler.ledger.runs:
         _require_queue_space(call)
+    _admit_run(call, body)
     run = call.scheduler.submit_job(
         body, call.principal.user, call.now_s, is_admin=call.principal.role == "admin"
     )

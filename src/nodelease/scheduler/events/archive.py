@@ -1,17 +1,40 @@
-"""Sealed segments of the event log: one immutable file each, in `archive_directory/events`."""
+"""Sealed segments of the event log. Each is one immutable file in `archive_directory/events`.
 
+Without that directory, and while it cannot be written, a segment is a value in the store.
+"""
+
+import asyncio
+import logging
 import os
 import re
 import zlib
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 from msgspec import Struct
 
+from nodelease.config import SiteConfig
 from nodelease.files import replace_synced_file, sync_path
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.resources import Event
+from nodelease.store.large_values import join_values, split_value
+
+SEGMENT_PREFIX = "history/segments/"
+SIZE_PREFIX = "history/segment-sizes/"  # The index of the stored segments, which a new leader reads.
+MAX_STORE_FRACTION = 0.25  # Of `store_quota_mb`. Above it, the oldest stored segments are deleted.
+WRITE_TIMEOUT_S = 30.0
+
+_logger = logging.getLogger(__name__)
+
+
+class KeyValueStore(Protocol):
+    async def get_prefix(self, prefix: str) -> dict[str, bytes]: ...
+
+    async def put(self, key: str, value: bytes) -> None: ...
+
+    async def delete(self, key: str) -> None: ...
 
 
 class Segment(Struct):
@@ -30,41 +53,116 @@ class SegmentName(NamedTuple):
         return "{:016d}.{}.{}.{}".format(*self)
 
 
+def _parse_names(texts: Iterable[str]) -> list[SegmentName]:
+    matches = (re.fullmatch(r"(\d+)\.(\d+)\.(\d+)\.(\d+)", text) for text in texts)
+    return [SegmentName(*map(int, match.groups())) for match in matches if match]
+
+
+def _get_segment_key(name: SegmentName) -> str:
+    return f"{SEGMENT_PREFIX}{name.format()}/"  # No other segment's key starts with it.
+
+
 class EventArchive:
-    """Its methods block."""
+    def __init__(self, config: SiteConfig, store: KeyValueStore) -> None:
+        self._directory = Path(config.archive_directory, "events") if config.archive_directory else None
+        self._store = store
+        self._max_stored_bytes = MAX_STORE_FRACTION * (config.store_quota_mb << 20)
+        self._stored_sizes: dict[SegmentName, int] = {}
+        self._file_write: asyncio.Future[None] | None = None
 
-    def __init__(self, archive_directory: str) -> None:
-        self._directory = Path(archive_directory, "events")
+    async def load_index(self) -> None:
+        sizes = await self._store.get_prefix(SIZE_PREFIX)
+        names = _parse_names(key.removeprefix(SIZE_PREFIX) for key in sizes)
+        self._stored_sizes = {name: int(sizes[SIZE_PREFIX + name.format()]) for name in names}
 
-    def write_segment(self, name: SegmentName, segment: Segment) -> None:
-        """Return when the file is durable. It counts once the store's checkpoint has passed it."""
-        self._directory.mkdir(mode=0o700, exist_ok=True)
-        sync_path(self._directory.parent)
-        replace_synced_file(self._directory / name.format(), zlib.compress(msgspec.msgpack.encode(segment)))
+    async def write_segment(self, name: SegmentName, segment: Segment) -> None:
+        """Return when it is durable. It counts once the store's checkpoint has passed it."""
+        data = await asyncio.to_thread(lambda: zlib.compress(msgspec.msgpack.encode(segment)))
+        if self._directory is not None:
+            try:
+                await self._write_file(self._directory, name, data)
+                return
+            except OSError as error:
+                _logger.warning("cannot write to archive_directory, so events stay in the store: %r", error)
+        await self._store.put(SIZE_PREFIX + name.format(), str(len(data)).encode())
+        self._stored_sizes[name] = len(data)
+        for key, value in split_value(_get_segment_key(name), data).items():
+            await self._store.put(key, value)
+        while sum(self._stored_sizes.values()) > self._max_stored_bytes:
+            oldest_name = min(self._stored_sizes)
+            _logger.error(
+                "deleting the events up to sequence=%d, because the stored events exceed %.0f%% of "
+                "store_quota_mb; set archive_directory to a writable directory",
+                *(oldest_name.last_sequence, 100 * MAX_STORE_FRACTION),
+            )
+            await self._delete_stored_segment(oldest_name)
 
-    def list_segments(self, sealed_sequence: int) -> list[SegmentName]:
+    async def move_stored_segments(self) -> None:
+        """Move the segments from the store to `archive_directory`, as far as it can be written."""
+        while self._directory is not None and self._stored_sizes:
+            name = min(self._stored_sizes)
+            if (data := await self._read_stored_segment(name)) is not None:
+                try:
+                    await self._write_file(self._directory, name, data)
+                except OSError:
+                    return
+            await self._delete_stored_segment(name)
+
+    async def list_segments(self, sealed_sequence: int) -> list[SegmentName]:
         """Return the segments up to `sealed_sequence` in order.
 
         A later term replaces what an earlier one wrote before a failover or after a restored backup.
         """
+        all_names = set(self._stored_sizes)
         try:
-            file_names = os.listdir(self._directory)
+            if self._directory is not None:
+                all_names.update(_parse_names(await asyncio.to_thread(os.listdir, self._directory)))
         except FileNotFoundError:
-            return []
+            pass
         except OSError as error:
             raise NodeleaseError(f"cannot list the event archive: {error}") from None
-        matches = (re.fullmatch(r"(\d+)\.(\d+)\.(\d+)\.(\d+)", file_name) for file_name in file_names)
         names: list[SegmentName] = []
-        for name in sorted(SegmentName(*map(int, match.groups())) for match in matches if match):
+        for name in sorted(all_names):
             if name.last_sequence <= sealed_sequence and not (names and name.term < names[-1].term):
                 while names and names[-1].last_sequence > name.after_sequence:
                     names.pop()
                 names.append(name)
         return names
 
-    def read_segment(self, name: SegmentName) -> Segment:
-        path = self._directory / name.format()
+    async def read_segment(self, name: SegmentName) -> Segment:
+        stored_data = await self._read_stored_segment(name) if name in self._stored_sizes else None
+
+        def decode_segment() -> Segment:
+            if (data := stored_data) is None:
+                if self._directory is None:
+                    raise FileNotFoundError("it has been deleted from the store")
+                data = (self._directory / name.format()).read_bytes()
+            return msgspec.msgpack.decode(zlib.decompress(data), type=Segment)
+
         try:
-            return msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=Segment)
+            return await asyncio.to_thread(decode_segment)
         except (OSError, zlib.error, msgspec.DecodeError) as error:
-            raise NodeleaseError(f"cannot read the event archive {path}: {error}") from None
+            raise NodeleaseError(f"cannot read segment {name.format()} of the event log: {error}") from None
+
+    async def _read_stored_segment(self, name: SegmentName) -> bytes | None:
+        key = _get_segment_key(name)
+        parts = await self._store.get_prefix(key)
+        return join_values(parts)[0][key] if key in parts else None
+
+    async def _delete_stored_segment(self, name: SegmentName) -> None:
+        del self._stored_sizes[name]
+        for key in (*await self._store.get_prefix(_get_segment_key(name)), SIZE_PREFIX + name.format()):
+            await self._store.delete(key)
+
+    async def _write_file(self, directory: Path, name: SegmentName, data: bytes) -> None:
+        """A hung file system raises TimeoutError, and blocks at most one thread."""
+
+        def write_file() -> None:
+            directory.mkdir(mode=0o700, exist_ok=True)
+            sync_path(directory.parent)
+            replace_synced_file(directory / name.format(), data)
+
+        if self._file_write is not None and not self._file_write.done():
+            raise TimeoutError("an earlier write has not returned")
+        self._file_write = asyncio.ensure_future(asyncio.to_thread(write_file))
+        await asyncio.wait_for(asyncio.shield(self._file_write), WRITE_TIMEOUT_S)

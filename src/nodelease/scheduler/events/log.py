@@ -1,11 +1,12 @@
 """The event log of one term: the ledger's recent events, a checkpoint before them, and the archive."""
 
 import asyncio
+import bisect
 import itertools
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import cast
 
 from msgspec.structs import replace
@@ -14,38 +15,44 @@ from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageReport
 from nodelease.protocol.resources import Event, Work
 from nodelease.scheduler.entities import Pilot
-from nodelease.scheduler.events.archive import EventArchive, Segment, SegmentName
+from nodelease.scheduler.events.archive import EventArchive, KeyValueStore, Segment, SegmentName
 from nodelease.scheduler.events.history import History, UsageKey, build_usage_report
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, decode_records
+from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, Record
 from nodelease.scheduler.views import LedgerView
 
 SEAL_INTERVAL_S = 1.0
 SEGMENT_EVENT_COUNT = 1000  # One commit deletes them, and a handoff may wait behind it.
+MOVE_INTERVAL_S = 10.0  # Between attempts to move segments from the store to `archive_directory`.
 WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed slot-seconds.
-MAX_BACKLOG_FACTOR = 10  # While the archive fails, the store keeps this many times `history_event_count`.
-ARCHIVE_TIMEOUT_S = 30.0
+MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
+SEGMENT_NODE_NAME_COUNT = 200_000
+
+ValueDecoder = Callable[[Mapping[str, bytes]], list[Record]]
 
 _logger = logging.getLogger(__name__)
 
 
 class EventLog:
     def __init__(
-        self, ledger: Ledger, read_time_s: Callable[[], float], wait_for_commit: Callable[[], Awaitable[None]]
+        self,
+        ledger: Ledger,
+        store: KeyValueStore,
+        read_time_s: Callable[[], float],
+        wait_for_commit: Callable[[], Awaitable[None]],
     ) -> None:
         """`read_time_s` returns cluster time."""
         self._ledger, self._read_time_s, self._wait_for_commit = ledger, read_time_s, wait_for_commit
-        directory = ledger.config.archive_directory
-        self._archive = None if directory is None else EventArchive(directory)
-        self._archive_write: asyncio.Future[None] | None = None
+        self._store, self._archive = store, EventArchive(ledger.config, store)
         self._checkpoint = b""  # The encoded `History` before the ledger's first event.
         ledger.max_event_count = math.inf
 
-    async def load_checkpoint(self, read_key: Callable[[str], Awaitable[bytes | None]]) -> None:
+    async def load_checkpoint(self, decode_values: ValueDecoder) -> None:
         """Without a stored checkpoint, the history starts now, with the present owners."""
-        if (value := await read_key(CHECKPOINT_KEY)) is not None:
-            self._checkpoint = cast(CheckpointRecord, decode_records({CHECKPOINT_KEY: value})[0]).data
+        await self._archive.load_index()
+        if values := await self._store.get_prefix(CHECKPOINT_KEY):
+            self._checkpoint = cast(CheckpointRecord, decode_values(values)[0]).data
             return
         ledger = self._ledger
         history = History(ledger.counters.sequence, round(time.time(), 3), self._create_view().unix_offset_s)
@@ -57,18 +64,23 @@ class EventLog:
                 history.ownerships[name] = Ownership(owner, user, epoch, history.start_time, reason)
         self._save_checkpoint(history.encode())
 
-    async def run(self, read_key: Callable[[str], Awaitable[bytes | None]]) -> None:
+    async def run(self, decode_values: ValueDecoder) -> None:
         while not self._checkpoint:
             try:
-                await self.load_checkpoint(read_key)
+                await self.load_checkpoint(decode_values)
             except UnavailableError as error:
                 _logger.warning("cannot read the event log's checkpoint yet: %s", error)
         for tick in itertools.count(1):
             await asyncio.sleep(SEAL_INTERVAL_S)
             while await self.seal_segment():
                 pass
+            if tick % round(MOVE_INTERVAL_S / SEAL_INTERVAL_S) == 0:
+                await self.move_stored_segments()
             if tick % round(WORK_INTERVAL_S / SEAL_INTERVAL_S) == 0:
                 await self.record_work()
+
+    async def move_stored_segments(self) -> None:
+        await self._archive.move_stored_segments()
 
     async def record_work(self) -> None:
         history = await self._replay_events(None)
@@ -81,10 +93,9 @@ class EventLog:
         await self._wait_for_commit()
 
     async def seal_segment(self) -> bool:
-        """Move the oldest events out of the store, if it has too many. Return whether it did."""
-        ledger, kept_count = self._ledger, self._ledger.policy.history_event_count
-        event_count = min(SEGMENT_EVENT_COUNT, kept_count)
-        if len(ledger.events) < kept_count + event_count:
+        """Move the oldest events out of the ledger, if it has too many. Return whether it did."""
+        ledger = self._ledger
+        if not (event_count := self._count_sealable_events()):
             return False
         view = self._create_view()
         events = list(map(view.build_event, itertools.islice(ledger.events, event_count)))
@@ -94,29 +105,20 @@ class EventLog:
         async for event in iterate_paced(events):
             history.apply_event(event)
         name = SegmentName(after_sequence, ledger.term, history.sequence, round(history.time * 1000))
-        try:
-            await self._write_segment(name, Segment(1, checkpoint, events))
-        except OSError as error:
-            if len(ledger.events) < MAX_BACKLOG_FACTOR * kept_count:
-                _logger.warning("cannot write to archive_directory, so events stay in the store: %r", error)
-                return False
-            _logger.error("cannot write to archive_directory, so %d events are lost: %r", event_count, error)
+        await self._archive.write_segment(name, Segment(1, checkpoint, events))
         self._save_checkpoint(await asyncio.to_thread(history.encode))
         for _ in events:
             ledger.delete(ledger.events.popleft())
         await self._wait_for_commit()
         return True
 
-    async def _write_segment(self, name: SegmentName, segment: Segment) -> None:
-        """A hung file system raises TimeoutError, and blocks at most one thread."""
-        if self._archive is None:
-            return
-        if self._archive_write is not None and not self._archive_write.done():
-            raise TimeoutError("an earlier write has not returned")
-        self._archive_write = asyncio.ensure_future(
-            asyncio.to_thread(self._archive.write_segment, name, segment)
-        )
-        await asyncio.wait_for(asyncio.shield(self._archive_write), ARCHIVE_TIMEOUT_S)
+    def _count_sealable_events(self) -> int:
+        events, kept_count = self._ledger.events, self._ledger.policy.history_event_count
+        event_count = min(SEGMENT_EVENT_COUNT, kept_count)
+        name_counts = list(itertools.accumulate(len(event.nodes) for event in events))
+        if len(events) < kept_count + event_count and max(name_counts, default=0) <= MAX_KEPT_NODE_NAME_COUNT:
+            return 0
+        return min(event_count, bisect.bisect(name_counts, SEGMENT_NODE_NAME_COUNT) + 1, len(events) - 1)
 
     def _save_checkpoint(self, data: bytes) -> None:
         self._checkpoint = data
@@ -137,20 +139,18 @@ class EventLog:
         archive, view, records = self._archive, self._create_view(), list(self._ledger.events)
         history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s)
         sealed_sequence, names = history.sequence, []
-        if archive is not None and is_needed is not None:
-            names = await asyncio.to_thread(archive.list_segments, sealed_sequence)
+        if is_needed is not None:
+            names = await archive.list_segments(sealed_sequence)
             # From the newest, because a time occurs twice after a step back of the wall clock.
             if names := list(itertools.takewhile(is_needed, reversed(names)))[::-1]:
-                segment = await asyncio.to_thread(archive.read_segment, names[0])
+                segment = await archive.read_segment(names[0])
                 history = await asyncio.to_thread(History.decode, segment.checkpoint)
 
         async def iterate_events(sequence: int) -> AsyncIterator[Event]:
             for name in names:
-                if archive is None or not (skips_gaps or name.after_sequence == sequence):
+                if not (skips_gaps or name.after_sequence == sequence):
                     return
-                async for event in iterate_paced(
-                    (await asyncio.to_thread(archive.read_segment, name)).events
-                ):
+                async for event in iterate_paced((await archive.read_segment(name)).events):
                     yield event
                 sequence = name.last_sequence
             if skips_gaps or sequence == sealed_sequence:
@@ -181,7 +181,7 @@ class EventLog:
     def is_sealed(self, after: int) -> bool:
         """Return whether events that follow sequence number `after` may be in the archive."""
         events = self._ledger.events
-        return self._archive is not None and bool(events) and after < events[0].sequence - 1
+        return bool(events) and after < events[0].sequence - 1
 
     async def list_events(self, after: int, limit: int, node: str | None) -> list[Event]:
         _, events = await self._open_log(lambda name: name.last_sequence > after, skips_gaps=True)

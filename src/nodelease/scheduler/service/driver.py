@@ -9,8 +9,8 @@ from collections.abc import Callable
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
-from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.service.cluster_time import ClusterClock
+from nodelease.scheduler.service.ledger_codec import LedgerCodec
 
 HEARTBEATS_PER_TIMEOUT = 10
 MIN_STEP_DELAY_S = 0.001
@@ -26,6 +26,7 @@ class LeaderDriver(ABC):
 
     def __init__(self, config: SiteConfig, clock: ClusterClock, read_clock_s: Callable[[], float]) -> None:
         self.clock = clock
+        self.codec = LedgerCodec()
         self._config = config
         self._read_clock_s = read_clock_s
         self._heartbeat_interval_s = config.timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
@@ -59,7 +60,7 @@ class LeaderDriver(ABC):
         self.request_step()
 
     def _load_ledger(self, term: int, values: dict[str, bytes]) -> None:
-        records, clock = decode_records(values), self.clock
+        records, clock = self.codec.decode_values(values), self.clock
         self.scheduler = Scheduler(self._config, term, records, clock.read_time_s(), clock.clock_id)
 
     async def _run_steps(self, deliver: Callable[[Output], None]) -> None:
@@ -97,7 +98,7 @@ class LeaderDriver(ABC):
         self, output: Output, deliver: Callable[[Output], None], *, needs_commit: bool
     ) -> None:
         if output.records or output.deleted_keys or needs_commit:
-            await self._commit({r.key: encode_record(r) for r in output.records}, output.deleted_keys)
+            await self._commit(*self.codec.encode_changes(output.records, output.deleted_keys))
         deliver(output)
 
     async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:

@@ -6,13 +6,16 @@ import logging
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from weakref import WeakValueDictionary
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.records import LEDGER_PREFIX, EventRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
+from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
@@ -27,6 +30,8 @@ class Leader(LeaderDriver):
         self._writer = writer
         self._has_work = asyncio.Event()
         self._waiters: dict[str | None, set[asyncio.Future[None]]] = {}  # By topic; None for a commit.
+        self._resumption_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By topic.
+        self._command_quotas: dict[OwnerKind, CommandQuota] = {}
 
     async def recover(self, client: StoreClient) -> None:
         """Read the whole ledger before anything is allocated."""
@@ -60,6 +65,11 @@ class Leader(LeaderDriver):
     def create_view(self) -> LedgerView:
         return LedgerView(self.scheduler.ledger, time.time() - self.clock.read_time_s())
 
+    def get_command_quota(self, kind: OwnerKind) -> CommandQuota:
+        if kind not in self._command_quotas:
+            self._command_quotas[kind] = CommandQuota(kind, self.scheduler.ledger.open_runs)
+        return self._command_quotas[kind]
+
     def request_step(self) -> None:
         self._has_work.set()
 
@@ -84,11 +94,16 @@ class Leader(LeaderDriver):
     async def wait_until(self, topic: str, predicate: Callable[[], bool], timeout_s: float) -> None:
         """Wait for `predicate`, checking it after each change of `topic`, for at most `timeout_s`."""
         self.request_step()
+        if timeout_s <= 0 or predicate():
+            return
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not predicate():
                     with self._register_waiter(topic) as waiter:
                         await waiter
+        # One waiter of `topic` resumes in each iteration of the loop, because each builds its own answer.
+        async with self._resumption_locks.setdefault(topic, asyncio.Lock()):
+            await asyncio.sleep(0)
 
     @contextlib.contextmanager
     def _register_waiter(self, topic: str | None) -> Iterator[asyncio.Future[None]]:

@@ -3,9 +3,11 @@
 import itertools
 from collections import OrderedDict
 
+import msgspec
+
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler
+from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.cluster_time import ClusterClock
@@ -17,6 +19,10 @@ from nodelease.transport.tls import Identity
 # Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
 AGENT_READ_BUDGET = 30
 SERVICE_READ_BUDGET = 500
+# A frame is decoded in one iteration of the loop. A pilot's largest has the costs of all its nodes.
+MAX_AGENT_FRAME_BYTES = 4 * 2**20
+MAX_SERVICE_FRAME_BYTES = 64 * 2**20
+COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
 # In this time a peer's estimate of cluster time drifts by at most 0.12 s.
@@ -34,19 +40,23 @@ class Peers:
         self._hellos: dict[Connection, Hello] = {}
         self._unannounced: dict[Connection, AgentHello] = {}  # The leader gets these next, the last first.
         self._connections: dict[PeerKey | PilotProcess, Connection] = {}
+        self._unsent_grants: list[tuple[Connection, Grant, int]] = []  # With the size of the command.
+        callbacks = (lambda _: None, self._handle_message, self._handle_close)
         self._handlers = {
-            role: Handler(message_type, lambda _: None, self._handle_message, self._handle_close, read_budget)
-            for role, message_type, read_budget in (
-                ("agent", AgentToScheduler, AGENT_READ_BUDGET),
-                ("service", ServiceToScheduler | PilotToScheduler, SERVICE_READ_BUDGET),
-            )
+            "agent": Handler(AgentToScheduler, *callbacks, AGENT_READ_BUDGET, MAX_AGENT_FRAME_BYTES),
+            "service": Handler(
+                ServiceToScheduler | PilotToScheduler,
+                *callbacks,
+                SERVICE_READ_BUDGET,
+                MAX_SERVICE_FRAME_BYTES,
+            ),
         }
 
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
 
     def set_leader(self, leader: LeaderDriver | None) -> None:
-        self._leader, self._unannounced = leader, {}
+        self._leader, self._unannounced, self._unsent_grants = leader, {}, []
         self._announced_times_s.clear()
         for connection, hello in self._hellos.items():
             if leader is not None and isinstance(hello, AgentHello):
@@ -73,6 +83,7 @@ class Peers:
         if self._leader is None:
             return
         ledger = self._leader.scheduler.ledger
+        command_sizes: dict[int, int] = {}  # By `id`, because the ranks of a run share one object.
         for role, name, message in output.messages:
             key: PeerKey | PilotProcess = (role, name)
             if role == "pilot":
@@ -80,8 +91,15 @@ class Peers:
             connection = self._connections.get(key)
             if connection and isinstance(message, LeaderAnnouncement):
                 self._send_announcement(connection, ledger.term)
+            elif connection and isinstance(message, Grant) and message.rank_command is not None:
+                if id(command := message.rank_command.command) not in command_sizes:
+                    command_sizes[id(command)] = len(msgspec.msgpack.encode(command))
+                self._unsent_grants.append((connection, message, command_sizes[id(command)]))
             elif connection:
                 connection.send(message, "allocation" if isinstance(message, Allocation) else None)
+        self._send_grants()
+        if self._unsent_grants:
+            self._leader.request_step()
         for process in output.fenced_pilots:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
@@ -90,6 +108,16 @@ class Peers:
         for connection, announced_time_s in oldest:
             if ledger.now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
                 self._send_announcement(connection, ledger.term)
+
+    def _send_grants(self) -> None:
+        """Send the newest grants, so that a large launch delays no later one. A late grant is harmless."""
+        first_index, batch_bytes = len(self._unsent_grants), 0
+        while first_index and batch_bytes < COMMAND_BATCH_BYTES:
+            first_index -= 1
+            batch_bytes += self._unsent_grants[first_index][2]
+        for connection, grant, _ in self._unsent_grants[first_index:]:
+            connection.send(grant)
+        del self._unsent_grants[first_index:]
 
     def _send_announcement(self, connection: Connection, term: int) -> None:
         self._announced_times_s[connection] = now_s = self._clock.read_time_s()

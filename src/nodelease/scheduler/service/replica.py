@@ -72,10 +72,12 @@ class Replica:
         leader = Leader(self.config, leadership.writer, self._clock)
         await leader.recover(self.store_client)
         _logger.info("term %d started", leadership.writer.term)
-        self.event_log = EventLog(leader.scheduler.ledger, self._clock.read_time_s, leader.wait_for_commit)
+        self.event_log = EventLog(
+            leader.scheduler.ledger, self.store_client, self._clock.read_time_s, leader.wait_for_commit
+        )
         self.leader = leader
         self.peers.set_leader(leader)
         async with asyncio.TaskGroup() as group:
             group.create_task(run_maintenance(self.store_client, self.config))
-            group.create_task(self.event_log.run(self.store_client.get))
+            group.create_task(self.event_log.run(leader.codec.decode_values))
             await leader.run(self.peers.deliver)

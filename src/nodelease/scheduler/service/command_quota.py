@@ -1,0 +1,73 @@
+"""The bound on the commands of open runs, which a new leader loads before it answers."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import msgspec
+
+from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.message import Command
+from nodelease.scheduler.entities import Run
+
+MAX_USER_COMMAND_BYTES = 80 * 2**20
+MAX_TOTAL_COMMAND_BYTES = 192 * 2**20
+MAX_LAUNCH_BYTES = 2 * 2**30  # The leader sends each node its own copy of a command.
+RUN_OVERHEAD_BYTES = 1024
+STRING_OVERHEAD_BYTES = 16  # Decoding many short arguments or variables takes longer than their size implies.
+
+
+def measure_command(command: Command) -> int:
+    string_count = len(command.argv) + 2 * len(command.environment)
+    return len(msgspec.msgpack.encode(command)) + STRING_OVERHEAD_BYTES * string_count + RUN_OVERHEAD_BYTES
+
+
+def require_launch_size(command: Command, node_count: int) -> None:
+    if (command_bytes := len(msgspec.msgpack.encode(command))) * node_count > MAX_LAUNCH_BYTES:
+        raise RefusedError(
+            f"{command_bytes=} on each of nodes={node_count} exceed {MAX_LAUNCH_BYTES=}; "
+            "pass fewer variables with --export, or put the data in a file"
+        )
+
+
+class CommandQuota:
+    """For one term and one kind of run, so that a full queue of jobs refuses no urgent request.
+
+    The sums are upper bounds. Runs that have ended are subtracted only before a refusal.
+    """
+
+    def __init__(self, kind: OwnerKind, open_runs: Mapping[str, Run]) -> None:
+        self._kind, self._open_runs = kind, open_runs
+        self._charges = {  # (user, bytes) by owner.
+            owner: (run.record.user, measure_command(run.record.spec.command))
+            for owner, run in open_runs.items()
+            if owner.startswith(f"{kind}:")
+        }
+        self._sum_charges()
+
+    def charge_command(self, owner: str, user: str, command: Command) -> None:
+        """Call it just before the run `owner` is submitted."""
+        command_bytes = measure_command(command)
+        if self._find_excess(user, command_bytes):
+            self._sum_charges()
+            if excess := self._find_excess(user, command_bytes):
+                raise RefusedError(
+                    f"{command_bytes=} and the arguments and environments of {excess}; "
+                    "submit again when some have ended, or pass fewer variables with --export"
+                )
+        self._charges[owner] = (user, command_bytes)
+        self._user_bytes[user] += command_bytes
+
+    def _find_excess(self, user: str, command_bytes: int) -> str | None:
+        runs = "open urgent requests" if self._kind == "urgent" else "open jobs"
+        if self._user_bytes[user] + command_bytes > MAX_USER_COMMAND_BYTES:
+            return f"the {runs} of {user=} exceed {MAX_USER_COMMAND_BYTES=}"
+        if self._user_bytes.total() + command_bytes > MAX_TOTAL_COMMAND_BYTES:
+            return f"all {runs} exceed {MAX_TOTAL_COMMAND_BYTES=}"
+        return None
+
+    def _sum_charges(self) -> None:
+        self._charges = {owner: charge for owner, charge in self._charges.items() if owner in self._open_runs}
+        self._user_bytes = Counter[str]()
+        for user, command_bytes in self._charges.values():
+            self._user_bytes[user] += command_bytes
