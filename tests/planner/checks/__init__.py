@@ -1,0 +1,12 @@
+"""The oracle. It is written from the promises to users, and imports nothing from `nodelease.scheduler`."""
+
+from tests.planner.checks.idleness import IdlenessCheck
+from tests.planner.checks.kills import KillCheck
+from tests.planner.checks.ownership import OwnershipCheck
+from tests.planner.checks.planned_starts import PlannedStartCheck
+from tests.planner.checks.requests import RequestCheck
+
+
+def create_checks(state):
+    check_types = (OwnershipCheck, RequestCheck, KillCheck, PlannedStartCheck, IdlenessCheck)
+    return [check_type(state) for check_type in check_types]

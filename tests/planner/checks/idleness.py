@@ -1,0 +1,105 @@
+"""Nodes that do no work although work waits for them.
+
+idle_node:      a node stays idle while a pilot has a backlog for it, and may have it by growth or by a loan.
+idle_job:       a job does not start although it fits on idle nodes and would delay no planned start.
+unfair_growth:  one pilot keeps at least two more nodes above its size than another that has a backlog.
+unusable_offer: a pilot is offered growth or a loan on a node that fits none of its tasks.
+"""
+
+import math
+
+from tests.planner.bounds import count_least_available_nodes, may_be_met
+from tests.planner.checks.base import Check
+from tests.planner.state import group_nodes
+
+IDLE_TIMEOUT_S = 9.0
+SHARING_TIMEOUT_S = 55.0  # After the grace.
+IMMINENT_START_S = 15.0  # A node may stay idle for a request that starts this soon.
+MIN_LOAN_WINDOW_S = 45.0
+BACKFILL_MARGIN_S = 8.0
+
+
+class IdlenessCheck(Check):
+    def handle_offer(self, pilot, offer):
+        nodes = [self.state.nodes[name] for name in offer.nodes]
+        if offer.kind in ("grow", "loan") and not all(map(pilot.can_use, nodes)):
+            self.state.report_violation("unusable_offer", f"{pilot.entry.owner} is offered {offer.nodes}")
+
+    def check_state(self):
+        state, conditions = self.state, {}
+        pilots = [pilot for pilot in state.list_running_pilots() if self._needs_nodes(pilot)]
+        if (pilots or state.queue) and (idle_nodes := self._list_unclaimed_nodes()):
+            if pilots and (not state.queue or self._can_lend()):
+                for node in idle_nodes:
+                    if pilot := next((pilot for pilot in pilots if pilot.can_use(node)), None):
+                        conditions["idle_node", f"{node.name} is idle beside {pilot.entry.owner}"] = (
+                            IDLE_TIMEOUT_S
+                        )
+            for entry in state.queue:
+                if entry.kind == "job" and self._can_start(entry, idle_nodes):
+                    conditions["idle_job", f"{entry.owner} fits on idle nodes"] = IDLE_TIMEOUT_S
+        if not (state.queue or state.pending_requests):
+            timeout_s = state.config.policy.reclaim_grace_s + SHARING_TIMEOUT_S
+            conditions |= {
+                ("unfair_growth", detail): timeout_s for detail in self._list_unfair_shares(pilots)
+            }
+        self.report_lasting_conditions(conditions)
+
+    def _needs_nodes(self, pilot):
+        """A pilot that has declined offers is passed over, for twice as long after each."""
+        state = self.state
+        backoff_s = state.config.timeouts.offer_timeout_s * 2 ** min(pilot.decline_count, 20)
+        return (
+            len(pilot.tasks) < min(pilot.desired_node_count, pilot.spec.node_limit)
+            and pilot.model.answer_delay_s < math.inf
+            and state.now_s > pilot.decline_time_s + backoff_s
+            and state.now_s < pilot.entry.resource.end_time - MIN_LOAN_WINDOW_S
+        )
+
+    def _list_unclaimed_nodes(self):
+        """Return the idle nodes that no request is about to use."""
+        state = self.state
+        nodes = state.list_idle_nodes()
+        soon_s = state.now_s + IMMINENT_START_S
+        for request in state.pending_requests:
+            if request.earliest_start_s <= soon_s and may_be_met(state, request):
+                nodes = [node for node in nodes if node not in request.matching_nodes]
+        return nodes
+
+    def _list_planned_starts(self):
+        return [start_s for entry in self.state.queue if (start_s := entry.resource.planned_start_time)]
+
+    def _is_plan_certain(self):
+        state = self.state
+        return not state.pending_requests and all(node.is_usable for node in state.nodes.values())
+
+    def _can_lend(self):
+        state = self.state
+        return (
+            state.config.policy.lends_nodes
+            and self._is_plan_certain()
+            and min(self._list_planned_starts(), default=0.0) > state.now_s + MIN_LOAN_WINDOW_S
+            and count_least_available_nodes(state) > state.get_headroom()
+        )
+
+    def _can_start(self, job, idle_nodes):
+        state, spec = self.state, job.spec
+        groups = group_nodes([node for node in idle_nodes if node in job.matching_nodes], spec)
+        if max(map(len, groups)) < spec.nodes or not self._is_plan_certain():
+            return False
+        headroom = state.get_headroom() * state.config.policy.headroom_limits_jobs
+        if count_least_available_nodes(state) - spec.nodes < headroom or state.reservations:
+            return False
+        end_s = state.now_s + spec.walltime_s + BACKFILL_MARGIN_S
+        return job is state.queue[0] or end_s < (state.queue[0].resource.planned_start_time or 0.0)
+
+    def _list_unfair_shares(self, pilots):
+        state = self.state
+        for other in state.list_running_pilots() if pilots else ():
+            nodes = [node for node in state.list_nodes_of(other.entry.owner) if not node.is_firmly_held]
+            surplus_count = len(nodes) - other.spec.nodes
+            for pilot in pilots:
+                is_unfair = surplus_count > max(0, len(pilot.tasks) - pilot.spec.nodes + 1)
+                is_equal = pilot.spec.priority == other.spec.priority
+                if is_unfair and is_equal and all(node.is_usable and pilot.can_use(node) for node in nodes):
+                    yield f"{other.entry.owner} has {len(nodes)} nodes beside {pilot.entry.owner}"

@@ -1,0 +1,276 @@
+"""The work that pilots lose.
+
+no_demand:       a node is revoked, or stays reclaimed, while no demand that can be met could use it.
+kill_for_nobody: an emptied node goes to no demand, although nothing unpredictable has happened since.
+early_kill:      an emptied node is idle long before its recipient starts.
+dry_run:         the answer to a dry run differs from what the same request then does.
+"""
+
+import math
+from dataclasses import dataclass
+
+from nodelease.protocol.allocation import Release
+from tests.planner.bounds import may_be_met
+from tests.planner.checks.base import FAILOVER_DELAY_S, Check
+from tests.planner.traffic import SLOT_COUNT
+
+MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unless other nodes still exit.
+DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
+WITHDRAWAL_TIMEOUT_S = 1.0
+DRY_RUN_TOLERANCE_S = 3.5
+DRY_RUN_TOLERANCE_FACTOR = 1.25
+# After one of these, an emptied node may rightly stay unused.
+PLAN_CHANGES = (
+    *("request", "queue_order", "cancellation", "early_end", "extension", "resize", "backlog", "release"),
+    *("reservation", "drain", "fault", "deadline_risk", "decline"),
+)
+
+
+@dataclass
+class EmptiedNode:
+    owner: str
+    time_s: float  # Of the revocation, or of the release after a reclaim.
+    idle_since_s: float
+    killed_slot_s: float
+    max_idle_s: float
+    recipients: set[str]  # The demands that could use it at `time_s`.
+    is_excused: bool = False
+    is_overdue: bool = False
+
+
+@dataclass
+class DryRun:
+    estimate: object
+    emptied_nodes: list[EmptiedNode]
+
+
+class KillCheck(Check):
+    def __init__(self, state):
+        super().__init__(state)
+        self._emptied_nodes = {}  # By node, until its next grant.
+        self._released_grants = set()
+        self._dry_runs = {}  # By request, while nothing else happens.
+
+    def _list_recipients(self, node, pilot):
+        """Return the demands for which `pilot` may lose `node`."""
+        state = self.state
+        requests = [r for r in state.pending_requests if node in r.matching_nodes and may_be_met(state, r)]
+        recipients = {request.owner for request in requests}
+        if self._count_held_nodes(pilot) > pilot.spec.nodes:
+            recipients.update(entry.owner for entry in state.queue if node in entry.matching_nodes)
+            recipients.update(
+                other.entry.owner
+                for other in state.list_running_pilots()
+                if other is not pilot and node.matches(other.spec) and self._may_grow(other)
+            )
+        return recipients
+
+    def _count_held_nodes(self, pilot):
+        return len(
+            pilot.tasks.keys() & {n.name for n in self.state.nodes.values() if n.fault or n.agent.owner}
+        )
+
+    def _may_grow(self, pilot):
+        kept_count = sum(
+            t.grant.reclaim_time_s is None and not t.grant.is_loan and not self.state.nodes[name].fault
+            for name, t in pilot.tasks.items()
+            if pilot.can_use(self.state.nodes[name])
+        )
+        return kept_count < max(pilot.spec.min_nodes, min(pilot.desired_node_count, pilot.spec.node_limit))
+
+    def _has_own_cause(self, node, pilot):
+        """Return whether `pilot` loses `node` without a recipient."""
+        entry = pilot.entry
+        return (
+            not node.is_usable
+            or not entry.is_running
+            or entry.resource.end_time - pilot.spec.notice_s <= self.state.now_s + 0.2
+            or self._count_held_nodes(pilot) > pilot.spec.node_limit
+            or node.repair_time_s > self.state.now_s - FAILOVER_DELAY_S
+        )
+
+    def handle_pilot_message(self, pilot, message):
+        if not isinstance(message, Release):
+            return
+        for name, epoch in message.nodes.items():
+            node, tasks = self.state.nodes[name], pilot.tasks[name]
+            is_new = (name, epoch) not in self._released_grants
+            self._released_grants.add((name, epoch))
+            if is_new and message.reason == "drained" and tasks.has_stopped_for_reclaim:
+                self._record_emptying(node, pilot, tasks, tasks.stop_time_s)
+
+    def handle_revoke(self, node, revoke):
+        state, agent = self.state, node.agent
+        pilot = state.pilots.get(agent.owner)
+        tasks = pilot and pilot.tasks.get(node.name)
+        if not tasks or agent.grant.is_loan or (node.name, agent.epoch) in self._released_grants:
+            return
+        if agent.has_processes or tasks.has_stopped_for_reclaim:
+            self._record_emptying(node, pilot, tasks, min(tasks.stop_time_s, state.now_s))
+
+    def _record_emptying(self, node, pilot, tasks, idle_since_s):
+        state = self.state
+        if self._has_own_cause(node, pilot):
+            return
+        recipients = self._list_recipients(node, pilot)
+        if not recipients and not self.is_after_failover():
+            state.report_violation("no_demand", f"{pilot.entry.owner} loses {node.name}")
+        # A pilot releases a node up to one task and one notice before the kill, when no more tasks fit.
+        drain_s = 0.0 if tasks.duration_s == math.inf else tasks.duration_s + pilot.spec.notice_s
+        emptied = self._emptied_nodes[node] = EmptiedNode(
+            pilot.entry.owner,
+            state.now_s,
+            idle_since_s,
+            SLOT_COUNT * tasks.compute_age(state.now_s),
+            MAX_IDLE_S + drain_s,
+            recipients,
+            is_excused=not recipients,
+        )
+        state.counts["emptied_nodes"] += 1
+        state.counts["lost_slot_s"] += emptied.killed_slot_s
+        for dry_run in self._dry_runs.values():
+            dry_run.emptied_nodes.append(emptied)
+
+    def handle_grant(self, node, grant):
+        self._dry_runs = {
+            request: run for request, run in self._dry_runs.items() if request.owner == grant.owner
+        }
+        if emptied := self._emptied_nodes.pop(node, None):
+            self._close_emptying(node, emptied, grant.owner)
+
+    def check_end(self):
+        for node, emptied in self._emptied_nodes.items():
+            if emptied.is_overdue or emptied.is_excused:
+                self._close_emptying(node, emptied, None)
+
+    def _close_emptying(self, node, emptied, owner):
+        state = self.state
+        state.counts["lost_slot_s"] += SLOT_COUNT * (state.now_s - emptied.idle_since_s)
+        is_for_nobody = owner is None or owner == emptied.owner
+        is_for_nobody |= owner not in emptied.recipients and owner in state.pilots
+        state.counts["nodes_emptied_for_nobody"] += is_for_nobody
+        if emptied.is_excused or (not emptied.is_overdue and self._is_excused(emptied)):
+            return
+        detail = f"{emptied.owner} lost {node.name} at {emptied.time_s:.3f}, and {owner or 'nobody'} gets it"
+        if is_for_nobody:
+            state.counts["nodes_emptied_without_cause"] += 1
+            state.report_violation("kill_for_nobody", detail)
+        elif emptied.is_overdue:
+            state.report_violation("early_kill", detail)
+
+    def _is_excused(self, emptied):
+        state = self.state
+        is_deadline_lost = state.change_times_s["failover"] >= emptied.time_s - FAILOVER_DELAY_S and any(
+            state.entries[owner].resource.state == "refused" for owner in emptied.recipients
+        )
+        return is_deadline_lost or state.has_changed(PLAN_CHANGES, emptied.time_s + 1e-9)
+
+    def _record_ongoing_changes(self):
+        state, now_s = self.state, self.state.now_s
+        if any(node.fault for node in state.nodes.values()):
+            state.change_times_s["fault"] = now_s + 1e-6
+        for pilot in state.list_running_pilots():
+            if pilot.decline_time_s == now_s or (
+                pilot.model.answer_delay_s == math.inf and pilot.allocation.offers
+            ):
+                state.change_times_s["decline"] = now_s + 1e-6
+        for request in state.pending_requests:
+            for node in request.matching_nodes:
+                agent = node.agent
+                # "Slow is not dead": a substitute is right only if the node needs half of the remaining time.
+                risk_time_s = min((agent.kill_time_s + request.deadline_s) / 2, request.deadline_s - 5)
+                if node.is_slow and agent.get_state(now_s) == "draining" and agent.empty_time_s > risk_time_s:
+                    state.change_times_s["deadline_risk"] = now_s + 1e-6
+
+    def _is_start_due(self, emptied):
+        """Return False while the recipient of `emptied` may wait for other nodes, or is near its deadline."""
+        state = self.state
+        latest_kill_s = emptied.time_s + emptied.max_idle_s
+        agents = [node.agent for node in state.nodes.values()]
+        exit_times_s = [a.empty_time_s for a in agents if a.is_revoked and a.kill_time_s <= latest_kill_s]
+        deadlines_s = [
+            r.deadline_s for r in state.pending_requests if r.deadline_s - DEADLINE_RESERVE_S <= latest_kill_s
+        ]
+        return state.now_s > max(latest_kill_s, max(exit_times_s + deadlines_s, default=0) + MAX_IDLE_S / 2)
+
+    def check_state(self):
+        state = self.state
+        self._record_ongoing_changes()
+        for emptied in self._emptied_nodes.values():
+            if not (emptied.is_excused or emptied.is_overdue):
+                emptied.is_excused = self._is_excused(emptied)
+                emptied.is_overdue = self._is_start_due(emptied)
+        conditions = {}
+        for pilot in state.list_running_pilots():
+            for name, tasks in pilot.tasks.items():
+                node = state.nodes[name]
+                if tasks.grant.reclaim_time_s is None or self._has_own_cause(node, pilot):
+                    continue
+                if not self._list_recipients(node, pilot):
+                    conditions["no_demand", f"{name} is reclaimed from {pilot.entry.owner}"] = (
+                        WITHDRAWAL_TIMEOUT_S
+                    )
+        self.report_lasting_conditions(conditions)
+
+    def handle_change(self, kind):
+        self._dry_runs = {
+            r: run for r, run in self._dry_runs.items() if kind == "request" and r.resource is None
+        }
+
+    def handle_request(self, request, estimate):
+        """Compare the dry run only on a settled cluster, in which no other demand competes."""
+        state = self.state
+        is_settled = (
+            len(state.pending_requests) == 1
+            and not self.is_after_failover()
+            and all(
+                not n.fault and n.agent.get_state(state.now_s) in ("clean", "owned")
+                for n in state.nodes.values()
+            )
+            and all(t.grant.reclaim_time_s is None for p in state.pilots.values() for t in p.tasks.values())
+        )
+        if is_settled:
+            self._dry_runs[request] = DryRun(estimate, [])
+
+    def handle_answer(self, request):
+        state, dry_run = self.state, self._dry_runs.pop(request, None)
+        if dry_run is None or any(
+            n.is_slow and n.agent.empty_time_s > request.submit_time_s
+            for n in request.matching_nodes
+            if n.agent.is_revoked
+        ):
+            return
+        state.counts["dry_runs"] += 1
+        if mismatch := self._find_mismatch(request, dry_run.estimate, dry_run.emptied_nodes):
+            state.report_violation(
+                "dry_run", f"{request.owner} {mismatch}; the dry run was {dry_run.estimate}"
+            )
+
+    def _find_mismatch(self, request, estimate, emptied_nodes):
+        now_s, node_count = self.state.now_s, len(request.resource.nodes)
+        if estimate.is_feasible != (node_count > 0):
+            return f"is {request.resource.status}"
+        if not estimate.is_feasible:
+            return None
+        delay_s = now_s - request.submit_time_s
+        if (
+            node_count != estimate.secured_node_count
+            or delay_s > estimate.start_delay_s + DRY_RUN_TOLERANCE_S
+        ):
+            return f"gets {node_count} nodes after {delay_s=:.1f}"
+        if len(emptied_nodes) > sum(estimate.reclaimed_node_counts.values()):
+            return f"empties {len(emptied_nodes)} busy nodes"
+        loss_slot_s = sum(e.killed_slot_s + SLOT_COUNT * (now_s - e.idle_since_s) for e in emptied_nodes)
+        # The estimate may also count the time for which its other nodes are idle.
+        max_loss_slot_s = loss_slot_s + SLOT_COUNT * delay_s * (node_count - len(emptied_nodes))
+        tolerance_slot_s = (
+            SLOT_COUNT * sum(e.max_idle_s - MAX_IDLE_S + DRY_RUN_TOLERANCE_S for e in emptied_nodes) + 1
+        )
+        waste_slot_s, factor = estimate.estimated_waste_slot_s, DRY_RUN_TOLERANCE_FACTOR
+        if (
+            not loss_slot_s / factor - tolerance_slot_s
+            <= waste_slot_s
+            <= max_loss_slot_s * factor + tolerance_slot_s
+        ):
+            return f"loses {loss_slot_s:.0f} slot-seconds"
+        return None

@@ -1,0 +1,257 @@
+"""The answers to urgent requests.
+
+feasible_refused:    a request is refused although an assignment could meet it beside its competitors.
+too_few_nodes:       a request with `min_nodes` gets less than its `nodes`, although those were available.
+early_refusal:       a request that fits if running work ends early is refused before its deadline.
+late_refusal:        a request that can never fit, or an immediate one that does not fit, is left pending.
+answer_time:         a request is unanswered at its deadline, or starts before its `start_after_s`.
+reservation_broken:  a request inside a reservation is refused.
+reservation_refused: a reservation is refused although nothing else needs its nodes.
+
+A request is *feasible* from the moment at which `_is_feasible` finds an assignment. The scheduler's own
+decisions do not end that; only a change that it cannot predict does.
+"""
+
+from tests.planner.assignment import Demand, can_assign
+from tests.planner.bounds import compute_lower_limits, may_be_met
+from tests.planner.checks.base import Check
+from tests.planner.state import group_nodes
+
+COMMIT_MARGIN_S = 1.5  # The scheduler needs this much of a deadline,
+SUBSTITUTION_S = 1.0  # this much more for each node that may turn out to be silent or slow,
+FIRM_END_MARGIN_S = 2.0  # and this much more if it waits for a walltime or a loan's return.
+REUSE_MARGIN_S = 15.0  # From the end of one request until the start of another on the same nodes.
+EARLY_REFUSAL_S = 3.0  # Before the deadline.
+ADVERSE_CHANGES = ("fault", "drain", "resize", "extension", "reservation", "failover")
+
+
+class RequestCheck(Check):
+    def __init__(self, state):
+        super().__init__(state)
+        self._feasible_counts = {}  # By request: (node count, since when).
+        self._covered_requests = {}  # By request: the reservation that guarantees it.
+
+    def handle_change(self, kind):
+        if kind in ADVERSE_CHANGES or len(self.state.pending_requests) > 1:
+            self._feasible_counts.clear()
+        if kind != "failover":
+            self._update_feasibility()
+        for request, reservation in list(self._covered_requests.items()):
+            if not self._is_covered(request, reservation):
+                del self._covered_requests[request]
+
+    def handle_request(self, request, estimate):
+        for reservation in self.state.reservations:
+            if self._is_covered(request, reservation):
+                self._covered_requests[request] = reservation
+
+    def check_state(self):
+        state, conditions = self.state, {}
+        self._update_feasibility()
+        for request in state.pending_requests:
+            if state.now_s > request.deadline_s and not self.is_after_failover():
+                state.report_violation("answer_time", f"{request.owner} is pending after its deadline")
+            groups = group_nodes(request.matching_nodes, request.spec)
+            is_impossible = max(map(len, groups)) < request.min_node_count
+            is_new = request.submit_time_s == state.now_s
+            if is_new and (is_impossible or (request.spec.is_immediate and not may_be_met(state, request))):
+                conditions["late_refusal", f"{request.owner} is not refused at once"] = -1
+        self.report_lasting_conditions(conditions)
+
+    def handle_answer(self, request):
+        if request.kind != "urgent":
+            return
+        state, resource = self.state, request.resource
+        count, since_s = self._feasible_counts.pop(request, (0, None))
+        reservation = self._covered_requests.pop(request, None)
+        if request.is_cancelled:
+            return
+        state.counts["feasible_requests"] += count > 0
+        state.counts["reserved_requests"] += reservation is not None
+        if resource.nodes:
+            if not request.earliest_start_s - 0.001 <= resource.start_time <= request.deadline_s:
+                state.report_violation("answer_time", f"{request.owner} starts at {resource.start_time}")
+            if len(resource.nodes) < count:
+                detail = f"{request.owner} gets less than the {count} nodes feasible at {since_s:.3f}"
+                state.report_violation("too_few_nodes", detail)
+            return
+        detail = f"{request.owner} is refused ({resource.reason})"
+        if state.now_s > request.deadline_s and not self.is_after_failover():
+            state.report_violation("answer_time", f"{detail} after its deadline")
+        if reservation is not None:
+            state.report_violation("reservation_broken", f"{detail} inside {reservation.spec.name}")
+        if count:
+            state.counts["feasible_requests_refused"] += 1
+            state.report_violation("feasible_refused", f"{detail}; it was feasible at {since_s:.3f}")
+        elif (
+            not request.spec.is_immediate
+            and state.now_s < request.deadline_s - EARLY_REFUSAL_S
+            and self._fits_after_early_ends(request)
+        ):
+            state.report_violation("early_refusal", f"{detail} before its deadline, {request.deadline_s:.3f}")
+
+    def handle_reservation_refusal(self, reservation, error):
+        state, spec = self.state, reservation.spec
+        if state.queue or state.pending_requests:
+            return
+        other_count = sum(r.spec.nodes for r in state.reservations if r.end_time_s > state.now_s)
+        nodes = [node for node in reservation.matching_nodes if node.is_usable and not node.is_firmly_held]
+        demand = Demand(spec.nodes + other_count + state.get_headroom(), [nodes])
+        is_settled = all(
+            node.is_usable and node.agent.get_state(state.now_s) != "draining"
+            for node in state.nodes.values()
+        )
+        if is_settled and can_assign([demand], compute_lower_limits(state, lambda _: True)):
+            state.report_violation("reservation_refused", f"{spec.name}: {error}")
+
+    def _is_within_reservation(self, request, reservation):
+        spec, reserved = request.spec, reservation.spec
+        return (
+            request.user == reserved.user
+            and reserved.start_time <= request.submit_time_s
+            and request.deadline_s + spec.walltime_s <= reservation.end_time_s
+            and spec.labels.items() <= reserved.labels.items()
+            and spec.gpus <= reserved.gpus
+            and spec.memory_mb <= reserved.memory_mb
+            and spec.same_label is None
+        )
+
+    def _is_covered(self, request, reservation):
+        """Return whether only the scheduler's decisions can make `request` fail."""
+        state = self.state
+        if reservation not in state.reservations or not self._is_within_reservation(request, reservation):
+            return False
+        used_count = sum(
+            entry.spec.nodes
+            for entry in state.entries.values()
+            if entry.kind == "urgent"
+            and entry.user == request.user
+            and (entry is request or entry.is_waiting or self._is_on_nodes(entry))
+        )
+        window_s = request.deadline_s - max(state.now_s, request.earliest_start_s)
+        return (
+            used_count <= reservation.spec.nodes
+            and window_s > 3 * COMMIT_MARGIN_S
+            and all(
+                node.is_usable and node.model.exit_duration_s < window_s / 4 for node in state.nodes.values()
+            )
+        )
+
+    def _is_on_nodes(self, entry):
+        agents = (node.agent for node in self.state.nodes.values())
+        return any(
+            a.grant and a.grant.owner == entry.owner and a.get_state(self.state.now_s) != "clean"
+            for a in agents
+        )
+
+    def _update_feasibility(self):
+        for request in self.state.pending_requests:
+            count = self._feasible_counts.get(request, (0, None))[0]
+            if count < request.spec.nodes and self._is_feasible(request, request.spec.nodes):
+                count = request.spec.nodes
+            elif count == 0 and self._is_feasible(request, request.min_node_count):
+                count = request.min_node_count
+            else:
+                continue
+            self._feasible_counts[request] = (count, self.state.now_s)
+
+    def _is_feasible(self, request, node_count):
+        """Return True only if a scheduler that does not know which nodes are slow or silent can meet it."""
+        state = self.state
+        # A request with `min_nodes` may start with fewer nodes instead of waiting for a firm end.
+        uses_firm_ends = node_count == request.min_node_count
+        if self._can_assign(
+            request, node_count, lambda r: self._list_fast_nodes(r, uses_firm_ends), has_slow=False
+        ):
+            return True
+        has_slow_nodes = any(node.is_slow for node in state.nodes.values())
+        return has_slow_nodes and self._can_assign(
+            request, node_count, self._list_timely_nodes, has_slow=True
+        )
+
+    def _get_time_range(self, request):
+        """Return the times between which the nodes of `request` must become clean."""
+        risk_count = sum(bool(node.fault) or node.is_slow for node in request.matching_nodes)
+        latest_s = request.deadline_s - COMMIT_MARGIN_S - SUBSTITUTION_S * risk_count
+        return max(self.state.now_s, request.earliest_start_s), latest_s
+
+    def _list_fast_nodes(self, request, uses_firm_ends):
+        earliest_s, latest_s = self._get_time_range(request)
+        return [
+            node
+            for node in request.matching_nodes
+            if earliest_s <= latest_s
+            and node.is_usable
+            and not node.is_slow
+            and (not node.is_firmly_held or (uses_firm_ends and self._get_firm_end(node) <= latest_s))
+        ]
+
+    def _get_firm_end(self, node):
+        # A command's nodes return when all ranks have ended, which a node with a fault does not report.
+        ranks = self.state.entries[node.agent.owner].resource.nodes
+        is_unreported = not node.agent.grant.is_loan and any(self.state.nodes[name].fault for name in ranks)
+        return float("inf") if is_unreported else node.agent.grant.end_by_s + FIRM_END_MARGIN_S
+
+    def _list_timely_nodes(self, request):
+        """Return all nodes that are not firmly held if each empties in time, or else the clean ones."""
+        spec, now_s = request.spec, self.state.now_s
+        earliest_s, latest_s = self._get_time_range(request)
+        grace_s = (spec.deadline_s - spec.start_after_s) / 4 if spec.grace_s is None else spec.grace_s
+        kill_time_s = earliest_s + grace_s
+        nodes = [node for node in request.matching_nodes if not node.is_drained and not node.is_firmly_held]
+        if all(not node.fault and kill_time_s + node.model.exit_duration_s <= latest_s for node in nodes):
+            return nodes
+        if earliest_s == now_s <= latest_s:
+            return [node for node in nodes if not node.fault and node.agent.get_state(now_s) == "clean"]
+        return []
+
+    def _fits_after_early_ends(self, request):
+        def list_nodes(demand):
+            return [
+                node
+                for node in demand.matching_nodes
+                if node.is_usable
+                and not node.is_slow
+                and not (node.is_firmly_held and node.agent.grant.is_loan)
+            ]
+
+        return self._can_assign(request, request.min_node_count, list_nodes, has_slow=False)
+
+    def _can_assign(self, request, node_count, list_nodes, *, has_slow):
+        """Return whether `request`, its competitors and the reservations fit on `list_nodes` together."""
+        state = self.state
+        own_nodes = list_nodes(request)
+        if len(own_nodes) < node_count:
+            return False
+        demands = [Demand(node_count, group_nodes(own_nodes, request.spec))]
+        for other in state.pending_requests:
+            if other is not request and self._is_competitor(other, request):
+                demands.append(Demand(other.spec.nodes, group_nodes(list_nodes(other), other.spec)))
+        end_s = request.deadline_s + request.spec.walltime_s + REUSE_MARGIN_S
+        for reservation in state.reservations:
+            is_concurrent = reservation.spec.start_time < end_s and reservation.end_time_s > state.now_s
+            is_own = self._covered_requests.get(request) is reservation
+            if is_concurrent and not is_own:
+                nodes = [
+                    n
+                    for n in reservation.matching_nodes
+                    if n.is_usable and not n.is_slow and not n.is_firmly_held
+                ]
+                demands.append(Demand(reservation.spec.nodes, [nodes]))
+        return can_assign(demands, compute_lower_limits(state, lambda node: has_slow or not node.is_slow))
+
+    def _is_competitor(self, other, request):
+        """Return False if `other` must not keep a node from `request`."""
+        state = self.state
+        if any(reservation.spec.user == other.user for reservation in state.reservations):
+            return True
+        if other.spec.priority < request.spec.priority or not may_be_met(state, other):
+            return False
+        margin_s = REUSE_MARGIN_S + max(node.model.exit_duration_s for node in state.nodes.values())
+        if other.deadline_s + other.spec.walltime_s + margin_s <= request.earliest_start_s:
+            return False
+        end_s = request.deadline_s + request.spec.walltime_s + margin_s
+        # A short deadline waits neither behind a long one nor behind a later advance notice.
+        return end_s > (
+            other.earliest_start_s if other.spec.priority > request.spec.priority else other.deadline_s
+        )
