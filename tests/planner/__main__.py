@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import signal
 import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -27,6 +28,7 @@ def create_parser():
 
 
 def main():
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # A trace is often piped into `head`.
     parser = create_parser()
     options = parser.parse_args()
     if min(options.seeds, options.processes) < 1:

@@ -66,6 +66,12 @@ def run_traffic(traffic: Traffic, write_trace=None):
     return driver.state
 
 
+def _get_delivery_order(item):
+    """The checks judge a Revoke after the Grants of its commit, and before pilots learn of it."""
+    role, _, message = item
+    return role != "agent", isinstance(message, Revoke)
+
+
 class Driver:
     def __init__(self, traffic: Traffic, write_trace=None):
         config = SiteConfig(
@@ -152,7 +158,7 @@ class Driver:
         for owner in output.changed_topics:
             if owner in state.entries:
                 self._read_entry(state.entries[owner])
-        for role, name, message in sorted(output.messages, key=lambda item: item[0] != "agent"):
+        for role, name, message in sorted(output.messages, key=_get_delivery_order):
             if role == "agent":
                 self._deliver_to_agent(state.nodes[name], message)
             elif role == "pilot":

@@ -66,13 +66,14 @@ class KillCheck(Check):
         return recipients
 
     def _count_held_nodes(self, pilot):
-        return len(
-            pilot.tasks.keys() & {n.name for n in self.state.nodes.values() if n.fault or n.agent.owner}
+        return sum(
+            node.name in pilot.tasks if node.fault else node.agent.owner == pilot.entry.owner
+            for node in self.state.nodes.values()
         )
 
     def _may_grow(self, pilot):
         kept_count = sum(
-            t.grant.reclaim_time_s is None and not t.grant.is_loan and not self.state.nodes[name].fault
+            t.grant.reclaim_time_s is None and not t.grant.is_loan and self.state.nodes[name].is_usable
             for name, t in pilot.tasks.items()
             if pilot.can_use(self.state.nodes[name])
         )
@@ -111,6 +112,7 @@ class KillCheck(Check):
     def _record_emptying(self, node, pilot, tasks, idle_since_s):
         state = self.state
         if self._has_own_cause(node, pilot):
+            self._dry_runs.clear()  # Its loss may or may not be charged to a request.
             return
         recipients = self._list_recipients(node, pilot)
         if not recipients and not self.is_after_failover():
