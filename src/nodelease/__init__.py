@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from nodelease.functions.executor import Executor, TaskFailedError
     from nodelease.protocol.errors import (
         ConflictError,
+        ExpiredError,
         ForbiddenError,
         InvalidInputError,
         NodeleaseError,
@@ -32,6 +33,7 @@ __all__ = [
     "Client",
     "ConflictError",
     "Executor",
+    "ExpiredError",
     "ForbiddenError",
     "InvalidInputError",
     "NodeOffer",

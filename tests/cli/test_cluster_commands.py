@@ -110,7 +110,7 @@ def test_jobs_and_node_administration(cluster, run_json, run_text):
     assert run_text("job", "logs", "a", "--rank=1", "--follow") == "--json\n"
     failing_id = run_json(*submit, "--nodes=1", "--", "false")["id"]
     text = run_text("job", "wait", failing_id, exit_code=1)
-    assert "ranks failed; exit code" in text and text.count("exit code 1") == 1
+    assert "failed (rank 0 on node" in text and text.count("exit code 1") == 1
 
     run_json("node", "drain", "node[0001-0002]", "--reason=fan")
     wait_until(lambda: len(run_json("node", "list", "--state=drained")) == 2, 60, "two drained nodes")

@@ -134,7 +134,7 @@ def test_history_names_why_the_owner_changed(monkeypatch):
     history = asyncio.run(cluster.log.get_node_history("n00", None))
     assert [(o.owner, o.start_reason.split(":")[0], o.end_reason[:26]) for o in history.ownerships] == [
         ("pilot:tomo", "granted", "reclaimed: for urgent:u1"),
-        ("urgent:u1", "granted", "failed: 6 of 6 ranks faile"),
+        ("urgent:u1", "granted", "failed: rank 0 on n00: exi"),
         ("pilot:tomo", "regrow_confirmed", "stopped: the walltime ende"),
     ]
     assert history.owner is None

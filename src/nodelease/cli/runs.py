@@ -74,9 +74,8 @@ def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
 
 def print_run_state(run: Run) -> None:
     def print_text() -> None:
-        # The reason of a failed command ends with the outcome of one rank, which the list of ranks repeats.
-        reason = (run.reason or "").partition("; rank ")[0]
-        details = "; ".join(filter(None, (reason, _describe_ranks(run))))
+        is_repeated = run.state == "failed" and len(run.ranks) == 1 and not run.ranks[0].output_error
+        details = "; ".join(filter(None, (run.reason, "" if is_repeated else _describe_ranks(run))))
         print(f"{run.id}: {run.state}" + (f" ({details})" if details else ""))
 
     print_result(run, print_text)

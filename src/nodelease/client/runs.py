@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Mapping, Sequence
 from typing import Literal, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
@@ -14,6 +15,7 @@ from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import (
+    OPEN_RANK_STATES,
     ClockReading,
     Extension,
     Job,
@@ -119,16 +121,23 @@ class RunMethods:
         return await self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s)
 
     async def release_urgent(self, id: str) -> UrgentRequest:
-        """Kill the command, and give the nodes back."""
-        return await self._session.request(
-            "POST", f"{_format_path('urgent', id)}/release", UrgentRequest, is_ordered=True
-        )
+        """Kill the command, and give the nodes back. Returns when each rank is proven ended or is lost."""
+        return await self._stop_run(_format_path("urgent", id), "release", UrgentRequest)
 
     async def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
-        """Set a new total walltime, counted from the start of the command."""
+        """Set a new total walltime, counted from the start of the command.
+
+        Returns when every node that still runs the command has confirmed it. `ConflictError` names the nodes
+        where it came too late, and `UnavailableError` those that did not answer.
+        """
         extension = create_spec(Extension, walltime_s=walltime_s)
         return await self._session.request(
-            "POST", f"{_format_path('urgent', id)}/extend", UrgentRequest, extension, is_ordered=True
+            "POST",
+            f"{_format_path('urgent', id)}/extend",
+            UrgentRequest,
+            extension,
+            wait_s=URGENT_LONG_POLL_S,
+            is_ordered=True,
         )
 
     async def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
@@ -169,7 +178,8 @@ class RunMethods:
         return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
 
     async def cancel_job(self, id: str) -> Job:
-        return await self._session.request("POST", f"{_format_path('jobs', id)}/cancel", Job, is_ordered=True)
+        """Remove a queued job, or kill a running one. Returns when each rank is proven ended or is lost."""
+        return await self._stop_run(_format_path("jobs", id), "cancel", Job)
 
     async def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
@@ -203,9 +213,14 @@ class RunMethods:
                 return answer
             await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
 
+    async def _stop_run(self, path: str, action: str, run_type: type[RunT]) -> RunT:
+        run = await self._session.request("POST", f"{path}/{action}", run_type, is_ordered=True)
+        is_stopping = any(rank.state in OPEN_RANK_STATES for rank in run.ranks)
+        return await self._wait_for_run(path, run_type, None) if is_stopping else run
+
     async def _wait_for_run(self, path: str, run_type: type[RunT], timeout_s: DurationLike | None) -> RunT:
         async def is_done(run: RunT) -> bool:
-            return run.state in ENDED_STATES
+            return has_ended(run)
 
         return await wait_until(
             self._session,
@@ -223,8 +238,15 @@ class RunMethods:
         )
 
 
+def has_ended(run: Run) -> bool:
+    """Return whether the state of `run` is final, and each of its ranks is proven ended or is lost."""
+    return run.state in ENDED_STATES and not any(rank.state in OPEN_RANK_STATES for rank in run.ranks)
+
+
 def _format_path(collection: Collection, id: str) -> str:
-    return f"/v1/{collection}/{validate_name('id', id)}"
+    """`id` may be `ID@USER`, for the run of another user."""
+    run_id, separator, user = id.partition("@")
+    return f"/v1/{collection}/{validate_name('id', run_id)}{separator}{quote(user, safe='')}"
 
 
 def _select_id(prefix: str, id: str | None) -> str:

@@ -24,6 +24,13 @@ class NotFoundError(InvalidInputError):
     http_status = 404
 
 
+class ExpiredError(InvalidInputError):
+    """The request or job existed, and its record has left the history."""
+
+    code = "expired"
+    http_status = 410
+
+
 class ConflictError(InvalidInputError):
     """A name or an idempotency key is already in use with other content."""
 
@@ -69,6 +76,7 @@ ERROR_TYPES: dict[str, type[NodeleaseError]] = {
         NodeleaseError,
         InvalidInputError,
         NotFoundError,
+        ExpiredError,
         ConflictError,
         RefusedError,
         UnauthenticatedError,

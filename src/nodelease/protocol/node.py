@@ -47,6 +47,7 @@ class NodeDescription(Part, frozen=True):
     labels: dict[str, str] = {}
     is_firm: bool = True  # False if a batch system may preempt the node, which then takes no loans.
     holder: Holder | None = None
+    launch_port: int = 0  # On the host of `address`, where a run's other nodes and its user connect.
 
 
 def validate_description(description: NodeDescription) -> None:
@@ -87,6 +88,8 @@ class NodeReport(Message):
     # While killed processes exit: the seconds from `clock_s` until the node is empty, predicted from the rate
     # at which their memory falls. None if that is unknown.
     exit_estimate_s: float | None = None
+    is_world: bool = False  # The Grant's command has joined an MPI world, whose ranks end together.
+    failure: str = ""  # The first one, such as "rank 5 on n3: exit code 3". It may precede `exit_code`.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error:
@@ -105,6 +108,11 @@ class RankCommand(Part, frozen=True):
     # If it starts long after this time, the commit's, the agent moves `end_by_s` to give it `walltime_s`.
     granted_at_s: float | None = None
     walltime_s: float = 0.0
+    ranks_per_node: int = 1
+    is_once: bool = False  # Only node 0 starts a process. The others report a start, and no exit code.
+    secret: bytes = b""  # Authenticates the run's other nodes and its user. Each restart has a new one.
+    peer_addresses: dict[int, str] = {}  # The launch addresses of `list_peer_indices`; "" for none.
+    restart_count: int = 0
 
 
 class Grant(Message):

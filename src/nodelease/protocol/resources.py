@@ -10,6 +10,8 @@ from nodelease.protocol.message import Command, SignalTarget
 DEFAULT_NOTICE_S = 2.0
 DEFAULT_SIGNAL_NUMBER = 15
 MAX_NODE_COUNT = 1_000_000
+MAX_RANKS_PER_NODE = 1024
+MAX_RESTART_COUNT = 100
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveDuration = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
@@ -22,6 +24,7 @@ NodeState = Literal["free", "offered", "owned", "draining", "reserved", "quarant
 RunState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled", "refused"]
 PilotState = Literal["queued", "starting", "running", "stopping", "ended"]
 RankState = Literal["starting", "running", "exited", "killed", "timed_out", "lost", "not_started"]
+OPEN_RANK_STATES = ("starting", "running")  # Also of a rank that is being killed, until that is proven.
 
 
 class Spec(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -71,36 +74,40 @@ class PilotResize(Spec, frozen=True, kw_only=True):
     max_nodes: NodeCount | None = None
 
 
-class UrgentSpec(Spec, frozen=True, kw_only=True):
-    id: str
+class RunSpec(Spec, frozen=True, kw_only=True):
+    """What urgent requests and batch jobs have in common."""
+
+    id: str  # Chosen by the client, so that a retry is the same run. Each user has their own ids.
     nodes: NodeCount
-    deadline_s: PositiveDuration  # From the client's first send; the same in every retry.
     walltime_s: PositiveDuration
     command: Command
-    grace_s: Duration | None = None  # Default: a quarter of the time from `start_after_s` to the deadline.
-    min_nodes: NodeCount | None = None
-    start_after_s: Duration = 0.0  # Advance notice: the command starts no earlier.
+    priority: Priority = 0  # Among queued jobs, or among pending requests.
     labels: dict[str, str] = {}
-    # The cluster time of the first send, from `GET /v1/clock`. Default: the time of arrival.
-    sent_cluster_time_s: float | None = None
-    is_batch_script: bool = False  # The bridge submits `command` as one job of the batch system.
-    priority: Priority = 0  # Among pending requests.
-    is_immediate: bool = False  # Refuse it at once if it fits only when running work ends early.
     gpus: ResourceCount = 0  # The least that each node has, as is the next.
     memory_mb: ResourceCount = 0
     same_label: LabelKey | None = None  # All nodes have one value of this label, such as one rack.
+    ranks_per_node: Annotated[int, Meta(ge=1, le=MAX_RANKS_PER_NODE)] = 1
+    is_once: bool = False  # `command` runs on the first node only, and starts steps on the others.
+    kill_on_failure: bool = False  # The first rank that fails ends the others, as it does in an MPI world.
+    restarts: Annotated[int, Meta(ge=0, le=MAX_RESTART_COUNT)] = 0  # Each follows the loss of a node.
+    # Sent `notice_s` before the end of the walltime. With 0 it is not sent.
+    signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
+    notice_s: Duration = 0.0
 
 
-class JobSpec(Spec, frozen=True, kw_only=True):
-    id: str  # Chosen by the client, so that a retry is the same job.
-    nodes: NodeCount
-    walltime_s: PositiveDuration
-    command: Command
-    priority: Priority = 0
-    labels: dict[str, str] = {}
-    gpus: ResourceCount = 0
-    memory_mb: ResourceCount = 0
-    same_label: LabelKey | None = None
+class UrgentSpec(RunSpec, frozen=True, kw_only=True):
+    deadline_s: PositiveDuration  # From the client's first send; the same in every retry.
+    grace_s: Duration | None = None  # Default: a quarter of the time from `start_after_s` to the deadline.
+    min_nodes: NodeCount | None = None
+    start_after_s: Duration = 0.0  # Advance notice: the command starts no earlier.
+    # The cluster time of the first send, from `GET /v1/clock`. Default: the time of arrival.
+    sent_cluster_time_s: float | None = None
+    is_batch_script: bool = False  # The bridge submits `command` as one job of the batch system.
+    is_immediate: bool = False  # Refuse it at once if it fits only when running work ends early.
+
+
+class JobSpec(RunSpec, frozen=True, kw_only=True):
+    pass
 
 
 class ReservationSpec(Spec, frozen=True, kw_only=True):
@@ -132,6 +139,8 @@ class ClockReading(Struct):
 
 
 class Rank(Struct):
+    """The command on one node. `rank` is the node's index, also with several `ranks_per_node`."""
+
     rank: int
     node: str
     state: RankState
@@ -154,6 +163,9 @@ class Run(Struct, kw_only=True):
     start_time: float | None
     end_time: float | None  # While it runs: the end of the walltime.
     ranks: list[Rank]  # Empty in lists.
+    ranks_per_node: int = 1
+    is_once: bool = False
+    restart_count: int = 0
 
 
 class UrgentRequest(Run, kw_only=True):
@@ -166,6 +178,7 @@ class UrgentRequest(Run, kw_only=True):
     start_after_s: float = 0.0  # From `submit_time`.
     labels: dict[str, str] = {}
     batch_job_id: str | None = None
+    is_replay: bool = False  # In the answer to a request: an earlier call with this id has caused it.
 
 
 class UrgentEstimate(Struct):

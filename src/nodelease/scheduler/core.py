@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from nodelease.config import SiteConfig
 from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
 from nodelease.protocol.errors import NotFoundError, RefusedError
-from nodelease.protocol.identifiers import OwnerKind, format_owner
+from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
 from nodelease.protocol.pool import PoolReport
@@ -31,6 +31,8 @@ from nodelease.scheduler import (
     offers,
     pilots,
     pool,
+    run_ends,
+    run_history,
     runs,
     submissions,
     transfers,
@@ -73,7 +75,6 @@ class Scheduler:
         runs.recover_runs(ledger)
         handoff.recover_claims(ledger)
         pilots.recover_pilots(ledger)
-        nodes.set_silent_run_timer(ledger)
         for node in ledger.unowned_nodes.values():
             node_faults.set_fault_timer(ledger, node)
         for run in ledger.open_runs.values():
@@ -221,19 +222,25 @@ class Scheduler:
             raise NotFoundError(f"pilot {name!r} does not exist")
         return self.ledger.pilots[name]
 
-    def get_run(self, kind: OwnerKind, run_id: str) -> Run:
-        run = self.ledger.runs.get(format_owner(kind, run_id))
-        if run is None:
-            raise NotFoundError(f"{'urgent request' if kind == 'urgent' else kind} {run_id!r} does not exist")
-        return run
+    def get_run(self, kind: OwnerKind, run_id: str, user: str | None = None) -> Run:
+        """`run_id` may be `ID@USER`. Otherwise the run of `user` precedes those of other users."""
+        return run_history.get_run(self.ledger, kind, run_id, user)
 
     def request_urgent(
-        self, spec: UrgentSpec, principal: Principal, now_s: float, clock_id: int | None = None
+        self,
+        spec: UrgentSpec,
+        principal: Principal,
+        now_s: float,
+        clock_id: int | None = None,
+        secret: bytes = b"",
     ) -> Run:
-        """`clock_id` is that of `spec.sent_cluster_time_s`. The default is the present one."""
+        """`clock_id` is that of `spec.sent_cluster_time_s`. The default is the present one.
+
+        `secret` is 16 to 64 random bytes, here and for a job. A run without one accepts no steps.
+        """
         ledger = self._set_time(now_s)
-        run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id)
-        if duplicate := submissions.find_duplicate(ledger, run):
+        run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id, secret)
+        if duplicate := run_history.find_duplicate(ledger, run):
             return duplicate
         submissions.check_urgent_quota(ledger, spec, principal)
         submissions.add_run(ledger, run)
@@ -245,9 +252,11 @@ class Scheduler:
         ledger = self._set_time(now_s)
         return handoff.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
 
-    def submit_job(self, spec: JobSpec, user: str, now_s: float, *, is_admin: bool = False) -> Run:
+    def submit_job(
+        self, spec: JobSpec, user: str, now_s: float, *, is_admin: bool = False, secret: bytes = b""
+    ) -> Run:
         """`is_admin` lifts the limits for users, here and for pilots."""
-        return submissions.submit_job(self._set_time(now_s), spec, user)
+        return submissions.submit_job(self._set_time(now_s), spec, user, secret)
 
     def extend_run(self, run: Run, walltime_s: float, now_s: float) -> None:
         runs.extend_run(self._set_time(now_s), run, walltime_s)
@@ -259,7 +268,7 @@ class Scheduler:
             ledger.mark_run(run)
         elif run.owner in ledger.open_runs:
             self._close_claim(run.owner)
-            runs.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
+            run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
     def submit_pilot(
         self, spec: PilotSpec, user: str, secret: bytes, now_s: float, *, is_admin: bool = False

@@ -9,8 +9,10 @@ from nodelease.protocol.resources import UrgentEstimate
 from nodelease.scheduler.entities import DISCONNECTED, NOT_CLEAN, SILENT, Claim, Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pilots import enforce_node_limit, reclaim_nodes, start_pilot
-from nodelease.scheduler.runs import commit_transfer, end_run, note_step, start_run
+from nodelease.scheduler.run_ends import end_run
+from nodelease.scheduler.runs import commit_transfer, start_run
 from nodelease.scheduler.submissions import QUEUED_CLAIM_TIMEOUT_S
+from nodelease.scheduler.supervision import note_step
 from nodelease.scheduler.victims import Selection, select_nodes
 
 MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.

@@ -40,6 +40,8 @@ from nodelease.scheduler.records import (
     PilotRecord,
     Record,
     RunRecord,
+    RunSummary,
+    RunSummaryRecord,
 )
 
 PeerRole = Literal["agent", "pilot", "service"]
@@ -83,6 +85,10 @@ class Ledger:
         self.running_pilots: dict[str, Pilot] = {}
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
+        self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
+        self.run_summary_records: deque[RunSummaryRecord] = deque()
+        self.run_summaries: dict[tuple[str, str], RunSummary] = {}  # By owner and user.
+        self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
@@ -118,6 +124,9 @@ class Ledger:
                     self.pilots[pilot.name] = self.owners[pilot.owner] = pilot
                 case RunRecord():
                     self.runs[record.owner] = self.owners[record.owner] = Run(record.owner, record)
+                case RunSummaryRecord():
+                    self.run_summary_records.append(record)
+                    self.run_summaries.update(((s.owner, s.user), s) for s in record.summaries)
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
                 case EventRecord():

@@ -9,7 +9,6 @@ from nodelease.protocol.node import (
     Grant,
     NodeDescription,
     NodeReport,
-    RankCommand,
     RenewNode,
     Revoke,
 )
@@ -21,12 +20,13 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.pilots import derive_credential, enforce_node_limit, reclaim_nodes
 from nodelease.scheduler.records import NodeRecord
-from nodelease.scheduler.runs import apply_rank_report, end_rank, end_silent_runs, get_last_start_time
+from nodelease.scheduler.runs import add_run_terms
+from nodelease.scheduler.supervision import apply_rank_report, apply_stop_report, end_rank
 
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
-LOST_COMMAND = "it still runs a command that was silent for outage_limit_s"
+LOST_COMMAND = "it still runs a command that was declared lost"
 
 
 def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
@@ -76,17 +76,6 @@ def _quarantine_node(ledger: Ledger, node: Node, problem: str) -> None:
     ledger.request_plan()
     if node.record.claimant is not None:
         fail_node(ledger, ledger.claims[node.record.claimant], node)
-    set_silent_run_timer(ledger)
-
-
-def set_silent_run_timer(ledger: Ledger) -> None:
-    def check_runs() -> None:
-        end_silent_runs(ledger)
-        if any(ledger.nodes[name].problem for run in ledger.open_runs.values() for name in run.ranks):
-            set_silent_run_timer(ledger)
-
-    if not ledger.has_timer("silent_runs"):
-        ledger.set_timer("silent_runs", ledger.now_s + ledger.timeouts.node_timeout_s, check_runs)
 
 
 def _quarantine_silent_nodes(ledger: Ledger) -> None:
@@ -123,6 +112,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.set_problem(node, None)
         ledger.request_plan()
 
+    apply_stop_report(ledger, node, report)
     if report.epoch > record.epoch:
         ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)
         end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
@@ -137,7 +127,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
 
 
 def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
-    """Only `end_silent_runs` fences a node with a later signal time. A handoff would move it earlier."""
+    """Only `supervision` fences a node with a later signal time. A handoff would move it earlier."""
     margin_s = ledger.timeouts.leader_timeout_s  # A failover can set cluster time back.
     return (
         node.record.owner is None
@@ -223,17 +213,8 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.credential = derive_credential(holder, node)
         grant.notice_s = holder.record.spec.get_end_notice_s(is_loan=grant.is_loan)
         grant.signal_number = holder.record.spec.signal_number
-    elif (rank := holder.ranks.get(node.name)) is not None:
-        grant.rank_command = RankCommand(
-            holder.record.spec.command,
-            convert_time(get_last_start_time(ledger, holder)),
-            ledger.get_output_path(holder, rank),
-            rank,
-            len(holder.record.nodes),
-            holder.node_list,
-            convert_time(holder.record.start_time_s or 0.0),
-            holder.record.spec.walltime_s,
-        )
+    else:
+        add_run_terms(ledger, holder, node, grant)
     return grant
 
 

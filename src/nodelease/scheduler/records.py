@@ -6,12 +6,15 @@ import msgspec
 from msgspec import Struct
 
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec, Work
 
 LEDGER_PREFIX = "ledger/"
+# A leader loads both prefixes. Release 0.3.1 loads only the first, all of whose records it must decode.
+RUN_SUMMARY_PREFIX = "ledger-summaries/"
+LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 FORMAT_VERSION = 1
 # An event of these kinds names nodes whose ownership has ended.
@@ -123,6 +126,12 @@ class UrgentRecord(Struct, omit_defaults=True):
     clock_id: int = 0  # Of the cluster time from which the deadline counts.
 
 
+class RankFailure(Struct, frozen=True, omit_defaults=True):
+    time_s: float  # The earliest time at which it may have happened.
+    description: str
+    state: RankState | None = None  # None if the node's other ranks had not ended yet.
+
+
 class RunRecord(StoredRecord):
     """An urgent request or a batch job: one command on each of its nodes."""
 
@@ -139,14 +148,48 @@ class RunRecord(StoredRecord):
     rank_states: list[RankState] = []
     exit_codes: list[int | None] = []
     output_errors: dict[int, str] = {}  # By rank.
+    content_digest: bytes = b""  # Of the submission, to which a retry is compared.
+    is_id_shared: bool = False  # Another user's run had the id first, so `owner` names the user too.
+    secret: bytes = b""  # From which the key of its steps is derived.
+    is_world: bool = False  # Its ranks have formed an MPI world, so they end together.
+    first_failure: RankFailure | None = None  # Since the latest start.
+    restart_count: int = 0
+    restart_time_s: float | None = None  # When it last became a demand again.
+
+    @property
+    def kind(self) -> OwnerKind:
+        return "urgent" if self.urgent else "job"
 
     @property
     def owner(self) -> str:
-        return format_owner("urgent" if self.urgent else "job", self.spec.id)
+        return format_owner(self.kind, f"{self.spec.id}@{self.user}" if self.is_id_shared else self.spec.id)
+
+    @property
+    def needs_restart(self) -> bool:
+        is_lost = self.first_failure is not None and self.first_failure.state == "lost"
+        return is_lost and self.restart_count < self.spec.restarts
 
     @property
     def key(self) -> str:
         return f"{LEDGER_PREFIX}runs/{self.owner}"
+
+
+class RunSummary(Struct, frozen=True, array_like=True, gc=False):
+    owner: str  # Without the user.
+    user: str
+    state: RunState
+    content_digest: bytes
+
+
+class RunSummaryRecord(StoredRecord):
+    """What remains of some runs whose `RunRecord` is deleted."""
+
+    sequence: int
+    summaries: list[RunSummary]
+
+    @property
+    def key(self) -> str:
+        return f"{RUN_SUMMARY_PREFIX}{self.sequence:016d}"
 
 
 class OfferRecord(StoredRecord):
@@ -187,7 +230,16 @@ class CheckpointRecord(StoredRecord):
         return CHECKPOINT_KEY
 
 
-Record = CheckpointRecord | CounterRecord | NodeRecord | PilotRecord | RunRecord | OfferRecord | EventRecord
+Record = (
+    CheckpointRecord
+    | CounterRecord
+    | NodeRecord
+    | PilotRecord
+    | RunRecord
+    | RunSummaryRecord
+    | OfferRecord
+    | EventRecord
+)
 
 _VERSION_BYTE = bytes([FORMAT_VERSION])
 _ENCODER = msgspec.msgpack.Encoder()

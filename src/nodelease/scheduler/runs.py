@@ -1,39 +1,40 @@
-"""The life of an urgent request or a batch job from its grant or its refusal to its end."""
+"""An urgent request or a batch job after its grant: its start, its Grants and its extension."""
 
-import math
+import hashlib
 from collections import deque
 
 import msgspec
 
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
-from nodelease.protocol.host_lists import format_ordered_host_list
-from nodelease.protocol.node import NodeReport
-from nodelease.protocol.resources import RankState, RunState
+from nodelease.protocol.host_lists import format_host_list, format_ordered_host_list
+from nodelease.protocol.launch import list_peer_indices
+from nodelease.protocol.node import Grant, RankCommand
+from nodelease.protocol.resources import OPEN_RANK_STATES
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.supervision import (
+    get_last_start_time,
+    has_present_terms,
+    move_end_time,
+    note_step,
+    supervise_run,
+)
 
-CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
-RANK_SAVE_DELAY_S = 1.0  # The ranks that end meanwhile share one write of their run's record.
-START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
-OPEN_RANK_STATES = ("starting", "running")
+MAX_NAMED_NODE_COUNT = 20  # In an error message.
 
 
 def recover_runs(ledger: Ledger) -> None:
     for run in ledger.runs.values():
-        if run.record.state not in ("queued", "starting", "running"):
-            ledger.ended_runs.append(run)
-            continue
-        ledger.open_runs[run.owner] = run
-        if run.record.state == "queued":
+        record = run.record
+        if record.state in ("queued", "starting", "running"):
+            ledger.open_runs[run.owner] = run
+        if record.state == "queued":
             ledger.waiting[run.owner] = run
-        elif run.record.state == "running" and run.transfer is None:
+        elif any(state in OPEN_RANK_STATES for state in record.rank_states):
             _track_ranks(ledger, run)
+        elif run.owner not in ledger.open_runs:
+            ledger.ended_runs.append(run)
     ledger.ended_runs = deque(sorted(ledger.ended_runs, key=lambda run: run.record.end_time_s or 0.0))
-
-
-def note_step(ledger: Ledger, run: Run, step: str) -> None:
-    if run.record.urgent:
-        run.record.urgent.timeline.setdefault(step, round(ledger.now_s - run.record.submit_time_s, 6))
 
 
 def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
@@ -66,52 +67,74 @@ def commit_transfer(ledger: Ledger, run: Run, nodes: list[Node]) -> None:
 
 def _track_ranks(ledger: Ledger, run: Run) -> None:
     record = run.record
-    run.ranks = {
-        name: rank for rank, name in enumerate(record.nodes) if record.rank_states[rank] in OPEN_RANK_STATES
-    }
-    run.starting_rank_count = record.rank_states.count("starting")
+    for index, name in enumerate(record.nodes):
+        if record.rank_states[index] not in OPEN_RANK_STATES:
+            continue
+        if name in run.nodes:
+            run.ranks[name] = index
+        elif name in ledger.stopping_runs or (name in ledger.nodes and ledger.nodes[name].record.owner):
+            record.rank_states[index] = "killed"  # A leader of release 0.3.1 has granted the node since.
+        else:
+            run.stopping_ranks[name], ledger.stopping_runs[name] = index, run
+    run.starting_rank_count = record.rank_states.count("starting") if run.ranks else 0
     run.node_list = format_ordered_host_list(record.nodes)
-    _set_walltime_timer(ledger, run)
+    supervise_run(ledger, run)
 
 
-def get_last_start_time(ledger: Ledger, run: Run) -> float:
-    """Return the time until which a delayed Grant still starts a rank of the running `run`."""
-    if ledger.is_deadline_unknown(run):
-        return -math.inf
-    first_send_time_s = max(run.record.start_time_s or 0.0, ledger.elected_time_s)
-    return min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
+def derive_run_secret(run: Run) -> bytes:
+    """Return the key with which the nodes and the user of `run` start steps. Each restart has a new one."""
+    if not run.record.secret:
+        return b""
+    return hashlib.blake2b(b"%d" % run.record.restart_count, key=run.record.secret, digest_size=32).digest()
 
 
-def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
-    """Agents enforce the walltime, and only they know how a command ended. A rank without a report is lost.
+def format_launch_address(node: Node) -> str:
+    """Return where the agent accepts steps, or "" if it accepts none."""
+    description = node.record.description
+    return (
+        f"{description.address.rpartition(':')[0]}:{description.launch_port}"
+        if description.launch_port
+        else ""
+    )
 
-    A wall-clock step can move cluster time forward at a failover, so a node that reports keeps its command.
-    """
-    key, end_time_s = f"walltime/{run.owner}", run.record.end_time_s or 0.0
 
-    def end_unreported_ranks() -> None:
-        ledger.request_plan()
-        later_times_s = []
-        for name, rank in list(run.ranks.items()):
-            node, is_started = ledger.nodes[name], run.record.rank_states[rank] == "running"
-            rank_time_s = node.last_report_time_s if is_started else get_last_start_time(ledger, run)
-            lost_time_s = max(rank_time_s, end_time_s, ledger.elected_time_s) + ledger.timeouts.node_timeout_s
-            if lost_time_s > ledger.now_s:
-                later_times_s.append(lost_time_s)
-            else:
-                end_rank(ledger, run, node, "lost")
-        if later_times_s:
-            ledger.set_timer(key, min(later_times_s), end_unreported_ranks)
-
-    ledger.set_timer(key, end_time_s, end_unreported_ranks)
+def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
+    """Complete the `grant` of a node that `run` owns."""
+    record, spec, convert_time = run.record, run.record.spec, node.clock.convert_time
+    if (index := run.ranks.get(node.name)) is None:
+        return
+    grant.notice_s, grant.signal_number = spec.notice_s, spec.signal_number
+    peers = ((i, run.nodes.get(record.nodes[i])) for i in list_peer_indices(index, len(record.nodes)))
+    grant.rank_command = RankCommand(
+        spec.command,
+        convert_time(get_last_start_time(ledger, run)),
+        ledger.get_output_path(run, index),
+        index,
+        len(record.nodes),
+        run.node_list,
+        convert_time(record.start_time_s or 0.0),
+        spec.walltime_s,
+        spec.ranks_per_node,
+        spec.is_once,
+        derive_run_secret(run),
+        {peer_index: format_launch_address(peer) if peer else "" for peer_index, peer in peers},
+        record.restart_count,
+    )
 
 
 def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
+    """Send the new walltime to the nodes. `validate_extension` tells whether it has reached them in time."""
     record = run.record
-    if record.start_time_s is not None and walltime_s == record.spec.walltime_s:  # A retry.
-        return
-    if record.state != "running" or record.start_time_s is None:
-        raise ConflictError(f"{run.owner} is {record.state}; only a running command can be extended")
+    if record.start_time_s is None or walltime_s != record.spec.walltime_s:  # Otherwise it is a retry.
+        _raise_walltime(ledger, run, walltime_s)
+    run.unconfirmed_names = {name for name in run.ranks if not has_present_terms(run.nodes[name])}
+
+
+def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
+    record = run.record
+    if record.state != "running" or record.start_time_s is None or run.stopping_ranks:
+        state = "stopping" if record.state == "running" else record.state
+        raise ConflictError(f"{run.owner} is {state}; only a running command can be extended")
     if not run.starting_rank_count and ledger.now_s >= (record.end_time_s or 0.0):
         raise ConflictError(f"{walltime_s=} cannot be granted: the walltime of {run.owner} has ended")
     if run.transfer is not None:
@@ -127,116 +150,29 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
     if any(node.leave_time_s < end_time_s for node in run.nodes.values()):
         raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
-    _move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
+    move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
 
 
-def _move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
-    run.record.end_time_s = end_time_s
-    for node in run.nodes.values():
-        node.record.end_time_s = max(node.record.end_time_s, min(end_time_s, node.leave_time_s))
-        ledger.update_node_terms(node)
-    ledger.mark_run(run)
-    ledger.record_event("extended", run.owner, detail=detail)
-    _set_walltime_timer(ledger, run)
+def validate_extension(run: Run) -> None:
+    """Raise unless the walltime of `run` is in force on every node whose command has not ended otherwise."""
+    record, walltime_s = run.record, run.record.spec.walltime_s
+    states = zip(record.nodes, record.rank_states, strict=False)  # A transfer has no ranks.
+    if names := [name for name, state in states if state == "timed_out"]:
+        raise ConflictError(
+            f"{walltime_s=} came too late for {_describe_nodes(names)} of {run.owner}, where the command has "
+            f"timed out; it still runs on {len(run.ranks)} nodes"
+        )
+    if run.unconfirmed_names:
+        raise UnavailableError(
+            f"{walltime_s=} is recorded, but {_describe_nodes(sorted(run.unconfirmed_names))} of {run.owner} "
+            "did not confirm it; the former walltime holds there until the agent reconnects"
+        )
+    if not run.ranks and (run.stopping_ranks or record.state in ("failed", "cancelled")):
+        raise ConflictError(
+            f"{walltime_s=} has no effect: the command of {run.owner} has ended or is stopping"
+        )
 
 
-def _apply_start_delay(ledger: Ledger, run: Run, start_delay_s: float) -> None:
-    """Count the walltime of every rank from the latest start, which its agent has already done."""
-    record = run.record
-    end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
-    if end_time_s > (record.end_time_s or 0.0):
-        _move_end_time(ledger, run, end_time_s + START_DELAY_MARGIN_S, f"{start_delay_s=:.1f}")
-
-
-def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
-    rank = run.ranks.get(node.name)
-    if rank is None:
-        return
-    if report.start_delay_s:
-        _apply_start_delay(ledger, run, report.start_delay_s)
-    if report.is_started:
-        _set_rank_state(ledger, run, rank, "running")
-    if report.output_error:  # Agents repeat it to a new leader, so it is stored with the run's next change.
-        run.record.output_errors[rank] = report.output_error
-    if report.exit_code is not None:
-        run.record.exit_codes[rank] = report.exit_code
-        end_rank(ledger, run, node, "exited")
-    elif report.end_reason == "end_time":
-        end_rank(ledger, run, node, "timed_out" if report.is_started else "not_started")
-    elif report.end_reason == "start_missed":
-        end_rank(ledger, run, node, "not_started")
-
-
-def _set_rank_state(ledger: Ledger, run: Run, rank: int, state: RankState) -> None:
-    rank_states = run.record.rank_states
-    was_starting, rank_states[rank] = rank_states[rank] == "starting", state
-    if was_starting:
-        run.starting_rank_count -= 1
-        if run.starting_rank_count == 0:
-            if "lost" not in rank_states and "not_started" not in rank_states:
-                note_step(ledger, run, "started")
-            ledger.mark_run(run)
-
-
-def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
-    """Record the end of the command on `node`. The run keeps its nodes until every rank has ended."""
-    rank = run.ranks.pop(node.name, None)
-    if rank is None:
-        return
-    _set_rank_state(ledger, run, rank, state)
-    record = run.record
-    if run.ranks:
-        if not ledger.has_timer(key := f"save/{run.owner}"):
-            ledger.set_timer(key, ledger.now_s + RANK_SAVE_DELAY_S, lambda: ledger.save(record))
-        return
-    failed_ranks = [index for index, exit_code in enumerate(record.exit_codes) if exit_code != 0]
-    if not failed_ranks:
-        end_run(ledger, run, "succeeded", None)
-        return
-    first = failed_ranks[0]
-    cause = record.rank_states[first].replace("_", " ")
-    if record.exit_codes[first] is not None:
-        cause = f"exit code {record.exit_codes[first]}"
-    reason = f"{len(failed_ranks)} of {len(record.nodes)} ranks failed; rank {first} on {record.nodes[first]}"
-    end_run(ledger, run, "failed", f"{reason}: {cause}")
-
-
-def end_silent_runs(ledger: Ledger) -> None:
-    """End each run whose remaining ranks have all been silent for `outage_limit_s`."""
-    silent_since_s = ledger.now_s - ledger.timeouts.outage_limit_s
-    if ledger.elected_time_s > silent_since_s:
-        return
-    for run in list(ledger.open_runs.values()):
-        nodes = [ledger.nodes[name] for name in run.ranks]
-        if all(node.last_report_time_s <= silent_since_s for node in nodes):
-            for node in nodes:
-                # No outage kills a command: the node returns when the command or its walltime ends.
-                ledger.fence_node(node, node.record.end_time_s)
-                node.record.signal_time_s = node.record.kill_time_s
-                ledger.record_event("lost", run.owner, [node], detail="silent for outage_limit_s")
-                end_rank(ledger, run, node, "lost")
-
-
-def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
-    record = run.record
-    record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
-    if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
-        record.urgent.secured_node_count = 0  # The batch system did not pass them on.
-    kill_time_s = ledger.now_s + (CANCEL_NOTICE_S if run.ranks else 0.0)
-    for rank in run.ranks.values():
-        record.rank_states[rank] = "killed"
-    run.ranks, run.starting_rank_count = {}, 0
-    nodes = list(run.nodes.values())
-    for node in nodes:
-        ledger.fence_node(node, kill_time_s)
-    ledger.cancel_timer(f"walltime/{run.owner}")
-    ledger.cancel_timer(f"save/{run.owner}")
-    ledger.waiting.pop(run.owner, None)
-    del ledger.open_runs[run.owner]
-    ledger.mark_run(run)
-    ledger.record_event(state, run.owner, nodes, detail=reason or "")
-    ledger.ended_runs.append(run)
-    if len(ledger.ended_runs) > ledger.policy.history_record_count:
-        oldest = ledger.ended_runs.popleft()
-        del ledger.runs[oldest.owner], ledger.owners[oldest.owner]
-        ledger.delete(oldest.record)
+def _describe_nodes(names: list[str]) -> str:
+    suffix = ", ..." if len(names) > MAX_NAMED_NODE_COUNT else ""
+    return f"{len(names)} nodes ({format_host_list(names[:MAX_NAMED_NODE_COUNT])}{suffix})"

@@ -3,17 +3,26 @@
 import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
-from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError
-from nodelease.protocol.identifiers import format_owner, validate_name
+from nodelease.protocol.errors import ForbiddenError, InvalidInputError
+from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import Command
-from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
+from nodelease.protocol.resources import (
+    DEFAULT_SIGNAL_NUMBER,
+    JobSpec,
+    PilotSpec,
+    Principal,
+    RunSpec,
+    UrgentSpec,
+)
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
+from nodelease.scheduler.run_history import compute_content_digest, find_duplicate
 
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
 QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
+SUPERVISION_FIELDS = ("ranks_per_node", "is_once", "kill_on_failure", "restarts", "notice_s")
 
 
 def validate_command(command: Command) -> None:
@@ -54,9 +63,32 @@ def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
         )
 
 
-def validate_urgent_spec(spec: UrgentSpec) -> None:
+def _validate_run_spec(spec: RunSpec) -> None:
     validate_name("id", spec.id)
     validate_command(spec.command)
+    if spec.notice_s >= spec.walltime_s:
+        raise InvalidInputError(f"notice_s={spec.notice_s:g} is not less than walltime_s={spec.walltime_s:g}")
+    if spec.signal_number != DEFAULT_SIGNAL_NUMBER and not spec.notice_s:
+        raise InvalidInputError(
+            f"signal_number={spec.signal_number} is never sent with notice_s=0; state how long before the "
+            "end of the walltime it is due"
+        )
+
+
+def _create_run(ledger: Ledger, record: RunRecord, secret: bytes) -> Run:
+    record.content_digest, record.secret = compute_content_digest(record), secret
+    record.is_id_shared = record.owner in ledger.runs
+    return Run(record.owner, record)
+
+
+def validate_urgent_spec(spec: UrgentSpec) -> None:
+    _validate_run_spec(spec)
+    if spec.is_batch_script:
+        for field in msgspec.structs.fields(RunSpec):
+            if field.name in SUPERVISION_FIELDS and (value := getattr(spec, field.name)) != field.default:
+                raise InvalidInputError(
+                    f"{field.name}={value} does not apply to a batch script; use the batch system's option"
+                )
     if spec.min_nodes is not None and spec.min_nodes > spec.nodes:
         raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
     if spec.start_after_s >= spec.deadline_s:
@@ -65,14 +97,14 @@ def validate_urgent_spec(spec: UrgentSpec) -> None:
         )
 
 
-def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str, clock_id: int | None = None) -> Run:
+def create_urgent_run(
+    ledger: Ledger, spec: UrgentSpec, user: str, clock_id: int | None = None, secret: bytes = b""
+) -> Run:
     """Return the run of `spec`, which is not yet in the ledger."""
     validate_urgent_spec(spec)
     sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
-    job_spec = JobSpec(
-        id=spec.id, nodes=spec.nodes, walltime_s=spec.walltime_s, command=spec.command, labels=spec.labels
-    )
-    urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
+    job_spec = JobSpec(**{name: getattr(spec, name) for name in RunSpec.__struct_fields__})
+    urgent = UrgentRecord(spec)
     urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
     if spec.is_batch_script:
         if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
@@ -83,26 +115,12 @@ def create_urgent_run(ledger: Ledger, spec: UrgentSpec, user: str, clock_id: int
             )
         urgent.transfer = TransferRecord()
     record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)
-    return Run(record.owner, record)
-
-
-def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
-    """Return the run that `run` retries. An urgent request keeps its first deadline."""
-
-    def get_content(record: RunRecord) -> object:
-        if record.urgent is None:
-            return record.user, record.spec
-        return record.user, msgspec.structs.replace(record.urgent.spec, deadline_s=1.0, grace_s=None)
-
-    existing = ledger.runs.get(run.owner)
-    if existing is not None and get_content(existing.record) != get_content(run.record):
-        raise ConflictError(f"id={run.record.spec.id!r} is already in use with other content; use a new id")
-    return existing
+    return _create_run(ledger, record, secret)
 
 
 def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
     held_count = sum(
-        len(run.nodes) if run.ranks else run.record.spec.nodes
+        len(run.nodes) if run.ranks or run.stopping_ranks else run.record.spec.nodes
         for run in ledger.open_runs.values()
         if run.record.urgent and run.record.user == principal.user
     )
@@ -124,10 +142,9 @@ def add_run(ledger: Ledger, run: Run) -> None:
     ledger.record_event("submitted", run.owner, detail=f"nodes={run.record.spec.nodes}")
 
 
-def submit_job(ledger: Ledger, spec: JobSpec, user: str) -> Run:
-    validate_name("id", spec.id)
-    validate_command(spec.command)
-    run = Run(format_owner("job", spec.id), RunRecord(user, spec, 0, "queued", ledger.now_s))
+def submit_job(ledger: Ledger, spec: JobSpec, user: str, secret: bytes = b"") -> Run:
+    _validate_run_spec(spec)
+    run = _create_run(ledger, RunRecord(user, spec, 0, "queued", ledger.now_s), secret)
     if duplicate := find_duplicate(ledger, run):
         return duplicate
     validate_node_count(ledger, spec.nodes, spec.labels)

@@ -15,7 +15,8 @@ from nodelease.scheduler.entities import Run
 from nodelease.scheduler.handoff import close_claim
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import TransferRecord
-from nodelease.scheduler.runs import end_run, note_step
+from nodelease.scheduler.run_ends import end_run
+from nodelease.scheduler.supervision import note_step
 
 
 def _format_key(run: Run) -> str:

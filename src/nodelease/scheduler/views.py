@@ -130,6 +130,9 @@ class LedgerView:
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
             ranks=list(itertools.starmap(resources.Rank, ranks)) if with_ranks else [],
+            ranks_per_node=spec.ranks_per_node,
+            is_once=spec.is_once,
+            restart_count=record.restart_count,
         )
         fields = {name: getattr(common, name) for name in common.__struct_fields__}
         if urgent := record.urgent:

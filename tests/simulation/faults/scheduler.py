@@ -4,7 +4,7 @@ from functools import partial
 from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.records import LEDGER_PREFIX
+from nodelease.scheduler.records import LOADED_PREFIX
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
 from nodelease.scheduler.service.peers import Peers
@@ -97,7 +97,7 @@ class SimulatedLeader(LeaderDriver):
     async def run(self) -> None:
         replica, store, term = self._replica, self._site.store, self._writer.term
         await self._commit({}, [])
-        self._load_ledger(term, await store.call(replica, lambda: store.get_prefix(LEDGER_PREFIX)))
+        self._load_ledger(term, await store.call(replica, lambda: store.get_prefix(LOADED_PREFIX)))
         now_s = self.clock.read_time_s()
         replica.loop.log(replica.name, "leads term", term, "at cluster time", now_s)
         self._site.checker.record_term(now_s)

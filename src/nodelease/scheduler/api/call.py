@@ -58,7 +58,7 @@ class Call:
         return pilot
 
     def get_run(self, *, is_read: bool = False) -> Run:
-        run = self.scheduler.get_run(self.kind, self.request.match_info["id"])
+        run = self.scheduler.get_run(self.kind, self.request.match_info["id"], self.principal.user)
         if not (is_read and self.is_visible(run.record.user)):
             require_user(self.principal, run.record.user)
         return run

@@ -24,6 +24,7 @@ from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
 from nodelease.protocol.resources import (
+    OPEN_RANK_STATES,
     ClockReading,
     Extension,
     JobSpec,
@@ -39,7 +40,8 @@ from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pool import build_pool_state
-from nodelease.scheduler.runs import OPEN_RANK_STATES
+from nodelease.scheduler.run_history import find_user_run
+from nodelease.scheduler.runs import validate_extension
 from nodelease.scheduler.service.command_quota import require_launch_size
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
@@ -47,6 +49,7 @@ from nodelease.scheduler.submissions import check_urgent_quota
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
+EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_LOG_CHUNK_BYTES = 2**20
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
@@ -198,8 +201,10 @@ def _require_queue_space(call: Call) -> None:
 def _admit_run(call: Call, spec: UrgentSpec | JobSpec) -> None:
     """Apply the limits of size, unless `spec` is a retry."""
     ledger, owner = call.scheduler.ledger, format_owner(call.kind, spec.id)
-    if owner in ledger.runs:
+    if find_user_run(ledger, call.kind, spec.id, call.principal.user):
         return
+    if owner in ledger.runs:  # Another user's.
+        owner = f"{owner}@{call.principal.user}"
     validate_labels(spec.labels)
     require_launch_size(spec.command, min(spec.nodes, len(ledger.nodes)))
     call.leader.get_command_quota(call.kind).charge_command(owner, call.principal.user, spec.command)
@@ -258,7 +263,7 @@ async def _request_urgent(
     # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
     await call.leader.wait_for_commit()
     _admit_run(call, body)
-    run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id)
+    run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
     wait_end_time_s = call.now_s + wait
     await call.leader.wait_until(run.owner, lambda: run.record.state != "starting", wait)
     if run.record.state == "running":
@@ -268,7 +273,11 @@ async def _request_urgent(
             (run.deadline_time_s - call.now_s) / 2,
         )
         await call.leader.wait_until(run.owner, lambda: run.starting_rank_count == 0, start_wait_s)
-    return _build_run(call, run, resources.UrgentRequest)
+    answer = _build_run(call, run, resources.UrgentRequest)
+    # The copies of one call have one `sent_cluster_time_s`.
+    if (urgent := run.record.urgent) and urgent.spec.sent_cluster_time_s is not None:
+        answer.is_replay = urgent.spec.sent_cluster_time_s != body.sent_cluster_time_s
+    return answer
 
 
 async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEstimate:
@@ -278,11 +287,15 @@ async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEsti
 
 
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
-    if format_owner("job", body.id) not in call.scheduler.ledger.runs:
+    if find_user_run(call.scheduler.ledger, "job", body.id, call.principal.user) is None:
         _require_queue_space(call)
     _admit_run(call, body)
     run = call.scheduler.submit_job(
-        body, call.principal.user, call.now_s, is_admin=call.principal.role == "admin"
+        body,
+        call.principal.user,
+        call.now_s,
+        is_admin=call.principal.role == "admin",
+        secret=secrets.token_bytes(32),
     )
     return _build_run(call, run, resources.Job)
 
@@ -310,7 +323,9 @@ async def _list_jobs(call: Call) -> list[resources.Job]:
 
 async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
     run, open_runs = call.get_run(is_read=True), call.scheduler.ledger.open_runs
-    await call.leader.wait_until(run.owner, lambda: run.owner not in open_runs, timeout_s)
+    await call.leader.wait_until(
+        run.owner, lambda: run.owner not in open_runs and not run.stopping_ranks, timeout_s
+    )
     return run
 
 
@@ -332,8 +347,13 @@ async def _cancel_job(call: Call) -> resources.Job:
     return _build_run(call, run, resources.Job)
 
 
-async def _extend_urgent(call: Call, body: Extension) -> resources.UrgentRequest:
+async def _extend_urgent(
+    call: Call, body: Extension, wait: Wait = EXTENSION_WAIT_S
+) -> resources.UrgentRequest:
     call.scheduler.extend_run(run := call.get_run(), body.walltime_s, call.now_s)
+    await call.leader.wait_for_commit()
+    await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
+    validate_extension(run)
     return _build_run(call, run, resources.UrgentRequest)
 
 

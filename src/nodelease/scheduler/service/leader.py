@@ -13,7 +13,7 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
-from nodelease.scheduler.records import LEDGER_PREFIX, EventRecord
+from nodelease.scheduler.records import LOADED_PREFIX, EventRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
@@ -35,7 +35,7 @@ class Leader(LeaderDriver):
 
     async def recover(self, client: StoreClient) -> None:
         """Read the whole ledger before anything is allocated."""
-        loading = asyncio.ensure_future(client.get_prefix(LEDGER_PREFIX))
+        loading = asyncio.ensure_future(client.get_prefix(LOADED_PREFIX))
         try:
             await self._commit({}, [])
             while not (await asyncio.wait([loading], timeout=self._heartbeat_interval_s))[0]:

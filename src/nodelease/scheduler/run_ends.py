@@ -1,0 +1,84 @@
+"""The end of a run: stopping its ranks, its final state, and the report of its first failure."""
+
+from nodelease.protocol.resources import RankState, RunState
+from nodelease.scheduler.entities import Node, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import RankFailure, RunRecord
+from nodelease.scheduler.run_history import archive_run
+
+CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
+
+
+def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
+    """Fence all nodes of `run`, and return them. An open rank stays open until its node is proven empty."""
+    nodes = list(run.nodes.values())
+    for node in nodes:
+        ledger.fence_node(node, ledger.now_s + (notice_s if node.name in run.ranks else 0.0))
+        if node.name in run.ranks:
+            ledger.stopping_runs[node.name] = run
+    run.stopping_ranks |= run.ranks
+    run.ranks, run.starting_rank_count = {}, 0
+    run.unconfirmed_names.clear()
+    ledger.mark_run(run)
+    return nodes
+
+
+def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
+    """Give `run` its final state. The supervision timer stays while `run.stopping_ranks` has entries."""
+    record = run.record
+    record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
+    if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
+        record.urgent.secured_node_count = 0  # The batch system did not pass them on.
+    nodes = stop_ranks(ledger, run, CANCEL_NOTICE_S)
+    ledger.cancel_timer(f"return/{run.owner}")
+    ledger.waiting.pop(run.owner, None)
+    del ledger.open_runs[run.owner]
+    ledger.record_event(state, run.owner, nodes, detail=reason or "")
+    if not run.stopping_ranks:
+        finish_run(ledger, run)
+
+
+def finish_run(ledger: Ledger, run: Run) -> None:
+    """Conclude `run`, none of whose ranks is open any more."""
+    for timer_kind in ("supervision", "walltime"):
+        ledger.cancel_timer(f"{timer_kind}/{run.owner}")
+    if run.owner not in ledger.open_runs:
+        ledger.mark_run(run)
+        archive_run(ledger, run)
+    elif reason := _describe_failures(run.record):
+        end_run(ledger, run, "failed", reason)
+    else:
+        end_run(ledger, run, "succeeded", None)
+
+
+def describe_rank_end(record: RunRecord, index: int, state: RankState) -> str:
+    """Name the ranks of the node at `index` and how they ended."""
+    cause = f"exit code {record.exit_codes[index]}" if state == "exited" else state.replace("_", " ")
+    rank_count = record.spec.ranks_per_node
+    ranks = f"rank {index}"
+    if record.spec.is_once:
+        ranks = f"node {index}" if index else "rank 0"
+    elif rank_count > 1:
+        ranks = f"ranks {index * rank_count}-{(index + 1) * rank_count - 1}"
+    return f"{ranks} on {record.nodes[index]}: {cause}"
+
+
+def _describe_failures(record: RunRecord) -> str | None:
+    """Return the first cause, and then its extent. Return None if the run has succeeded."""
+    failed_indices = [
+        index
+        for index, state in enumerate(record.rank_states)
+        if state != "killed" and record.exit_codes[index] != 0
+    ]
+    failure = record.first_failure
+    if failure is None:
+        if not failed_indices or (record.spec.is_once and record.exit_codes[0] == 0):
+            return None
+        index = failed_indices[0]  # Release 0.3.1 stored no `first_failure`.
+        failure = RankFailure(0.0, describe_rank_end(record, index, record.rank_states[index]))
+    parts = [failure.description]
+    if len(failed_indices) > 1:
+        parts.append(f"the command failed on {len(failed_indices)} of {len(record.nodes)} nodes")
+    if not record.spec.is_once and (killed_count := record.rank_states.count("killed")):
+        parts.append(f"it was then killed on {killed_count} of {len(record.nodes)} nodes")
+    return "; ".join(parts)

@@ -1,0 +1,287 @@
+"""What the reports and the silence of its nodes mean for a running request or job.
+
+The scheduler has one entry for each node of a run, and calls it a rank. Independent ranks go on when one
+fails, and the node of an ended rank goes back at once. Coupled ranks end together: those of an MPI world, of
+`kill_on_failure` and of `is_once`. A run concludes only when each rank is proven ended or is lost, because a
+dead node often shows first as an error of the ranks that talked to it.
+"""
+
+import math
+
+from nodelease.protocol.node import NodeReport
+from nodelease.protocol.resources import RankState
+from nodelease.scheduler.entities import Node, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.records import RankFailure
+from nodelease.scheduler.run_ends import describe_rank_end, finish_run, stop_ranks
+
+FAILURE_NOTICE_S = 1.0  # From SIGTERM to SIGKILL for the ranks that are coupled to a failed one.
+RETURN_DELAY_S = 0.2  # The nodes whose ranks end meanwhile share one commit with their exit codes.
+START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
+OUTAGE_CHECK_INTERVAL_S = 1.0  # The check reads every node.
+MAX_FAILURE_LENGTH = 500
+
+
+def note_step(ledger: Ledger, run: Run, step: str) -> None:
+    if run.record.urgent:
+        run.record.urgent.timeline.setdefault(step, round(ledger.now_s - run.record.submit_time_s, 6))
+
+
+def get_last_start_time(ledger: Ledger, run: Run) -> float:
+    """Return the time until which a delayed Grant still starts a rank of the running `run`."""
+    if ledger.is_deadline_unknown(run):
+        return -math.inf
+    first_send_time_s = max(run.record.start_time_s or 0.0, ledger.elected_time_s)
+    return min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
+
+
+def move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
+    run.record.end_time_s = end_time_s
+    for node in run.nodes.values():
+        node.record.end_time_s = max(node.record.end_time_s, min(end_time_s, node.leave_time_s))
+        ledger.update_node_terms(node)
+    ledger.mark_run(run)
+    ledger.record_event("extended", run.owner, detail=detail)
+    _set_walltime_timer(ledger, run)
+
+
+def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
+    """The plan counts on the nodes of `run` from then on, also if they are silent."""
+    ledger.set_timer(f"walltime/{run.owner}", run.record.end_time_s or 0.0, ledger.request_plan)
+
+
+def has_present_terms(node: Node) -> bool:
+    """Return whether the agent has reported that the latest version of the node's Grant is in force."""
+    report, record = node.report, node.record
+    return (
+        report is not None
+        and report.state == "owned"
+        and (report.epoch, report.version) == (record.epoch, record.version)
+    )
+
+
+def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
+    """Apply a report of the epoch at which `run` owns `node`."""
+    index, record = run.ranks.get(node.name), run.record
+    if index is None:
+        return
+    if report.start_delay_s:  # Every rank's walltime counts from the latest start, as its agent's does.
+        start_delay_s = report.start_delay_s
+        end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
+        if end_time_s > (record.end_time_s or 0.0):
+            move_end_time(ledger, run, end_time_s + START_DELAY_MARGIN_S, f"{start_delay_s=:.1f}")
+    if report.is_started:
+        _set_rank_state(ledger, run, index, "running")
+    if run.unconfirmed_names and has_present_terms(node):
+        _confirm_extension(ledger, run, node)
+    # Agents repeat these to a new leader, so they are stored with the run's next change.
+    if report.output_error:
+        record.output_errors[index] = report.output_error
+    if report.failure:
+        _note_failure(run, RankFailure(ledger.now_s, report.failure[:MAX_FAILURE_LENGTH]))
+    record.is_world |= report.is_world
+    if report.exit_code is not None:
+        record.exit_codes[index] = report.exit_code
+        end_rank(ledger, run, node, "exited")
+    elif report.end_reason == "end_time":
+        end_rank(ledger, run, node, "timed_out" if report.is_started else "not_started")
+    elif report.end_reason == "start_missed":
+        end_rank(ledger, run, node, "not_started")
+    elif _must_stop(ledger, run):
+        _advance_run(ledger, run)
+
+
+def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
+    """Apply a report of a node without an owner. It may prove the end of a rank that was being stopped."""
+    run = ledger.stopping_runs.get(node.name)
+    if run is None:
+        return
+    index = run.stopping_ranks[node.name]
+    # Before the rank's start, the exit code in a report may be that of the node's previous command.
+    if report.exit_code is not None and run.record.rank_states[index] == "running":
+        run.record.exit_codes[index] = report.exit_code
+        end_rank(ledger, run, node, "exited")
+    elif report.epoch == 0:  # The agent has restarted.
+        end_rank(ledger, run, node, "lost")
+    elif node.is_clean:
+        end_rank(ledger, run, node, "killed")
+    elif report.state == "faulty":
+        _close_rank(ledger, run, node.name, "lost", ledger.now_s)
+        _advance_run(ledger, run)
+
+
+def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
+    """Record the end of the command on `node`. The caller has fenced a lost node."""
+    if node.name not in run.ranks and node.name not in run.stopping_ranks:
+        return
+    # A loss is noticed up to `node_timeout_s` late, so it precedes the failures of that period.
+    delay_s = ledger.timeouts.node_timeout_s if state == "lost" else 0.0
+    _confirm_extension(ledger, run, node)
+    _close_rank(ledger, run, node.name, state, ledger.now_s - delay_s)
+    _advance_run(ledger, run)
+
+
+def _confirm_extension(ledger: Ledger, run: Run, node: Node) -> None:
+    if node.name in run.unconfirmed_names:
+        run.unconfirmed_names.remove(node.name)
+        if not run.unconfirmed_names:
+            ledger.mark_run(run)
+
+
+def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> None:
+    rank_states = run.record.rank_states
+    was_starting, rank_states[index] = rank_states[index] == "starting", state
+    if was_starting and run.starting_rank_count:
+        run.starting_rank_count -= 1
+        if run.starting_rank_count == 0:
+            if "lost" not in rank_states and "not_started" not in rank_states:
+                note_step(ledger, run, "started")
+            ledger.mark_run(run)
+
+
+def _close_rank(ledger: Ledger, run: Run, name: str, state: RankState, time_s: float) -> None:
+    """`time_s` is the earliest time at which the rank may have ended."""
+    record = run.record
+    if name in run.stopping_ranks:
+        index = run.stopping_ranks.pop(name)
+        del ledger.stopping_runs[name]
+    else:
+        index = run.ranks.pop(name)
+    is_decided = record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0
+    _set_rank_state(ledger, run, index, state)
+    if state != "killed" and record.exit_codes[index] != 0 and not is_decided:
+        _note_failure(run, RankFailure(time_s, describe_rank_end(record, index, state), state))
+
+
+def _note_failure(run: Run, failure: RankFailure) -> None:
+    if run.record.first_failure is None or failure.time_s < run.record.first_failure.time_s:
+        run.record.first_failure = failure
+
+
+def _is_coupled(run: Run) -> bool:
+    return run.record.is_world or run.record.spec.kill_on_failure or run.record.spec.is_once
+
+
+def _must_stop(ledger: Ledger, run: Run) -> bool:
+    """Return whether the open ranks of `run` are to be killed."""
+    record, failure = run.record, run.record.first_failure
+    if failure is not None and failure.state == "timed_out":
+        # Unless an extension has reached only some nodes, the others time out too.
+        return _is_coupled(run) and ledger.now_s + FAILURE_NOTICE_S < (record.end_time_s or 0.0)
+    if record.spec.is_once and record.rank_states[0] == "exited":
+        return True
+    return failure is not None and (_is_coupled(run) or record.needs_restart)
+
+
+def _advance_run(ledger: Ledger, run: Run) -> None:
+    record = run.record
+    if run.ranks and _must_stop(ledger, run):
+        failure = record.first_failure
+        nodes = stop_ranks(ledger, run, FAILURE_NOTICE_S if failure else 0.0)
+        detail = failure.description if failure else "the command has ended"
+        ledger.record_event("stopped", run.owner, nodes, detail=detail)
+    if run.stopping_ranks:
+        ledger.save(record)  # With the report that frees the node, which a new leader may not get again.
+    elif not run.ranks:
+        finish_run(ledger, run)
+    elif not ledger.has_timer(key := f"return/{run.owner}"):
+        ledger.set_timer(key, ledger.now_s + RETURN_DELAY_S, lambda: _return_finished_nodes(ledger, run))
+
+
+def _return_finished_nodes(ledger: Ledger, run: Run) -> None:
+    """The commit that frees a node stores its exit code too, because its next Grant erases the agent's."""
+    nodes = [node for node in run.nodes.values() if node.name not in run.ranks]
+    for node in nodes:
+        ledger.fence_node(node, ledger.now_s)
+    if nodes:
+        ledger.record_event("released", run.owner, nodes, detail="the command has ended there")
+    ledger.mark_run(run)
+
+
+def supervise_run(ledger: Ledger, run: Run) -> None:
+    """Start to watch `run`, after its grant or after an election."""
+    _set_silence_timer(ledger, run, ledger.now_s + ledger.timeouts.node_timeout_s)
+    _set_walltime_timer(ledger, run)
+    if not run.ranks and not run.stopping_ranks:
+        finish_run(ledger, run)
+    elif len(run.ranks) < len(run.nodes):
+        ledger.set_timer(f"return/{run.owner}", ledger.now_s, lambda: _return_finished_nodes(ledger, run))
+
+
+def _set_silence_timer(ledger: Ledger, run: Run, time_s: float) -> None:
+    ledger.set_timer(f"supervision/{run.owner}", time_s, lambda: _end_silent_ranks(ledger, run))
+
+
+def _get_silence_start(ledger: Ledger, name: str) -> float:
+    node = ledger.nodes.get(name)  # A stopping rank's node may have been removed.
+    return max(ledger.elected_time_s, node.last_report_time_s if node else -math.inf)
+
+
+def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
+    now_s, timeouts = ledger.now_s, ledger.timeouts
+    since_times_s = {name: _get_silence_start(ledger, name) for name in run.ranks | run.stopping_ranks}
+    silent_names = [name for name, s in since_times_s.items() if s + timeouts.node_timeout_s <= now_s]
+    are_all_silent = len(silent_names) == len(since_times_s)
+    lost_times_s = {name: since_s + timeouts.node_timeout_s for name, since_s in since_times_s.items()}
+    is_supervised = _is_coupled(run) or run.record.restart_count < run.record.spec.restarts
+    if run.ranks and silent_names:
+        timeout_s = timeouts.outage_limit_s if are_all_silent or is_supervised else math.inf
+        if is_supervised and not _is_outage(ledger):
+            timeout_s = timeouts.node_timeout_s
+        elif are_all_silent and len(run.ranks) < len(run.record.nodes) and not _is_outage(ledger):
+            timeout_s = min(timeout_s, timeouts.node_lease_s)  # Only they delay the run's result.
+        last_heard_s = max(since_times_s.values())
+        for name in silent_names:
+            since_s = since_times_s[name] if is_supervised else last_heard_s
+            lost_times_s[name] = min(since_s + timeout_s, _compute_walltime_loss_time(ledger, run, name))
+    lost_names = sorted(
+        (name for name in silent_names if lost_times_s[name] <= now_s), key=since_times_s.__getitem__
+    )
+    later_times_s = (time_s for time_s in lost_times_s.values() if time_s > now_s)
+    _set_silence_timer(ledger, run, min([now_s + timeouts.node_timeout_s, *later_times_s]))
+    if lost_nodes := [ledger.nodes[name] for name in lost_names if name in run.ranks]:
+        # No outage kills a command: unless the run depends on the node, the node returns when its command or
+        # the walltime ends.
+        is_killed = is_supervised and (
+            run.record.restart_count < run.record.spec.restarts or not _is_outage(ledger)
+        )
+        for node in lost_nodes:
+            ledger.fence_node(node, now_s if is_killed else node.record.end_time_s)
+            node.record.signal_time_s = node.record.kill_time_s
+        ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
+    for name in lost_names:
+        run.unconfirmed_names.discard(name)
+        _close_rank(ledger, run, name, "lost", since_times_s[name])
+    if lost_names:
+        ledger.mark_run(run)
+        _advance_run(ledger, run)
+
+
+def _compute_walltime_loss_time(ledger: Ledger, run: Run, name: str) -> float:
+    """Agents enforce the walltime, and only they know how a command ended. A rank without a report is lost.
+
+    A wall-clock step can move cluster time forward at a failover, so a node that reports keeps its command.
+    """
+    is_started = run.record.rank_states[run.ranks[name]] == "running"
+    last_start_time_s = -math.inf if is_started else get_last_start_time(ledger, run)
+    times_s = (_get_silence_start(ledger, name), last_start_time_s, run.record.end_time_s or 0.0)
+    return max(times_s) + ledger.timeouts.node_timeout_s
+
+
+def _is_outage(ledger: Ledger) -> bool:
+    """Return whether most nodes have fallen silent, now or so recently that some may still be reconnecting.
+
+    The cause is then more likely the leader's network than the nodes, and no command is killed for it.
+    """
+    now_s, timeouts = ledger.now_s, ledger.timeouts
+    if now_s >= ledger.outage_check_time_s + OUTAGE_CHECK_INTERVAL_S:
+        ledger.outage_check_time_s = now_s
+        # Nodes that were cut off together have sent their last reports within one heartbeat interval.
+        live_since_s = now_s - timeouts.node_timeout_s + timeouts.heartbeat_interval_s
+        times_s = [_get_silence_start(ledger, name) for name in ledger.nodes]
+        live_count = sum(time_s > live_since_s for time_s in times_s)
+        silent_count = sum(now_s - timeouts.outage_limit_s < time_s <= live_since_s for time_s in times_s)
+        if silent_count > live_count:
+            ledger.outage_time_s = now_s
+    # An outage is checked again within `node_timeout_s`, and a node then has that time to report.
+    return now_s < ledger.outage_time_s + 2 * timeouts.node_timeout_s
