@@ -50,6 +50,19 @@ class Hook(Section, frozen=True, kw_only=True):
             raise ValueError(f"command={list(self.command)} contains a NUL character")
 
 
+class NodeSettings(Section, frozen=True, kw_only=True):
+    """How every agent separates one owner from the next."""
+
+    private_directories: tuple[str, ...] = ("/tmp", "/var/tmp", "/dev/shm")  # Each grant has its own.
+    shared_paths: tuple[str, ...] = ()  # Entries of those directories that every command sees.
+
+    def __post_init__(self) -> None:
+        for name in ("private_directories", "shared_paths"):
+            for path in getattr(self, name):
+                if not os.path.isabs(path) or not os.path.normpath(path).strip("/") or "\0" in path:
+                    raise ValueError(f"{name} contains {path!r}, which is not an absolute path below /")
+
+
 class Timeouts(Section, frozen=True, kw_only=True):
     leader_timeout_s: Seconds = 1.0  # A follower takes over after this long without a leader's write.
     heartbeat_interval_s: Seconds = 4.0
@@ -148,6 +161,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     store_quota_mb: Annotated[int, Meta(ge=16)] = 6400  # etcd's own limit stays below its maximum, 8 GiB.
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
+    node: NodeSettings = NodeSettings()
     pool: Pool | None = None
     hook: tuple[Hook, ...] = ()
 

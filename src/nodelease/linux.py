@@ -3,10 +3,17 @@
 import ctypes
 import os
 import signal
+import socket
+import stat
+import struct
 import time
+from typing import NamedTuple
 
 CAP_KILL = 5
+CAP_SYS_ADMIN = 21
 CLONE_NEWNS = 0x00020000
+CLONE_NEWUTS = 0x04000000
+CLONE_NEWIPC = 0x08000000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWPID = 0x20000000
 P_PIDFD = 3
@@ -21,8 +28,14 @@ SECCOMP_MODE_STRICT = 1
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
 _CAPABILITY_VERSION_3 = 0x20080522
 _MFD_CLOEXEC = 1
-_MS_NOSUID_NODEV_NOEXEC = 0xE
+_MS_NOSUID_NODEV = 0x6
+_MS_NOEXEC = 0x8
+_MS_REC_BIND = 0x4000 | 0x1000
 _MS_REC_SLAVE = 0x4000 | 0x80000
+_MNT_DETACH_NOFOLLOW = 0x2 | 0x8
+_AT_EMPTY_PATH_DONT_SYNC = 0x1000 | 0x4000
+_STATX_TYPE_INO = 0x1 | 0x100
+_STATX_FORMAT = struct.Struct("=28xH2xQ96xQ112x")  # stx_mode, stx_ino, and both numbers of the device.
 _SIGEV_SIGNAL = 0
 _TIMER_ABSTIME = 1
 _MAX_TIMER_S = 2.0**32
@@ -79,10 +92,11 @@ def set_process_option(option: int, value: int | bytes) -> None:
     _check_result("prctl", _libc.prctl(option, argument, zero, zero, zero))
 
 
-def set_only_capability(capability: int) -> None:
-    """Make `capability`, which is below 32, effective and drop all others. No program inherits it."""
+def set_only_capabilities(*capabilities: int) -> None:
+    """Make `capabilities`, which are below 32, effective and drop all others. No program inherits them."""
     header = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0)
-    _check_result("capset", _libc.capset(header, (ctypes.c_uint32 * 6)(1 << capability, 1 << capability)))
+    mask = sum(1 << capability for capability in capabilities)
+    _check_result("capset", _libc.capset(header, (ctypes.c_uint32 * 6)(mask, mask)))
 
 
 def bind_to_parent(parent_pid: int) -> None:
@@ -92,12 +106,55 @@ def bind_to_parent(parent_pid: int) -> None:
         os._exit(1)
 
 
-def mount_private_proc() -> None:
-    """Mount the caller's PID namespace on /proc. The host's later mounts still propagate inward."""
+def _mount(source: str, target: str, file_system_type: str, flags: int, options: str = "") -> None:
+    names = map(os.fsencode, (source, target, file_system_type))
+    _check_result(f"mount on {target}", _libc.mount(*names, ctypes.c_ulong(flags), options.encode() or None))
+
+
+def enter_mount_namespace() -> None:
+    """Keep the caller's later mounts from the host. The host's later mounts still propagate inward."""
     unshare_namespaces(CLONE_NEWNS)
-    _check_result("mount", _libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC_SLAVE), None))
-    flags = ctypes.c_ulong(_MS_NOSUID_NODEV_NOEXEC)
-    _check_result("mount", _libc.mount(b"proc", b"/proc", b"proc", flags, None))
+    _mount("none", "/", "none", _MS_REC_SLAVE)
+
+
+def mount_file_system(
+    file_system_type: str, target: str, options: str = "", *, is_executable: bool = False
+) -> None:
+    """Mount a file system that has no device. Call `enter_mount_namespace` first."""
+    flags = _MS_NOSUID_NODEV | (0 if is_executable else _MS_NOEXEC)
+    _mount(file_system_type, target, file_system_type, flags, options)
+
+
+def mount_proc() -> None:
+    """Mount the caller's PID namespace on /proc. Call `enter_mount_namespace` first."""
+    mount_file_system("proc", "/proc")
+
+
+def bind_mount(source: str, target: str) -> None:
+    _mount(source, target, "none", _MS_REC_BIND)
+
+
+def unmount(target: str) -> None:
+    _check_result(f"umount of {target}", _libc.umount2(os.fsencode(target), _MNT_DETACH_NOFOLLOW))
+
+
+def set_private_host_name(name: str) -> None:
+    unshare_namespaces(CLONE_NEWUTS)
+    socket.sethostname(name)
+
+
+class FileIdentity(NamedTuple):
+    file_type: int
+    inode: int
+    device: int
+
+
+def read_file_identity(descriptor: int) -> FileIdentity:
+    """Unlike `os.fstat`, it does not contact the server of a network or FUSE file system."""
+    buffer = ctypes.create_string_buffer(_STATX_FORMAT.size)
+    _check_result("statx", _libc.statx(descriptor, b"", _AT_EMPTY_PATH_DONT_SYNC, _STATX_TYPE_INO, buffer))
+    mode, inode, device = _STATX_FORMAT.unpack(buffer.raw)
+    return FileIdentity(stat.S_IFMT(mode), inode, device)
 
 
 class KillTimer:

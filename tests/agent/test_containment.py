@@ -208,7 +208,7 @@ async def test_daemon_that_changes_its_tag_still_dies_with_its_attempt(site):
 def test_daemon_dies_with_its_attempt_where_a_private_proc_is_forbidden():
     prologue = """
 from unittest.mock import patch
-patch("nodelease.linux.mount_private_proc", side_effect=PermissionError).start()
+patch("nodelease.linux.mount_proc", side_effect=PermissionError).start()
 """
 
     async def run_test():

@@ -31,7 +31,8 @@ def fork_child(function):
     return pid
 
 def run_init():
-    linux.mount_private_proc()
+    linux.enter_mount_namespace()
+    linux.mount_proc()
     if sys.argv[1] == "child":
         fork_child(signal.pause)
     if sys.argv[1] == "thread":
@@ -109,7 +110,7 @@ def test_handoff_waits_neither_for_the_exit_of_the_init_nor_for_the_pilot(agent_
 FALLBACKS = {  # Test ID: (prologue, config_text)
     "hook": ("", 'hook = [{name = "reset", command = ["true"]}]\n'),
     "no_strict_mode": ("from nodelease import linux; linux.SECCOMP_MODE_STRICT = 99", ""),
-    "shared_proc": ("from nodelease import linux; linux.mount_private_proc = lambda: None", ""),
+    "shared_proc": ("from nodelease import linux; linux.mount_proc = lambda: None", ""),
 }
 
 

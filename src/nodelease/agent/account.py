@@ -47,6 +47,7 @@ class Account:
         """Become the account for good. This clears the parent-death signal.
 
         Without CAP_KILL, no signal reaches a command that has changed its real user id, as `sudo` does.
+        An init also keeps CAP_SYS_ADMIN, for the mounts of `Namespaces.prepare_command`.
         """
         if not self._is_root or self._entry is None or self._entry.pw_uid == 0:
             return
@@ -56,7 +57,7 @@ class Account:
             linux.set_process_option(linux.PR_SET_KEEPCAPS, may_kill_any_process)
             os.setuid(self._entry.pw_uid)
             if may_kill_any_process:
-                linux.set_only_capability(linux.CAP_KILL)
+                linux.set_only_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN)
         except OSError as error:
             self.error = f"cannot become user={self._entry.pw_name!r}: {error}"
         # This process's memory is a copy of the agent's, with its key.

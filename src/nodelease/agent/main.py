@@ -7,6 +7,7 @@ import importlib
 import os
 import pwd
 import signal
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,7 +15,9 @@ from msgspec.structs import replace
 
 from nodelease import linux
 from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.output import require_writable_directory
+from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
@@ -48,6 +51,7 @@ class AgentOptions:
     # CPU share and the store is not starved. Off by default, because commands then compete with the agent
     # and reach its terminal. The local cluster turns it on; see journal/handoff-latency.md.
     shares_session: bool = False
+    hosts_file: str | None = None  # With it, commands have the host name `name`, and this /etc/hosts.
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -87,6 +91,23 @@ def run_agent(config: SiteConfig, options: AgentOptions) -> int:
     return 0
 
 
+def _create_namespace_settings(
+    config: SiteConfig, options: AgentOptions, daemon_tag: int
+) -> NamespaceSettings:
+    host = None if options.hosts_file is None else VirtualHost(options.name, options.hosts_file)
+    storage = DirectoryStorage.create(
+        config.node.private_directories,
+        options.run_directory,
+        daemon_tag,
+        uses_run_directory=host is not None,
+    )
+    own_paths = [config.output_directory, str(options.run_directory), sys.prefix, sys.base_prefix, __file__]
+    paths = [*config.node.shared_paths, *own_paths, *os.get_exec_path()]
+    return NamespaceSettings(
+        storage, tuple({*map(os.path.abspath, paths), *map(os.path.realpath, paths)}), host
+    )
+
+
 async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witness | None) -> None:
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
@@ -110,12 +131,15 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
             departure = Departure(holder)
         output_directory = os.path.abspath(config.output_directory)
+        namespaces = _create_namespace_settings(config, options, daemon_tag)
+        namespaces.storage.delete_predecessor_files()
         settings = ContainmentSettings(
             daemon_tag,
             Spool(options.run_directory),
             output_directory,
             options.shares_session,
             requires_init_exit=bool(config.hook),
+            namespaces=namespaces,
         )
         service = AgentService(
             options.name,

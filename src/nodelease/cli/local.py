@@ -52,11 +52,13 @@ def start_cluster(
     state_directory: StateDirectoryOption = None,
 ) -> None:
     """Start a cluster, or resume a stopped one with its data and options. Returns when it is ready."""
-    timeouts, policy = _parse_settings(settings)
+    timeouts, policy, node = _parse_settings(settings)
     path = state_directory or get_default_state_directory()
     try:
         with _raise_on_termination(), _show_progress() as report_progress:
-            cluster = LocalCluster.create(path, nodes, slots, replicas, timeouts, policy, report_progress)
+            cluster = LocalCluster.create(
+                path, nodes, slots, replicas, timeouts, policy, report_progress, node=node
+            )
     except KeyboardInterrupt:
         raise NodeleaseError(f"a signal interrupted the start; no process of {path} is running") from None
     topology = cluster.read_topology()
@@ -122,17 +124,18 @@ def _print_processes(processes: list[LocalProcess]) -> None:
     print_result(processes, lambda: print_table(("NAME", "ROLE", "PID", "LEADER", "DATA DIRECTORY"), rows))
 
 
-def _parse_settings(settings: list[str] | None) -> tuple[dict[str, object], dict[str, object]]:
-    sections: dict[str, dict[str, object]] = {"timeouts": {}, "policy": {}}
+def _parse_settings(settings: list[str] | None) -> tuple[dict[str, object], ...]:
+    sections: dict[str, dict[str, object]] = {"timeouts": {}, "policy": {}, "node": {}}
     for name, text in parse_assignments("--set", settings).items():
         section, _, key = name.partition(".")
         if section not in sections or not key.isidentifier():
-            raise InvalidInputError(f"--set={name!r} is not of the form timeouts.KEY or policy.KEY")
+            raise InvalidInputError(f"--set={name!r} is not of the form timeouts.KEY, policy.KEY or node.KEY")
         try:
-            sections[section][key] = msgspec.json.decode(text.lower(), type=bool | int | float)
+            json_text = text if text.startswith("[") else text.lower()
+            sections[section][key] = msgspec.json.decode(json_text, type=bool | int | float | list[str])
         except msgspec.DecodeError:
             sections[section][key] = text
-    return sections["timeouts"], sections["policy"]
+    return tuple(sections.values())
 
 
 @contextlib.contextmanager

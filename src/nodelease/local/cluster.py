@@ -80,10 +80,11 @@ class LocalCluster:
         report_progress: Callable[[str], object] = lambda _: None,
         external_agent_names: Sequence[str] = (),
         pool: Mapping[str, object] | None = None,
+        node: Mapping[str, object] | None = None,
     ) -> Self:
         """Start a new cluster or resume a stopped one, and return when every node has registered.
 
-        An omitted argument keeps its stored value. `timeouts`, `policy` and `pool` are merged into
+        An omitted argument keeps its stored value. `timeouts`, `policy`, `pool` and `node` are merged into
         site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
         certificates for `external_agent_names`, whose agents the caller runs.
         """
@@ -101,7 +102,7 @@ class LocalCluster:
                 manifest = cluster._plan_manifest(node_count, slots, replicas)
                 try:
                     cluster._kill_processes()
-                    sections = {"timeouts": timeouts, "policy": policy, "pool": pool}
+                    sections = {"timeouts": timeouts, "policy": policy, "pool": pool, "node": node}
                     cluster._write_files(manifest, sections, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:

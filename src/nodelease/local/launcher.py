@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from nodelease.agent.main import AgentOptions, preload_modules, run_agent
 from nodelease.config import SiteConfig, load_site_config
+from nodelease.files import replace_synced_file
 from nodelease.local.processes import read_status
 from nodelease.local.state_directory import Manifest, StateDirectory
 from nodelease.local.topology import Daemon
@@ -36,6 +37,7 @@ def fork_daemons(state: StateDirectory, names: set[str]) -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     if any(daemon.kind == "node" for daemon in daemons):
         preload_modules()
+        _write_hosts_file(state, manifest)
     for kind, module_name in _MODULES_BY_KIND.items():
         for daemon in (daemon for daemon in daemons if daemon.kind == kind):
             importlib.import_module(module_name)
@@ -45,6 +47,13 @@ def fork_daemons(state: StateDirectory, names: set[str]) -> None:
                 _run_child(state, manifest, config, daemon)
             if status := read_status(pid):
                 state.write_process_id(daemon.name, status.id)
+
+
+def _write_hosts_file(state: StateDirectory, manifest: Manifest) -> None:
+    """Write the /etc/hosts of the nodes. Containments that have mounted an earlier version keep it."""
+    lines = [f"{node.host} {node.name}\n" for node in manifest.topology.list_daemons("node")]
+    replace_synced_file(state.hosts_path, "".join(lines).encode() + Path("/etc/hosts").read_bytes())
+    state.hosts_path.chmod(0o644)
 
 
 def _run_child(state: StateDirectory, manifest: Manifest, config: SiteConfig, daemon: Daemon) -> NoReturn:
@@ -99,6 +108,7 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
                 run_directory=data_directory,
                 slots=manifest.topology.slots,
                 shares_session=True,
+                hosts_file=str(state.hosts_path),
             )
             run_agent(config, options)
 

@@ -36,6 +36,7 @@ class StateDirectory:
         self.site_config_path = self.path / "site.toml"
         self.client_config_path = self.path / "client.toml"
         self.pending_client_config_path = self.path / "client.toml.new"  # Until the cluster is first ready.
+        self.hosts_path = self.path / "hosts"
         self.tls_directory = self.path / "tls"
         self.output_directory = self.path / "output"
         self.archive_directory = self.path / "archive"
@@ -54,6 +55,7 @@ class StateDirectory:
             self.client_config_path,
             self.pending_client_config_path,
             self.site_config_path,
+            self.hosts_path,
             *self.subdirectories,
         ]
 

@@ -22,6 +22,7 @@ from nodelease.agent.containment.channel import (
     ReadAttemptOutput,
 )
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
+from nodelease.agent.containment.namespaces import Namespaces
 from nodelease.agent.containment.output import (
     OutputCapture,
     OutputDirectory,
@@ -91,15 +92,17 @@ def bind_to_keeper(keeper_socket: socket.socket) -> None:
 
 
 def run_init(
-    agent_socket: socket.socket, keeper_socket: socket.socket, spool: Spool, output_directory: str
+    agent_socket: socket.socket,
+    keeper_socket: socket.socket,
+    spool: Spool,
+    output_directory: str,
+    namespaces: Namespaces,
 ) -> None:
     bind_to_keeper(keeper_socket)
     if os.getpid() != 1:
         raise RuntimeError(f"the init has pid {os.getpid()}, so it is not in a new PID namespace")
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
-    # A container runtime that masks parts of /proc forbids the mount. The host's /proc then stays visible.
-    with contextlib.suppress(PermissionError):
-        linux.mount_private_proc()
+    namespaces.enter()
     process_table = ProcessTable()
     keeper_socket.send(b"\0")  # Ready.
     if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
@@ -111,7 +114,7 @@ def run_init(
         if channel.is_at_end:
             return
         poller.poll()
-    init = _Init(channel, commands[0], process_table, spool, output_directory)
+    init = _Init(channel, commands[0], process_table, spool, output_directory, namespaces)
     bind_to_keeper(keeper_socket)
     init.run(commands[1:])
 
@@ -124,8 +127,10 @@ class _Init:
         process_table: ProcessTable,
         spool: Spool,
         output_directory: str,
+        namespaces: Namespaces,
     ) -> None:
         self._channel = channel
+        self._namespaces = namespaces
         self._grant = grant
         self._process_table = process_table
         self._account = Account(grant.user)
@@ -250,6 +255,7 @@ class _Init:
             return
         writers: list[int] = []
         try:
+            start.command = self._namespaces.prepare_command(start.command)
             revalidate_directories(start.stale_directories)
             for stream in ("stdout", "stderr"):
                 writers.append(self._open_stream(attempt, stream))

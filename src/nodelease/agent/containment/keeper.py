@@ -10,18 +10,19 @@ import math
 import os
 import socket
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from nodelease import linux
 from nodelease.agent.containment.init import run_init
+from nodelease.agent.containment.namespaces import Namespaces, NamespaceSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.spool import Spool
 
-# The agent sends deadlines, and this packet with the socket of a new init. The keeper answers the latter with
-# the init's pid in decimal, or with an error message.
-CREATE_INIT_PACKET = b"c"
+# The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
+# the latter with the init's pid in decimal, or with an error message.
+CONTAINMENT_ID_LENGTH = 16
 DEADLINE_FORMAT = struct.Struct("d")
 
 
@@ -32,6 +33,7 @@ class ContainmentSettings:
     output_directory: str
     shares_session: bool = False
     requires_init_exit: bool = False  # As the proof. A site's hook may look for processes of the former user.
+    namespaces: NamespaceSettings = field(default_factory=NamespaceSettings)
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -52,10 +54,10 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
         timer = linux.KillTimer()
         init_pid, init_socket, is_armed = 0, None, False
         while True:
-            packet, descriptors, _, _ = socket.recv_fds(agent_socket, DEADLINE_FORMAT.size, 1)
+            packet, descriptors, _, _ = socket.recv_fds(agent_socket, CONTAINMENT_ID_LENGTH, 1)
             if not packet:
                 return
-            if packet == CREATE_INIT_PACKET:
+            if len(packet) == CONTAINMENT_ID_LENGTH:
                 timer.set_deadline(math.inf)
                 if init_socket is not None:
                     init_socket.close()
@@ -64,7 +66,7 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
                     linux.reset_child_pid_namespace()
                 _unshare_pid_namespace()
                 linux.bind_to_parent(agent_pid)
-                init_pid, init_socket = _fork_init(settings, agent_socket, descriptors[0])
+                init_pid, init_socket = _fork_init(settings, agent_socket, descriptors[0], packet.decode())
                 is_armed = False
                 agent_socket.send(str(init_pid).encode())
             else:
@@ -78,7 +80,7 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
 
 
 def _fork_init(
-    settings: ContainmentSettings, agent_socket: socket.socket, init_descriptor: int
+    settings: ContainmentSettings, agent_socket: socket.socket, init_descriptor: int, containment_id: str
 ) -> tuple[int, socket.socket]:
     """Return the pid of an init that is ready, and the socket by which it sees that the keeper lives."""
     own_end, init_end = socket.socketpair()
@@ -87,7 +89,10 @@ def _fork_init(
         if (pid := os.fork()) == 0:
             own_end.close()
             agent_socket.close()
-            run_and_exit(lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory))
+            namespaces = Namespaces(settings.namespaces, containment_id)
+            run_and_exit(
+                lambda: run_init(init_socket, init_end, settings.spool, settings.output_directory, namespaces)
+            )
     if not own_end.recv(1):
         raise OSError("the init failed at its start; its error is in the agent's log")
     return pid, own_end

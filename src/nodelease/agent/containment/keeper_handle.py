@@ -2,11 +2,12 @@
 
 import contextlib
 import os
+import secrets
 import signal
 import socket
 
 from nodelease.agent.containment.keeper import (
-    CREATE_INIT_PACKET,
+    CONTAINMENT_ID_LENGTH,
     DEADLINE_FORMAT,
     ContainmentSettings,
     fork_keeper,
@@ -30,6 +31,9 @@ class KeeperHandle:
         self._is_killed = False
         self.init_pid = 0
         self._init_pidfd: int | None = None
+        self._storage = settings.namespaces.storage
+        self._containment_id = ""
+        self._mount_namespaces: list[int] = []  # Held open, so that the init's exit frees no files.
 
     async def create_init(self) -> tuple[socket.socket, int]:
         """Return the socket and the pidfd of a new init, or raise OSError. It kills the previous init.
@@ -37,10 +41,12 @@ class KeeperHandle:
         The caller closes the socket. The pidfd and `init_pid` stay valid until `create_init` or `close`.
         """
         self.kill_init()
+        self._delete_files()
+        self._containment_id = secrets.token_hex(CONTAINMENT_ID_LENGTH // 2)
         init_socket, init_end = socket.socketpair()
         try:
             with init_end, contextlib.suppress(ConnectionError):
-                socket.send_fds(self._socket, [CREATE_INIT_PACKET], [init_end.fileno()])
+                socket.send_fds(self._socket, [self._containment_id.encode()], [init_end.fileno()])
             await wait_until_readable(self._socket.fileno())
             answer = b""
             with contextlib.suppress(ConnectionError):
@@ -51,6 +57,8 @@ class KeeperHandle:
             previous_pidfd, self._init_pidfd = self._init_pidfd, open_pidfd(self.init_pid)
             if previous_pidfd is not None:
                 os.close(previous_pidfd)
+            with contextlib.suppress(OSError):  # The init was killed.
+                self._mount_namespaces.append(os.open(f"/proc/{self.init_pid}/ns/mnt", os.O_RDONLY))
             if self._is_killed:  # After its answer, by a timer that ran first. The init dies with it.
                 raise OSError("the keeper was killed")
         except BaseException:
@@ -86,6 +94,12 @@ class KeeperHandle:
                 os.waitid(P_PIDFD, pidfd, os.WEXITED)
             os.close(pidfd)
         self._socket.close()
+        self._delete_files()
+
+    def _delete_files(self) -> None:
+        if self._containment_id:
+            self._storage.delete_files(self._containment_id, self._mount_namespaces)
+            self._containment_id, self._mount_namespaces = "", []
 
     def _list_pidfds(self) -> list[int]:
         return [self.pidfd] if self._init_pidfd is None else [self.pidfd, self._init_pidfd]

@@ -1,0 +1,76 @@
+"""What an init sets up beside its PID namespace, so that names are unique and nothing outlives a grant."""
+
+import contextlib
+import logging
+import os
+import secrets
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from nodelease import linux
+from nodelease.agent.containment.private_directories import DirectoryStorage, PrivateDirectories
+from nodelease.protocol.message import Command
+
+_MIN_FIRST_PID = 300  # The kernel's RESERVED_PIDS, to which its counter wraps around.
+_MESSAGE_QUEUE_DIRECTORY = "/dev/mqueue"
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class VirtualHost:
+    """The identity of a node that shares its machine with other nodes."""
+
+    name: str
+    hosts_file: str  # Replaces /etc/hosts.
+
+
+@dataclass(frozen=True, slots=True)
+class NamespaceSettings:
+    storage: DirectoryStorage = field(default_factory=lambda: DirectoryStorage({}))
+    shared_paths: tuple[str, ...] = ()  # They stay reachable, also inside a private directory.
+    virtual_host: VirtualHost | None = None
+
+
+class Namespaces:
+    """Only the init may call its methods. `prepare_command` needs CAP_SYS_ADMIN."""
+
+    def __init__(self, settings: NamespaceSettings, containment_id: str) -> None:
+        self._settings = settings
+        self._containment_id = containment_id
+        self._directories: PrivateDirectories | None = None
+
+    def enter(self) -> None:
+        settings = self._settings
+        linux.unshare_namespaces(linux.CLONE_NEWIPC)
+        try:
+            linux.enter_mount_namespace()
+        except PermissionError as error:  # A container's AppArmor profile may forbid every mount.
+            _logger.warning("owners share /tmp, /var/tmp and /dev/shm, because mounts fail: %s", error)
+        else:
+            # A container runtime that masks parts of /proc forbids this one. The host's /proc stays visible.
+            with contextlib.suppress(PermissionError):
+                linux.mount_proc()
+            if os.path.isdir(_MESSAGE_QUEUE_DIRECTORY):
+                linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
+            if settings.virtual_host is not None:
+                linux.bind_mount(settings.virtual_host.hosts_file, "/etc/hosts")
+                linux.set_private_host_name(settings.virtual_host.name)
+            self._directories = PrivateDirectories(
+                settings.storage, self._containment_id, settings.shared_paths
+            )
+        _randomize_next_pid()
+
+    def prepare_command(self, command: Command) -> Command:
+        """Return the command to start, or raise OSError."""
+        return command if self._directories is None else self._directories.prepare_command(command)
+
+
+def _randomize_next_pid() -> None:
+    """Make equal pids in two containments as rare as on two machines. It affects only this PID namespace."""
+    try:
+        pid_count = int(Path("/proc/sys/kernel/pid_max").read_bytes())
+        last_pid = _MIN_FIRST_PID + secrets.randbelow(pid_count - _MIN_FIRST_PID)
+        Path("/proc/sys/kernel/ns_last_pid").write_bytes(b"%d" % last_pid)
+    except OSError as error:
+        _logger.warning("pids start at 2 in every grant: %s", error)

@@ -1,0 +1,144 @@
+"""Names that programs take as theirs: pids, host names, temporary directories and IPC keys."""
+
+import asyncio
+import os
+import sys
+import uuid
+from pathlib import Path
+
+import pytest
+
+from nodelease import Client
+from nodelease.local.state_directory import delete_paths
+from tests.agent.harness import open_site, wait_until
+from tests.agent.test_containment import AGENT_USERS, IS_ROOT, with_agent
+
+DIRECTORIES = ("/tmp", "/var/tmp", "/dev/shm")
+
+
+async def run_script(pilot, task_id, script, **options):
+    pilot.launch(task_id, script, **options)
+    outcome = await pilot.receive_outcome(task_id)
+    assert outcome.exit_code == 0, outcome
+    return outcome.stdout.inline.decode() if outcome.stdout else ""
+
+
+def find_stored_files(site, name):
+    roots = [site.directory / "run", *map(Path, DIRECTORIES)]
+    return [path for root in roots for path in root.glob(f".nodelease-private-*/*/{name}")]
+
+
+@with_agent
+async def test_next_owner_finds_no_file_or_ipc_object_of_the_former(site):
+    name = uuid.uuid4().hex
+    paths = " ".join(f"{directory}/{name}" for directory in DIRECTORIES)
+    list_objects = f"ls -d {paths} 2>/dev/null; ipcs | grep ^0x; true"
+    pilot = await site.grant_to_pilot(1)
+    create_files = f"for path in {paths}; do mkdir $path; touch $path/file; chmod 0 $path; done; "
+    await run_script(pilot, 1, create_files + "ipcmk -M 4096; ipcmk -Q; ipcmk -S 1")
+    assert len((await run_script(pilot, 2, list_objects)).splitlines()) == 6  # One owner's tasks share them.
+    assert not any(map(os.path.lexists, paths.split()))
+    assert len(find_stored_files(site, name)) == 2
+
+    await site.revoke(2)
+    assert await run_script(await site.grant_to_pilot(3), 3, list_objects) == ""
+    await wait_until(lambda: not find_stored_files(site, name))
+
+
+@with_agent
+async def test_restarted_agent_deletes_the_files_of_its_predecessor(site):
+    name = uuid.uuid4().hex
+    await run_script(await site.grant_to_pilot(1), 1, f"touch /tmp/{name}")
+    site.process.kill()
+    assert find_stored_files(site, name)
+    await site.start_daemon()
+    await wait_until(lambda: not find_stored_files(site, name))
+
+
+@with_agent
+async def test_first_pid_differs_between_grants(site):
+    pids = set()
+    for epoch in (1, 3, 5):
+        pids.add(await run_script(await site.grant_to_pilot(epoch), epoch, "echo $$"))
+        await site.revoke(epoch + 1)
+    assert len(pids) > 1
+
+
+@pytest.fixture
+def create_entry():
+    """Return a function that creates a directory in the machine's /tmp, or replaces it."""
+    path = Path("/tmp", f"nodelease test-{uuid.uuid4().hex}")
+
+    def create():
+        delete_paths([path])
+        path.mkdir()
+        path.chmod(0o777)
+        return path
+
+    yield create
+    delete_paths([path])
+
+
+USES = {  # Test ID: a function of a directory. It returns the (command, options) that create `result` there.
+    "working_directory": lambda path: ("touch result", {"working_directory": str(path)}),
+    "argument": lambda path: (("touch", f"{path}/result"), {}),
+    "variable": lambda path: ('touch "${DATA#*:}/result"', {"environment": {"DATA": f"/tmp/other:{path}"}}),
+    "tmp_itself": lambda path: (f'touch "$(pwd -P)/{path.name}/result"', {"working_directory": "/tmp/"}),
+}
+
+
+@pytest.mark.parametrize("user", AGENT_USERS)
+@with_agent
+async def test_command_reaches_the_machine_entry_that_it_names(site, user, create_entry):
+    pilot = await site.grant_to_pilot(1, user=user)
+    path = create_entry()
+    assert path.name not in await run_script(pilot, 100, "ls -A /tmp")
+    for task_id, create_command in enumerate(USES.values(), 1):
+        script, options = create_command(create_entry())  # Replaced while it is mounted.
+        await run_script(pilot, task_id, script, **options)
+        assert (path / "result").exists(), script
+
+    await site.revoke(2)
+    storage_paths = list((site.directory / "run").glob(".nodelease-private-*"))
+    await site.grant_to_pilot(3)
+    await wait_until(lambda: not all(map(Path.exists, storage_paths)))
+    assert (path / "result").exists()  # The deletion of the private directory does not follow the mount.
+
+
+@pytest.mark.skipif(not IS_ROOT, reason="needs a root agent")
+def test_link_in_the_machine_directory_gives_no_access_to_its_target():
+    async def run_test(link):
+        async with open_site() as site:
+            (target := site.directory / "secret" / "inner").mkdir(parents=True)
+            target.parent.chmod(0o700)
+            link.symlink_to(target)
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            script = f"ls {link}/ 2>&1; grep CapEff /proc/self/status"
+            error, capabilities = (await run_script(pilot, 1, script)).splitlines()
+            assert "Permission denied" in error
+            assert int(capabilities.split()[1], 16) == 0
+
+    try:
+        asyncio.run(run_test(link := Path("/tmp", uuid.uuid4().hex)))
+    finally:
+        link.unlink()
+
+
+def test_local_nodes_have_their_own_host_names_and_directories(start_cluster):
+    program = """
+import os, socket
+for directory in "/tmp", "/dev/shm":
+    os.mkdir(directory + "/exclusive")
+print(socket.gethostname(), *(socket.gethostbyname(name) for name in ("node0001", "node0002", "localhost")))
+"""
+    cluster = start_cluster(2, 1, replicas=1)
+    addresses = [node.host for node in cluster.read_topology().list_daemons("node")]
+    with Client(cluster.client_config_path) as client:
+        request = client.request_urgent(
+            [sys.executable, "-c", program], nodes=2, deadline_s=60, walltime_s=60
+        )
+        client.wait_for_urgent(request.id)
+        for rank, node in enumerate(request.nodes):
+            output = client.read_urgent_logs(request.id, rank=rank).decode()
+            assert output.split() == [node, *addresses, "127.0.0.1"]
