@@ -183,6 +183,8 @@ class PrivateDirectories:
                 stack.callback(os.close, mount_point := os.open(target, _PATH_FLAGS))
                 linux.bind_mount(f"/proc/self/fd/{source}", f"/proc/self/fd/{mount_point}")
                 self._mounted_files[target] = identity
+                if source_name == ".":  # The recursive mount has copied the private one that covers `source`.
+                    linux.unmount(target)
 
 
 def _create_sources(storage: DirectoryStorage, containment_id: str, directories: list[str]) -> dict[str, int]:
