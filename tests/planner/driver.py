@@ -37,6 +37,7 @@ TIMEOUTS = Timeouts(
     pilot_renewal_interval_s=HEARTBEAT_INTERVAL_S,
     pilot_lease_s=30.0,
 )
+EVENT_DURATION_S = 1e-6  # No two events share a time, so times give their order.
 RECONNECT_DURATION_S = 0.2  # After an election, half of the agents connect this much later.
 SETTLE_DURATION_S = 60.0  # From the last operation or start until the pilots are stopped.
 MAX_DURATION_S = 6000.0
@@ -122,7 +123,9 @@ class Driver:
         while not self._is_finished:
             step_time_s = self._scheduler.get_next_step_time() if self._scheduler else math.inf
             is_event = heap[0][0] <= step_time_s
-            time_s = max(state.now_s, heap[0][0] if is_event else step_time_s)
+            time_s = (
+                max(state.now_s + EVENT_DURATION_S, heap[0][0]) if is_event else max(state.now_s, step_time_s)
+            )
             state.counts["idle_node_s"] += (time_s - state.now_s) * len(state.list_idle_nodes())
             state.now_s = time_s
             if is_event:

@@ -1,8 +1,11 @@
 import json
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
+
+from nodelease.cli import simulate
 
 
 @pytest.fixture
@@ -26,8 +29,29 @@ def test_json_report_and_plots(run_simulate, tmp_path):
 
 
 def test_text_report(run_simulate):
-    process = run_simulate("--pilots", "0", "--urgent-per-day", "0")
+    process = run_simulate("--pilots", "0", "--urgent-per-day", "0", "--headroom", "0")
     assert ["utilization", "13.5%", "13.5%", "13.5%"] in map(str.split, process.stdout.splitlines())
+
+
+def test_text_report_says_why_the_load_differs_from_the_trace(run_simulate):
+    process = run_simulate("--nodes", "2", "--cores-per-node", "100", "--headroom", "0", "--pilots", "0")
+    assert "2.9% as the trace states it" in process.stdout
+    assert (
+        "9.6% after rounding jobs up to whole nodes, which two jobs never share (2 of them)" in process.stdout
+    )
+
+
+def test_progress_is_printed_with_the_remaining_time(monkeypatch, capsys):
+    times_s = iter([0.0, 1.0, 60.0, 61.0, 120.0])
+    monkeypatch.setattr(simulate, "time", SimpleNamespace(monotonic=lambda: next(times_s)))
+    print_progress = simulate._create_progress_printer(1000)
+    for started_count in (1, 10, 11, 500):
+        print_progress(started_count)
+    assert capsys.readouterr().err.splitlines() == [
+        "10 of 1,000 jobs have started; about 99 min remain "
+        "(a shorter --duration or a larger --group-size is faster)",
+        "500 of 1,000 jobs have started; about 2 min remain",
+    ]
 
 
 @pytest.mark.parametrize(

@@ -3,24 +3,30 @@
 import importlib.util
 import math
 import re
+import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import typer
 
-from nodelease.cli.common import print_result, print_table
+from nodelease.cli.common import is_json_output, print_result, print_table
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.simulation.replay.results import HOUR_S, POLICY_TITLES, USAGE_TITLES, PolicyResult, Report
 from nodelease.simulation.replay.runner import compare_policies
-from nodelease.simulation.replay.scenario import DAY_S, Parameters, create_scenario
+from nodelease.simulation.replay.scenario import DAY_S, Parameters, TraceSummary, create_scenario
 from nodelease.simulation.replay.swf import read_trace
 
 app = typer.Typer()
 
 _DEFAULTS = Parameters()
 _MIN_DURATION_S = 1.0
+_FIRST_PROGRESS_DELAY_S = 3.0
+_PROGRESS_INTERVAL_S = 15.0
+_LONG_REPLAY_S = 600.0
 
 
 def _declare_option(metavar: str, description: str, minimum: int | None = None, **options: Any) -> Any:
@@ -70,8 +76,11 @@ def simulate_trace(
         int | None, _declare_option("N", "policy.urgent_headroom_nodes. Default: 10% of the cluster.", 0)
     ] = None,
     headroom_limits_jobs: Annotated[
-        bool, typer.Option("--headroom-limits-jobs", help="Apply the headroom to batch jobs too.")
-    ] = False,
+        bool, typer.Option(help="policy.headroom_limits_jobs: batch jobs leave the headroom too.")
+    ] = _DEFAULTS.headroom_limits_jobs,
+    reservation: Annotated[
+        int, _declare_option("N", "Nodes reserved for the urgent requests during the whole replay.", 0)
+    ] = _DEFAULTS.reserved_node_count,
     seed: Annotated[
         int, _declare_option("N", "The seed of the pilots and urgent requests.")
     ] = _DEFAULTS.seed,
@@ -104,13 +113,16 @@ def simulate_trace(
         urgent_walltime_s=_parse_positive_duration("--urgent-walltime", urgent_walltime),
         headroom_node_count=headroom,
         headroom_limits_jobs=headroom_limits_jobs,
+        reserved_node_count=reservation,
         seed=seed,
     )
     scenario = create_scenario(read_trace(trace.expanduser()), parameters)
     if output_directory is not None:
         output_directory = output_directory.expanduser()
         _prepare_output(output_directory)
-    report = compare_policies(scenario)
+    if not is_json_output():
+        _print_trace_summary(scenario.summary)
+    report = compare_policies(scenario, _create_progress_printer(scenario.summary.job_count))
     if output_directory is not None:
         from nodelease.simulation.replay.plots import save_plots
 
@@ -145,29 +157,73 @@ def _prepare_output(output_directory: Path) -> None:
         raise InvalidInputError(f"--output-directory={output_directory}: {error.strerror}") from None
 
 
-def _print_report(report: Report) -> None:
-    trace = report.trace
+def _create_progress_printer(job_count: int) -> Callable[[int], None]:
+    start_s = time.monotonic()
+    next_print_s = start_s + _FIRST_PROGRESS_DELAY_S
+
+    def print_progress(started_count: int) -> None:
+        nonlocal next_print_s
+        if (now_s := time.monotonic()) < next_print_s:
+            return
+        next_print_s = now_s + _PROGRESS_INTERVAL_S
+        text = f"{started_count:,} of {job_count:,} jobs have started"
+        if started_count:
+            remaining_s = (now_s - start_s) * (job_count - started_count) / started_count
+            text += f"; about {math.ceil(remaining_s / 60)} min remain"
+            if remaining_s > _LONG_REPLAY_S:
+                text += " (a shorter --duration or a larger --group-size is faster)"
+        print(text, file=sys.stderr, flush=True)
+
+    return print_progress
+
+
+def _print_trace_summary(trace: TraceSummary) -> None:
+    """State the load of the trace, and each change that the replay makes to it."""
     print(
-        f"Simulated {trace.job_count:,} jobs over {trace.duration_s / DAY_S:.1f} days "
-        f"on {trace.node_count:,} nodes (cores per node: {trace.cores_per_node:g}); "
-        f"their load is {trace.batch_load:.1%}.\n"
-        f"Lines skipped: {trace.skipped_line_count:,}. Jobs clipped to the cluster's size: "
-        f"{trace.clipped_job_count:,}. Jobs ended at their requested time: {trace.timed_out_job_count:,}."
+        f"{trace.job_count:,} jobs over {trace.duration_s / DAY_S:.1f} days on {trace.node_count:,} nodes "
+        f"(cores per node: {trace.cores_per_node:g})."
     )
-    if trace.group_size > 1:
+    for cause, count in trace.skipped_line_counts.items():
+        print(f"Lines skipped for {cause}: {count:,}.")
+    if trace.unlimited_job_count:
         print(
-            f"One simulated node stands for {trace.group_size} nodes; "
-            f"rounding changes {trace.rounding_fraction:.2%} of the jobs' node-hours."
+            f"Jobs without a requested time, which get their run time as one: {trace.unlimited_job_count:,}."
         )
-    print()
-    columns = [_format_result(result) for result in report.policies]
+    print(f"Load of the batch jobs:\n{trace.trace_load:8.1%} as the trace states it")
+    for count, load, change in (
+        (trace.timed_out_job_count, trace.load_after_time_limits, "ending jobs at their requested time"),
+        (
+            trace.partial_node_job_count,
+            trace.load_after_node_rounding,
+            "rounding jobs up to whole nodes, which two jobs never share",
+        ),
+        (
+            trace.clipped_job_count,
+            trace.load_after_clipping,
+            f"clipping jobs to the {trace.max_job_node_count:,} nodes that a job can get",
+        ),
+    ):
+        if count:
+            print(f"{load:8.1%} after {change} ({count:,} of them)")
+    if trace.group_size > 1:
+        print(f"{trace.batch_load:8.1%} after rounding to groups of {trace.group_size} nodes (--group-size)")
+    if trace.batch_load > 1:
+        print("That is more than the cluster can run; check --nodes and --cores-per-node.")
+    print(flush=True)
+
+
+def _print_report(report: Report) -> None:
+    has_reservation = report.parameters.reserved_node_count > 0
+    columns = [_format_result(result, has_reservation=has_reservation) for result in report.policies]
     print_table(
         ["", *(POLICY_TITLES[result.policy] for result in report.policies)],
         ([name, *(column[name] for column in columns)] for name in columns[0]),
     )
+    if report.parameters.pilot_count:
+        print("\nUtilization includes pilots that always have a backlog; --pilots 0 leaves them out.")
 
 
-def _format_result(result: PolicyResult) -> dict[str, str]:
+def _format_result(result: PolicyResult, *, has_reservation: bool) -> dict[str, str]:
     waits_s = result.batch_wait_percentiles_s
     return {
         "utilization": f"{result.utilization:.1%}",
@@ -177,6 +233,7 @@ def _format_result(result: PolicyResult) -> dict[str, str]:
         "batch wait, p95": f"{waits_s[95] / HOUR_S:.2f} h",
         "batch wait, maximum": f"{waits_s[100] / HOUR_S:.2f} h",
         "urgent requests refused": f"{result.urgent_refusal_count:,} of {result.urgent_request_count:,}",
+        **({"  inside the reservation": f"{result.reserved_refusal_count:,}"} if has_reservation else {}),
         "urgent start delay, maximum": f"{result.max_urgent_start_delay_s:.0f} s",
         "waste for urgent requests, node-hours": f"{result.urgent_waste_node_hours:,.1f}",
         "all killed tasks, node-hours": f"{result.killed_task_node_hours:,.1f}",

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from nodelease.protocol.message import Message
 from nodelease.scheduler.core import Scheduler
-from nodelease.scheduler.ledger import PeerRole
+from nodelease.scheduler.views import LedgerView
 
 # The value of each liveness timeout, so that no peer needs heartbeats. A replay ends long before it.
 DISABLED_TIMEOUT_S = 1e12
@@ -15,6 +15,7 @@ DISABLED_TIMEOUT_S = 1e12
 class EventLoop:
     def __init__(self, scheduler: Scheduler) -> None:
         self.scheduler = scheduler
+        self.view = LedgerView(scheduler.ledger, 0.0)
         self.now_s = 0.0
         self._heap: list[tuple[float, int, Callable[[], object]]] = []
         self._event_ids = itertools.count()
@@ -23,9 +24,12 @@ class EventLoop:
         heapq.heappush(self._heap, (time_s, next(self._event_ids), callback))
 
     def run_events(
-        self, deliver: Callable[[PeerRole, str, Message], None], until_s: float = DISABLED_TIMEOUT_S
+        self, deliver: Callable[[str, str, Message], None], until_s: float = DISABLED_TIMEOUT_S
     ) -> None:
-        """Run the events before `until_s`: by default, until only disabled timeouts remain."""
+        """Run the events before `until_s`: by default, until only disabled timeouts remain.
+
+        `deliver` gets the role and the name of each message's recipient.
+        """
         scheduler, heap = self.scheduler, self._heap
         while self.now_s < until_s:
             while messages := scheduler.run_step(self.now_s).messages:

@@ -2,9 +2,11 @@
 
 import math
 import random
+from collections.abc import Callable
 from typing import cast
 
 from nodelease.allocation.negotiator import Negotiator
+from nodelease.config import SiteConfig
 from nodelease.protocol.allocation import Allocation, AllocationDelta, NodeGrant, PilotHello, SchedulerToPilot
 from nodelease.protocol.message import Message
 from nodelease.protocol.resources import PilotSpec
@@ -19,18 +21,26 @@ USER = "replay"
 
 class Workflow:
     def __init__(
-        self, name: str, scenario: Scenario, loop: EventLoop, recorder: Recorder, *, is_elastic: bool
+        self,
+        name: str,
+        scenario: Scenario,
+        config: SiteConfig,
+        loop: EventLoop,
+        recorder: Recorder,
+        has_pending_request: Callable[[], bool],
+        *,
+        is_elastic: bool,
     ) -> None:
         self.name = name
         self._scenario, self._parameters = scenario, scenario.parameters
-        self._loop, self._ledger = loop, loop.scheduler.ledger
-        self._recorder = recorder
+        self._config, self._loop, self._recorder = config, loop, recorder
+        self._has_pending_request = has_pending_request
         self._growth_factor = self._parameters.pilot_growth_factor if is_elastic else 1.0
         # Separate generators, so that every policy gets the same sequence of sizes.
         self._size_generator = random.Random(f"{self._parameters.seed}/sizes/{name}")
         self._phase_generator = random.Random(f"{self._parameters.seed}/phases/{name}")
         self._workload = BacklogWorkload(self._parameters.task_duration_s, lambda: loop.now_s)
-        self._negotiator = Negotiator(self._ledger.timeouts, self._ledger.policy)
+        self._negotiator = Negotiator(config.timeouts, config.policy)
         self._negotiator.workload = self._workload
         self._process: PilotProcess | None = None
         self._grants_version = 0
@@ -45,7 +55,7 @@ class Workflow:
             walltime_s=self._parameters.pilot_walltime_s,
         )
         self._is_killed = False
-        self._loop.scheduler.submit_pilot(spec, USER, bytes(16), self._loop.now_s)
+        self._loop.scheduler.submit_pilot(spec, USER, bytes(16), self._loop.now_s, is_admin=True)
 
     def kill_pilot(self) -> None:
         scheduler = self._loop.scheduler
@@ -92,8 +102,8 @@ class Workflow:
         for name in [
             n for n, tasks in nodes.items() if n not in grants or grants[n].epoch != tasks.grant.epoch
         ]:
-            claimant = self._ledger.nodes[name].record.claimant
-            is_for_urgent = self._is_killed or (claimant is not None and claimant.startswith("urgent:"))
+            is_reclaimed = not nodes[name].grant.is_loan and self._loop.now_s < nodes[name].grant.end_time_s
+            is_for_urgent = self._is_killed or (is_reclaimed and self._has_pending_request())
             self._recorder.record_tasks(nodes.pop(name), self._loop.now_s, is_for_urgent=is_for_urgent)
         for name, grant in grants.items():
             if name not in nodes or nodes[name].grant != grant:
@@ -112,6 +122,6 @@ class Workflow:
             if tasks.get_empty_time() < grant.reclaim_time_s:
                 self._loop.call_at(tasks.get_empty_time(), self._negotiate)
         elif grant.is_loan:
-            tasks.set_end_limit(grant.end_time_s - self._ledger.timeouts.return_margin_s, now_s)
+            tasks.set_end_limit(grant.end_time_s - self._config.timeouts.return_margin_s, now_s)
         else:
             tasks.set_end_limit(math.inf, now_s)

@@ -37,6 +37,7 @@ class PolicyResult(Struct, frozen=True, kw_only=True):
     batch_wait_percentiles_s: list[float]  # Index 0 is the minimum, and index 100 the maximum.
     urgent_request_count: int
     urgent_refusal_count: int
+    reserved_refusal_count: int  # Of requests that fit in the reservation beside the open ones.
     max_urgent_start_delay_s: float
     urgent_waste_node_hours: float  # Killed attempts and idle slots on the nodes that pilots lost to them.
     killed_task_node_hours: float  # For any reason, the pilots' walltime included.
@@ -57,6 +58,7 @@ class Recorder:
     def __init__(self, scenario: Scenario) -> None:
         self.batch_waits_s: list[float] = []
         self.urgent_delays_s: list[float] = []
+        self.reserved_refusal_count = 0
         self._scenario = scenario
         self._interval_s = scenario.summary.duration_s / INTERVAL_COUNT
         self._node_s: dict[Usage, list[float]] = {usage: [0.0] * INTERVAL_COUNT for usage in get_args(Usage)}
@@ -104,6 +106,7 @@ class Recorder:
             ],
             urgent_request_count=len(scenario.urgent_times_s),
             urgent_refusal_count=len(scenario.urgent_times_s) - len(self.urgent_delays_s),
+            reserved_refusal_count=self.reserved_refusal_count,
             max_urgent_start_delay_s=max(self.urgent_delays_s, default=0.0),
             urgent_waste_node_hours=self._urgent_waste_node_s * hours_per_s,
             killed_task_node_hours=self._killed_node_s * hours_per_s,

@@ -1,15 +1,17 @@
 """One scenario under each policy."""
 
-from concurrent.futures import ProcessPoolExecutor
+import multiprocessing
+from collections.abc import Callable, MutableSequence
+from concurrent.futures import ProcessPoolExecutor, wait
 from functools import partial
 
 from nodelease.config import Policy, SiteConfig, Timeouts
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import Command, Message
-from nodelease.protocol.resources import JobSpec, Principal, UrgentSpec
+from nodelease.protocol.resources import JobSpec, Principal, ReservationSpec, Run, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
-from nodelease.scheduler.ledger import PeerRole
 from nodelease.simulation.replay.agents import BOOT_ID, Agents
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER, Workflow
@@ -18,17 +20,41 @@ from nodelease.simulation.replay.scenario import Scenario
 
 _COMMAND = Command(("true",))
 _SERVICE_HOST = "service1"
+_BEAMLINE = Principal("beamline", "urgent")
+_PROGRESS_INTERVAL_S = 1.0
+
+_started_job_counts: MutableSequence[int]  # By policy. It is shared memory, set in each worker process.
 
 
-def compare_policies(scenario: Scenario) -> Report:
-    """Replay `scenario` under every policy, each in its own process."""
-    with ProcessPoolExecutor(len(POLICY_TITLES)) as executor:
-        results = list(executor.map(partial(replay_scenario, scenario), POLICY_TITLES))
+def compare_policies(scenario: Scenario, report_progress: Callable[[int], None]) -> Report:
+    """Replay `scenario` under every policy, each in its own process.
+
+    `report_progress` is called once a second with the number of jobs that the slowest policy has started.
+    """
+    counts = multiprocessing.RawArray("q", len(POLICY_TITLES))
+    with ProcessPoolExecutor(len(POLICY_TITLES), initializer=_set_job_counts, initargs=(counts,)) as executor:
+        futures = [executor.submit(_replay_in_worker, scenario, policy) for policy in POLICY_TITLES]
+        while wait(futures, _PROGRESS_INTERVAL_S).not_done:
+            report_progress(min(counts))
+    results = [future.result() for future in futures]
     return Report(parameters=scenario.parameters, trace=scenario.summary, policies=results)
 
 
-def replay_scenario(scenario: Scenario, policy: PolicyName) -> PolicyResult:
-    return _Replay(scenario, policy).run_to_end()
+def _set_job_counts(counts: MutableSequence[int]) -> None:
+    global _started_job_counts
+    _started_job_counts = counts
+
+
+def _replay_in_worker(scenario: Scenario, policy: PolicyName) -> PolicyResult:
+    index = list(POLICY_TITLES).index(policy)
+    return replay_scenario(scenario, policy, partial(_started_job_counts.__setitem__, index))
+
+
+def replay_scenario(
+    scenario: Scenario, policy: PolicyName, report_progress: Callable[[int], None] = lambda _: None
+) -> PolicyResult:
+    """`report_progress` gets the number of started jobs after each start."""
+    return _Replay(scenario, policy, report_progress).run_to_end()
 
 
 def _create_config(scenario: Scenario, policy: PolicyName) -> SiteConfig:
@@ -51,14 +77,27 @@ def _create_config(scenario: Scenario, policy: PolicyName) -> SiteConfig:
 
 
 class _Replay:
-    def __init__(self, scenario: Scenario, policy: PolicyName) -> None:
-        self._scenario, self._policy = scenario, policy
-        self._scheduler = Scheduler(_create_config(scenario, policy), 1, [], 0.0)
+    def __init__(
+        self, scenario: Scenario, policy: PolicyName, report_progress: Callable[[int], None]
+    ) -> None:
+        self._scenario, self._policy, self._report_progress = scenario, policy, report_progress
+        config = _create_config(scenario, policy)
+        self._scheduler = Scheduler(config, 1, [], 0.0)
+        self._open_request_ids: list[str] = []
+        self._reserved_request_ids: set[str] = set()  # Inside the reservation, and not started.
         self._loop = EventLoop(self._scheduler)
         self._recorder = Recorder(scenario)
         self._agents = Agents(self._loop, self._record_start)
         self._workflows = {
-            name: Workflow(name, scenario, self._loop, self._recorder, is_elastic=policy != "kill")
+            name: Workflow(
+                name,
+                scenario,
+                config,
+                self._loop,
+                self._recorder,
+                self._has_pending_request,
+                is_elastic=policy != "kill",
+            )
             for name in (f"pilot{number}" for number in range(1, scenario.parameters.pilot_count + 1))
         }
 
@@ -67,6 +106,8 @@ class _Replay:
         self._agents.connect_nodes(scenario.node_count, scenario.parameters.slot_count)
         self._scheduler.handle_service_message(_SERVICE_HOST, ServiceHello(BOOT_ID), 0.0)
         self._scheduler.handle_service_message(_SERVICE_HOST, ServiceReport([], []), 0.0)
+        if scenario.reserved_node_count:
+            loop.call_at(0.0, self._create_reservation)
         for workflow in self._workflows.values():
             loop.call_at(0.0, workflow.submit_pilot)
         for index, job in enumerate(scenario.jobs):
@@ -74,11 +115,12 @@ class _Replay:
         for index, time_s in enumerate(scenario.urgent_times_s):
             loop.call_at(time_s, partial(self._request_urgent, index))
         loop.run_events(self._deliver_message)
-        if unfinished_owners := list(self._scheduler.ledger.open_runs):
-            raise NodeleaseError(f"under policy={self._policy!r}, {unfinished_owners[:5]} never ended")
+        if waiting_count := len(scenario.jobs) - len(self._recorder.batch_waits_s):
+            raise NodeleaseError(f"under policy={self._policy!r}, {waiting_count} jobs never started")
+        self._recorder.reserved_refusal_count = len(self._reserved_request_ids)
         return self._recorder.create_result(self._policy)
 
-    def _deliver_message(self, role: PeerRole, name: str, message: Message) -> None:
+    def _deliver_message(self, role: str, name: str, message: Message) -> None:
         if role == "agent":
             self._agents.handle_message(name, message)
         elif role == "pilot":
@@ -90,7 +132,33 @@ class _Replay:
     def _submit_job(self, index: int) -> None:
         job = self._scenario.jobs[index]
         spec = JobSpec(id=str(index), nodes=job.node_count, walltime_s=job.walltime_s, command=_COMMAND)
-        self._scheduler.submit_job(spec, USER, self._loop.now_s)
+        # The site has run this job, so the limits for users do not apply.
+        self._scheduler.submit_job(spec, USER, self._loop.now_s, is_admin=True)
+
+    def _create_reservation(self) -> None:
+        scenario, parameters = self._scenario, self._scenario.parameters
+        spec = ReservationSpec(
+            name="beamtime",
+            user=_BEAMLINE.user,
+            nodes=scenario.reserved_node_count,
+            start_time=0.0,
+            duration_s=scenario.summary.duration_s
+            + parameters.urgent_deadline_s
+            + parameters.urgent_walltime_s,
+        )
+        self._scheduler.create_reservation(spec, 0.0, self._loop.now_s)
+
+    def _get_run(self, kind: OwnerKind, run_id: str) -> Run:
+        return self._loop.view.build_run(self._scheduler.get_run(kind, run_id), with_ranks=False)
+
+    def _list_open_requests(self) -> list[Run]:
+        requests = (self._get_run("urgent", run_id) for run_id in self._open_request_ids)
+        open_requests = [request for request in requests if request.state in ("starting", "running")]
+        self._open_request_ids = [request.id for request in open_requests]
+        return open_requests
+
+    def _has_pending_request(self) -> bool:
+        return any(request.state == "starting" for request in self._list_open_requests())
 
     def _request_urgent(self, index: int) -> None:
         parameters = self._scenario.parameters
@@ -106,29 +174,38 @@ class _Replay:
         else:
             for workflow in self._workflows.values():
                 workflow.report_costs()
-        self._scheduler.request_urgent(spec, Principal(USER, "urgent"), self._loop.now_s)
+        if (len(self._list_open_requests()) + 1) * spec.nodes <= self._scenario.reserved_node_count:
+            self._reserved_request_ids.add(spec.id)
+        self._scheduler.request_urgent(spec, _BEAMLINE, self._loop.now_s)
+        self._open_request_ids.append(spec.id)
 
     def _kill_pilots(self, spec: UrgentSpec) -> None:
         """Stop the youngest pilots until `spec` fits, and none if it cannot fit."""
-        estimate = self._scheduler.estimate_urgent(spec, USER, self._loop.now_s)
+        estimate = self._scheduler.estimate_urgent(spec, _BEAMLINE.user, self._loop.now_s)
         missing_count = sum(estimate.reclaimed_node_counts.values()) if estimate.is_feasible else 0
-        pilots = list(self._scheduler.ledger.running_pilots.values())  # In the order of their starts.
+        pilots = [self._loop.view.build_pilot(self._scheduler.get_pilot(name)) for name in self._workflows]
+        pilots = sorted(
+            (p for p in pilots if p.state == "running"), key=lambda pilot: pilot.start_time or 0.0
+        )
         while missing_count > 0:
             pilot = pilots.pop()
-            missing_count -= len(pilot.nodes)
+            missing_count -= pilot.node_count
             self._workflows[pilot.name].kill_pilot()
 
     def _record_start(self, owner: str) -> None:
-        record, now_s = self._scheduler.ledger.runs[owner].record, self._loop.now_s
-        delay_s, node_count = now_s - record.submit_time_s, len(record.nodes)
-        if record.urgent:
-            self._recorder.urgent_delays_s.append(delay_s)
-            run_time_s = record.spec.walltime_s
+        run_id, now_s = owner.partition(":")[2], self._loop.now_s
+        is_urgent = owner == format_owner("urgent", run_id)
+        run = self._get_run("urgent" if is_urgent else "job", run_id)
+        if is_urgent:
+            self._recorder.urgent_delays_s.append(now_s - self._scenario.urgent_times_s[int(run_id)])
+            self._reserved_request_ids.discard(run_id)
+            run_time_s = run.walltime_s
         else:
-            self._recorder.batch_waits_s.append(delay_s)
-            run_time_s = self._scenario.jobs[int(record.spec.id)].run_time_s
+            job = self._scenario.jobs[int(run_id)]
+            self._recorder.batch_waits_s.append(now_s - job.submit_time_s)
+            self._report_progress(len(self._recorder.batch_waits_s))
+            run_time_s = job.run_time_s
         self._recorder.record_usage(
-            "urgent" if record.urgent else "batch", now_s, now_s + run_time_s, node_count
+            "urgent" if is_urgent else "batch", now_s, now_s + run_time_s, len(run.nodes)
         )
-        end_time_s = now_s + min(run_time_s, record.spec.walltime_s)
-        self._loop.call_at(end_time_s, partial(self._agents.finish_commands, record.nodes))
+        self._loop.call_at(now_s + run_time_s, partial(self._agents.finish_commands, owner, run.nodes))

@@ -1,8 +1,10 @@
 """The input of a replay: the trace's jobs on simulated nodes, and the pilots and urgent requests."""
 
 import math
+import operator
 import random
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -40,7 +42,8 @@ class Parameters(Struct, frozen=True, kw_only=True):
     urgent_deadline_s: float = 120.0
     urgent_walltime_s: float = 1200.0
     headroom_node_count: int | None = None
-    headroom_limits_jobs: bool = False
+    headroom_limits_jobs: bool = Policy().headroom_limits_jobs
+    reserved_node_count: int = 0  # For the urgent requests, during the whole replay.
     seed: int = 1
 
 
@@ -59,8 +62,17 @@ class TraceSummary(Struct, frozen=True, kw_only=True):
     node_count: int
     cores_per_node: float
     group_size: int
-    batch_load: float  # The jobs' node-seconds over the cluster's.
+    # The jobs' processor-seconds over the cluster's: as the trace states them, and after each change in turn.
+    trace_load: float
+    load_after_time_limits: float
+    load_after_node_rounding: float
+    load_after_clipping: float
+    batch_load: float  # After the rounding to groups. This is what is replayed.
     skipped_line_count: int
+    skipped_line_counts: dict[str, int]  # By cause.
+    unlimited_job_count: int  # They have no requested time, and get their run time as one.
+    partial_node_job_count: int  # Their processors do not fill whole nodes.
+    max_job_node_count: int  # Larger jobs are clipped to it.
     clipped_job_count: int
     timed_out_job_count: int
     rounding_fraction: float  # The node-seconds that rounding to groups adds or removes, over all.
@@ -74,6 +86,7 @@ class Scenario:
     summary: TraceSummary
     node_count: int
     headroom_node_count: int
+    reserved_node_count: int
     jobs: list[BatchJob]
     pilot_size_range: tuple[int, int]
     urgent_node_count: int
@@ -92,41 +105,60 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
         ("--pilot-nodes", max_pilot_size),
         ("--urgent-nodes", urgent_size),
         ("--headroom", headroom),
+        ("--reservation", parameters.reserved_node_count),
         ("--group-size", parameters.group_size or 1),
     ):
         if size > node_count:
             raise InvalidInputError(f"{name}={size} exceeds the cluster's {node_count} nodes")
 
     sizes = [math.ceil(job.processor_count / cores_per_node) for job in trace_jobs]
-    size_limit = node_count - headroom * parameters.headroom_limits_jobs
+    size_limit = node_count - headroom * parameters.headroom_limits_jobs - parameters.reserved_node_count
     durations_by_size: Counter[int] = Counter()
     for job, size in zip(trace_jobs, sizes, strict=True):
         durations_by_size[min(size, size_limit)] += math.ceil(_get_run_time(job))
     small_size = min(urgent_size, min_pilot_size)
     group_size = parameters.group_size or _select_group_size(durations_by_size, node_count, small_size)
     group_count, headroom_group_count = node_count // group_size, math.ceil(headroom / group_size)
-    group_limit = group_count - headroom_group_count * parameters.headroom_limits_jobs
+    reserved_group_count = math.ceil(parameters.reserved_node_count / group_size)
+    group_limit = group_count - headroom_group_count * parameters.headroom_limits_jobs - reserved_group_count
     if group_limit < 1:
-        raise InvalidInputError(f"--headroom={headroom} leaves none of the {node_count} nodes to batch jobs")
+        raise InvalidInputError(
+            f"--headroom={headroom} and --reservation={parameters.reserved_node_count} leave none of the "
+            f"{node_count} nodes to batch jobs"
+        )
 
     def count_groups(size: int, limit: int = group_count) -> int:
         return min(_count_groups(size, group_size), limit)
 
     jobs = [
-        BatchJob(job.submit_time_s, _get_run_time(job), job.requested_time_s, count_groups(size, group_limit))
+        BatchJob(job.submit_time_s, _get_run_time(job), job.walltime_s, count_groups(size, group_limit))
         for job, size in zip(trace_jobs, sizes, strict=True)
     ]
     duration_s = max(jobs[-1].submit_time_s, *(job.run_time_s for job in jobs))
+    run_times_s = list(map(_get_run_time, trace_jobs))
+    exact_sizes = [job.processor_count / cores_per_node for job in trace_jobs]
+
+    def compute_load(node_counts: Iterable[float], times_s: Iterable[float]) -> float:
+        return math.fsum(map(operator.mul, node_counts, times_s)) / (node_count * duration_s)
+
     summary = TraceSummary(
         job_count=len(jobs),
         duration_s=duration_s,
         node_count=group_count * group_size,
         cores_per_node=cores_per_node,
         group_size=group_size,
+        trace_load=compute_load(exact_sizes, (job.run_time_s for job in trace_jobs)),
+        load_after_time_limits=compute_load(exact_sizes, run_times_s),
+        load_after_node_rounding=compute_load(sizes, run_times_s),
+        load_after_clipping=compute_load((min(size, size_limit) for size in sizes), run_times_s),
         batch_load=sum(job.node_count * job.run_time_s for job in jobs) / (group_count * duration_s),
-        skipped_line_count=trace.skipped_line_count,
+        skipped_line_count=trace.skipped_line_counts.total(),
+        skipped_line_counts=dict(trace.skipped_line_counts),
+        unlimited_job_count=sum(job.requested_time_s is None for job in trace_jobs),
+        partial_node_job_count=sum(map(operator.ne, sizes, exact_sizes)),
+        max_job_node_count=size_limit,
         clipped_job_count=sum(size > size_limit for size in sizes),
-        timed_out_job_count=sum(job.run_time_s > job.requested_time_s for job in trace_jobs),
+        timed_out_job_count=sum(job.run_time_s > job.walltime_s for job in trace_jobs),
         rounding_fraction=_compute_rounding_fraction(durations_by_size, group_size),
     )
     return Scenario(
@@ -134,15 +166,16 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
         summary,
         group_count,
         headroom_group_count,
+        reserved_group_count,
         jobs,
-        (count_groups(min_pilot_size), count_groups(max_pilot_size)),
+        (count_groups(min_pilot_size, group_limit), count_groups(max_pilot_size, group_limit)),
         count_groups(urgent_size),
         _draw_urgent_times(parameters, duration_s),
     )
 
 
 def _get_run_time(job: TraceJob) -> float:
-    return min(job.run_time_s, job.requested_time_s)
+    return min(job.run_time_s, job.walltime_s)
 
 
 def _get_cluster_size(trace: Trace, parameters: Parameters) -> tuple[int, float]:
@@ -150,7 +183,12 @@ def _get_cluster_size(trace: Trace, parameters: Parameters) -> tuple[int, float]
     cores_per_node, node_count = parameters.cores_per_node, parameters.node_count or trace.node_count
     largest_count = max(job.processor_count for job in trace.jobs)
     if cores_per_node is None and trace.node_count and trace.processor_count:
-        cores_per_node = max(1.0, trace.processor_count / trace.node_count)
+        if trace.processor_count < trace.node_count:
+            raise InvalidInputError(
+                f"the trace's header has MaxProcs={trace.processor_count}, less than "
+                f"MaxNodes={trace.node_count}; correct it, or set --cores-per-node"
+            )
+        cores_per_node = trace.processor_count / trace.node_count
     elif cores_per_node is None and trace.processor_count:
         raise InvalidInputError(
             f"the trace's header has MaxProcs={trace.processor_count} but no MaxNodes; "
