@@ -12,6 +12,7 @@ from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
 from nodelease.client.session import FAILOVER_TIME_S
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSpec, TaskSummary
 
@@ -190,7 +191,7 @@ def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(
     assert (receipt.id_ranges, receipt.is_duplicate) == ([(1, 1)], "known" in (key, entry_key))
     assert submissions[0] == submissions[1]
     assert submissions[0].working_directory == str(tmp_path)
-    assert submissions[0].environment == {"PATH": os.environ["PATH"]}
+    assert unpack_variables(submissions[0].inheritance)["PATH"] == os.environ["PATH"]
 
 
 def test_pages_come_from_known_pilot_without_a_scheduler(mock_api, create_client):

@@ -82,6 +82,8 @@ class Account:
             os.chdir(command.working_directory)
         except OSError as error:
             raise ValueError(f"working_directory={command.working_directory!r}: {error.strerror}") from None
+        umask = None if command.inheritance is None else command.inheritance.umask
+        own_umask = None if umask is None else os.umask(umask)
         try:
             program = command.argv[0]
             path = program if "/" in program else shutil.which(program, path=environment["PATH"])
@@ -108,3 +110,5 @@ class Account:
             raise
         finally:
             os.chdir("/")
+            if own_umask is not None:
+                os.umask(own_umask)

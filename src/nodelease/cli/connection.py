@@ -55,7 +55,10 @@ TaskIdArgument = Annotated[int, typer.Argument(metavar="ID", min=0, help="The id
 PriorityOption = Annotated[int, typer.Option(metavar="N", help="Higher starts first.")]
 EnvironmentOption = Annotated[
     list[str] | None,
-    typer.Option("--env", metavar="NAME=VALUE", help="A variable for the command, besides PATH. Repeatable."),
+    typer.Option("--env", metavar="NAME=VALUE", help="Sets a variable of the command. Repeatable."),
+]
+ExportOption = Annotated[
+    str, typer.Option(metavar="ALL|NONE|NAME,...", help="Which of your variables the command inherits.")
 ]
 DirectoryOption = Annotated[
     Path | None, typer.Option(metavar="DIR", help="Where the command starts. Default: the current directory.")

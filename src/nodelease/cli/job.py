@@ -8,6 +8,7 @@ from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, p
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
+    ExportOption,
     FollowOption,
     PriorityOption,
     TimeoutOption,
@@ -42,6 +43,7 @@ def submit_job(
     job_id: IdOption = None,
     label: LabelOption = None,
     environment: EnvironmentOption = None,
+    export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
     wait: Annotated[bool, typer.Option("--wait", help="Then wait like `job wait`.")] = False,
     config: ConfigOption = None,
@@ -57,6 +59,7 @@ def submit_job(
             labels=parse_assignments("--label", label),
             working_directory=working_directory,
             environment=parse_assignments("--env", environment),
+            export=export,
         )
         if wait:
             report_ended_run(client.wait_for_job(job.id))

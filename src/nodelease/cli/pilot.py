@@ -17,6 +17,7 @@ from nodelease.cli.common import (
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
+    ExportOption,
     PriorityOption,
     TimeoutOption,
     create_duration_option,
@@ -71,6 +72,7 @@ def start_pilot(
         typer.Option(metavar="COMMAND", help="Keep this running on each node. Quote it; no shell runs it."),
     ] = None,
     environment: EnvironmentOption = None,
+    export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
     wait: Annotated[bool, typer.Option("--wait", help="Return when the pilot runs.")] = False,
     timeout: TimeoutOption = None,
@@ -80,8 +82,10 @@ def start_pilot(
     timeout_s = parse_duration_option("--timeout", timeout)
     worker_argv = None if worker_command is None else _parse_worker_command(worker_command)
     worker_environment = parse_assignments("--env", environment)
-    if worker_argv is None and (environment or working_directory):
-        raise InvalidInputError(f"{environment=} and {working_directory=} apply only to --worker-command")
+    if worker_argv is None and (environment or working_directory or export != "ALL"):
+        raise InvalidInputError(
+            f"{environment=}, {export=} and {working_directory=} apply only to --worker-command"
+        )
     with open_client(config) as client:
         pilot = client.start_pilot(
             name,
@@ -97,7 +101,11 @@ def start_pilot(
         )
         if worker_argv is not None:
             client.start_workers(
-                name, worker_argv, working_directory=working_directory, environment=worker_environment
+                name,
+                worker_argv,
+                working_directory=working_directory,
+                environment=worker_environment,
+                export=export,
             )
         if wait or timeout is not None:
             with show_progress() as update:

@@ -9,6 +9,7 @@ from nodelease.cli.common import ConfigOption, parse_assignments
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
+    ExportOption,
     PilotOption,
     PriorityOption,
     create_command_argument,
@@ -56,6 +57,7 @@ def submit_tasks(
         typer.Option(metavar="ID", help="Task ids (7, 1-100) or a row key to succeed first."),
     ] = None,
     environment: EnvironmentOption = None,
+    export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
     result_directory: Annotated[
         str | None, typer.Option(metavar="DIR", help="Publish each task's own directory as DIR/ID.")
@@ -101,6 +103,7 @@ def submit_tasks(
                 key=key,
                 working_directory=working_directory,
                 environment=parse_assignments("--env", environment),
+                export=export,
                 result_directory=result_directory,
             )
         except InvalidInputError as error:

@@ -9,6 +9,7 @@ from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, p
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
+    ExportOption,
     FollowOption,
     TimeoutOption,
     create_command_argument,
@@ -56,6 +57,7 @@ def request_nodes(
     start_after: Annotated[str | None, create_duration_option("Advance notice: start no earlier.")] = None,
     label: LabelOption = None,
     environment: EnvironmentOption = None,
+    export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
     is_batch_script: Annotated[
         bool, typer.Option("--batch-script", help="COMMAND is a Slurm script, whose job gets the nodes.")
@@ -86,6 +88,7 @@ def request_nodes(
             id=request_id,
             working_directory=working_directory,
             environment=parse_assignments("--env", environment),
+            export=export,
             **demand,
         )
         if wait and answer.status == "granted":

@@ -11,6 +11,7 @@ from typing import Any, Self
 from msgspec.structs import replace
 
 from nodelease.client.client import Client
+from nodelease.client.inheritance import Export
 from nodelease.client.specs import DurationLike, PathLike, create_spec
 from nodelease.client.waiting import WaitTimeoutError
 from nodelease.protocol.clock import read_clock_s
@@ -47,6 +48,7 @@ class Allocation:
         *,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         slots: int | None = None,
         memory_mb: int = 0,
         gpus: int = 0,
@@ -80,6 +82,7 @@ class Allocation:
             id=os.urandom(16).hex(),
             working_directory=working_directory,
             environment=environment,
+            export=export,
             slots=slots,
             memory_mb=memory_mb,
             gpus=gpus,

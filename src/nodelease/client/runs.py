@@ -8,6 +8,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from nodelease.client.inheritance import Export
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
 from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
@@ -54,6 +55,7 @@ class RunMethods:
         labels: Mapping[str, str] | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         is_batch_script: bool = False,
     ) -> UrgentRequest:
         """Take `nodes` nodes and start `command` on each. Returns by the deadline.
@@ -69,7 +71,7 @@ class RunMethods:
             nodes=nodes,
             deadline_s=deadline_s,
             walltime_s=walltime_s,
-            command=create_command(command, working_directory, environment),
+            command=create_command(command, working_directory, environment, export),
             grace_s=grace_s,
             min_nodes=min_nodes,
             start_after_s=start_after_s,
@@ -155,6 +157,7 @@ class RunMethods:
         labels: Mapping[str, str] | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
     ) -> Job:
         """Queue a batch job that runs `command` once on each of its nodes."""
         spec = create_spec(
@@ -162,7 +165,7 @@ class RunMethods:
             id=_select_id("job", id),
             nodes=nodes,
             walltime_s=walltime_s,
-            command=create_command(command, working_directory, environment),
+            command=create_command(command, working_directory, environment, export),
             priority=priority,
             labels=labels,
         )

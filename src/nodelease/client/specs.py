@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.message import Command
@@ -33,13 +34,17 @@ def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
 
 
 def create_command(
-    command: Sequence[str], working_directory: PathLike | None, environment: Mapping[str, str] | None
+    command: Sequence[str],
+    working_directory: PathLike | None,
+    environment: Mapping[str, str] | None,
+    export: Export,
 ) -> Command:
     return create_spec(
         Command,
         argv=create_argv(command),
         working_directory=resolve_directory(working_directory),
-        environment=create_environment(environment),
+        environment=dict(environment or {}),
+        inheritance=capture_inheritance(export),
     )
 
 
@@ -56,11 +61,6 @@ def validate_command(command: object) -> None:
         )
     if not isinstance(command, Sequence) or not command or command[0] == "":
         raise InvalidInputError(f"{command=} is not a list of arguments that starts with a program")
-
-
-def create_environment(environment: Mapping[str, str] | None) -> dict[str, str]:
-    """Return the submitter's PATH and `environment`. No other variable is sent: it could hold a secret."""
-    return {"PATH": os.environ.get("PATH", os.defpath), **(environment or {})}
 
 
 def resolve_directory(working_directory: PathLike | None) -> str:

@@ -9,12 +9,12 @@ from typing import Literal
 import msgspec
 
 from nodelease.client import result_directories
+from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.pilots import PilotMethods
 from nodelease.client.specs import (
     DurationLike,
     PathLike,
     create_argv,
-    create_environment,
     create_spec,
     resolve_directory,
 )
@@ -54,6 +54,7 @@ class TaskMethods(PilotMethods):
         key: str | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         result_directory: PathLike | None = None,
     ) -> Receipt:
         """Accept all of `tasks` durably, or none. Each is a `TaskSpec` or a list of arguments.
@@ -73,7 +74,8 @@ class TaskMethods(PilotMethods):
             key=os.urandom(16).hex() if key is None else key,
             tasks=specs,
             working_directory=base_directory,
-            environment=create_environment(environment),
+            environment=dict(environment or {}),
+            inheritance=capture_inheritance(export),
         )
         is_new = key is None and any(spec.key is None for spec in specs)
         try:

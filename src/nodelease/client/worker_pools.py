@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from nodelease.client.inheritance import Export
 from nodelease.client.session import Session
 from nodelease.client.specs import PathLike, create_command, create_spec
 from nodelease.protocol.workers import (
@@ -32,19 +33,22 @@ class WorkerPoolMethods:
         id: str | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         **options: Any,
     ) -> WorkerPoolSpec:
         """Keep `command` running on each node of `pilot`. `options` are further fields of `WorkerPoolSpec`.
 
         Without `id`, the same arguments again are the same pool.
         """
-        resolved = create_command(command, working_directory, environment)
+        resolved = create_command(command, working_directory, environment, export)
+        content = msgspec.json.encode(msgspec.structs.replace(resolved, inheritance=None))
         spec = create_spec(
             WorkerPoolSpec,
-            id=id or hashlib.sha256(msgspec.json.encode(resolved)).hexdigest()[:16],
+            id=id or hashlib.sha256(content).hexdigest()[:16],
             command=resolved.argv,
             working_directory=resolved.working_directory,
             environment=resolved.environment,
+            inheritance=resolved.inheritance,
             **options,
         )
         await self._session.request("POST", "/workers", WorkerPoolReceipt, spec, pilot=pilot, is_ordered=True)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from nodelease.client.client import Client
 from nodelease.client.config import load_client_config
+from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.specs import PathLike, create_spec, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
@@ -65,6 +66,7 @@ class Executor(concurrent.futures.Executor):
         working_directory: PathLike | None = None,
         payload_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         **task_options: Any,
     ) -> None:
         self.pilot = pilot
@@ -74,6 +76,8 @@ class Executor(concurrent.futures.Executor):
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory)
         self._environment = add_module_path(environment)
+        self._export = export
+        capture_inheritance(export)  # An invalid `export` raises here, and not in each future.
         self._client = Client(config_path)
         self._cursor = self._client.read_task_results(pilot).next_cursor
         self._payload_files = PayloadFiles(
@@ -209,6 +213,7 @@ class Executor(concurrent.futures.Executor):
             key=os.urandom(16).hex(),
             working_directory=self._working_directory,
             environment=self._environment,
+            export=self._export,
         )
         try:
             id_ranges = retry_while_unavailable(submit_tasks).id_ranges

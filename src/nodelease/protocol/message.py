@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.limits import FiniteFloat
 
 # Peers with different versions refuse each other. Appending a field with a default keeps the version.
@@ -50,3 +51,4 @@ class Command(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     working_directory: str = "/"
     environment: dict[str, str] = {}
     worker_request: bytes | None = None  # See `TaskSpec`. Only a task has one.
+    inheritance: Inheritance | None = None  # `environment` takes precedence over its variables.

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.resources import PositiveDuration, Priority, Spec
 
 MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
@@ -39,6 +40,7 @@ class Submission(Spec, frozen=True, kw_only=True):
     tasks: list[TaskSpec]
     working_directory: str = "/"
     environment: dict[str, str] = {}
+    inheritance: Inheritance | None = None
 
 
 class Receipt(Struct, omit_defaults=True):

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from nodelease.protocol.allocation import OfferKind
 from nodelease.protocol.durations import MAX_DURATION_S
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.resources import Duration, PositiveDuration, Spec
 from nodelease.protocol.tasks import Count
 
@@ -33,6 +34,7 @@ class WorkerPoolSpec(Spec, frozen=True, kw_only=True):
     # The pool ends this long after its last report. With None, it ends with the pilot.
     lease_s: Annotated[float, Meta(ge=REPORT_TIMEOUT_S, le=MAX_DURATION_S)] | None = None
     answers_offers: bool = False
+    inheritance: Inheritance | None = None
 
 
 class WorkerPoolSelection(Spec, frozen=True, kw_only=True):

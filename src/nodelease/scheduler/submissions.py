@@ -5,6 +5,7 @@ import msgspec
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import ForbiddenError, InvalidInputError
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.inheritance import validate_inheritance
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import (
     DEFAULT_SIGNAL_NUMBER,
@@ -30,6 +31,7 @@ def validate_command(command: Command) -> None:
         raise InvalidInputError(f"command and environment have {byte_count=}, above {MAX_COMMAND_BYTES=}")
     validate_arguments("", command.argv)
     validate_context("", command.working_directory, command.environment)
+    validate_inheritance(command.inheritance)
 
 
 def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:

@@ -1,19 +1,24 @@
 """What an init sets up beside its PID namespace, so that names are unique and nothing outlives a grant."""
 
 import contextlib
+import functools
 import logging
 import os
 import secrets
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from nodelease import linux
 from nodelease.agent.containment.private_directories import DirectoryStorage, PrivateDirectories
+from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 
 _MIN_FIRST_PID = 300  # The kernel's RESERVED_PIDS, to which its counter wraps around.
 _MESSAGE_QUEUE_DIRECTORY = "/dev/mqueue"
 
+_unpack_cached_variables = functools.lru_cache(maxsize=8)(unpack_variables)
 _logger = logging.getLogger(__name__)
 
 
@@ -62,7 +67,12 @@ class Namespaces:
         _randomize_next_pid()
 
     def prepare_command(self, command: Command) -> Command:
-        """Return the command to start, or raise OSError."""
+        """Return the command to start, whose `environment` includes the inherited one, or raise OSError."""
+        if command.inheritance is not None:
+            environment = _unpack_cached_variables(command.inheritance) | command.environment
+            command = replace(
+                command, environment=environment, inheritance=Inheritance(command.inheritance.umask)
+            )
         return command if self._directories is None else self._directories.prepare_command(command)
 
 

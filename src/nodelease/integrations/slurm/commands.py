@@ -24,6 +24,7 @@ from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import Job, JobKind, JobState, Window
 from nodelease.integrations.slurm.command_line import get_site_variables, run_command
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.pool import Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
@@ -105,7 +106,10 @@ class SlurmSystem:
             raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
         script_path = os.path.join(command.working_directory, command.argv[0])
-        environment = create_base_environment(account) | get_site_variables() | command.environment
+        environment = create_base_environment(account) | unpack_variables(command.inheritance)
+        environment |= get_site_variables() | command.environment
+        if command.inheritance is not None and command.inheritance.umask is not None:
+            environment["SLURM_UMASK"] = f"{command.inheritance.umask:04o}"  # slurmstepd applies it.
         with tempfile.TemporaryFile() as environment_file:  # The variables must not affect sbatch itself.
             environment_file.writelines(
                 os.fsencode(f"{name}={value}\0") for name, value in environment.items()

@@ -1,5 +1,6 @@
 """Blocks: consecutive entries in compressed form. Only those with an unfinished task stay in memory."""
 
+import zlib
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -45,6 +46,7 @@ class PackedBlock(Struct, array_like=True, frozen=True, gc=False):
     specs: bytes  # A page with a `_SpecPage`.
     lanes: bytes  # A page with a list of `StoredLane`.
     priorities: tuple[int, ...] = ()
+    context_sizes: dict[int, int] = {}  # The bytes of each distinct `SubmissionContext`, by its CRC-32.
 
 
 class _SpecPage(Struct, array_like=True):
@@ -72,12 +74,14 @@ class BlockSize:
     entry_count: int = 0
     byte_count: int = 0
     priorities: set[int] = field(default_factory=set)
+    context_sizes: dict[int, int] = field(default_factory=dict)
 
     @property
     def is_exceeded(self) -> bool:
         return (
             self.entry_count > MAX_BLOCK_ENTRIES
             or self.byte_count > MAX_BLOCK_BYTES
+            or sum(self.context_sizes.values()) > MAX_BLOCK_BYTES
             or len(self.priorities) > MAX_BLOCK_PRIORITIES
         )
 
@@ -98,10 +102,13 @@ def pack_block(entries: Sequence[NewEntry]) -> PackedBlock:
     page = _SpecPage([entry.encoded_spec for entry in entries], [], [], [], {})
     runs_by_lane: dict[tuple[Shape, tuple[StoredDependency, ...]], list[list[int]]] = {}
     offset, has_arrays = 0, False
+    context_indexes: dict[bytes, int] = {}  # By encoding.
     for index, (spec, _, submission, dependencies) in enumerate(entries):
-        if not page.contexts or page.contexts[-1] != submission:
-            page.contexts.append(submission)
-        page.context_indexes.append(len(page.contexts) - 1)
+        if not index or entries[index - 1].submission != submission:
+            context_index = context_indexes.setdefault(_SPEC_ENCODER.encode(submission), len(page.contexts))
+            if context_index == len(page.contexts):
+                page.contexts.append(submission)
+        page.context_indexes.append(context_index)
         page.offsets.append(offset)
         if dependencies:
             page.dependencies[index] = dependencies
@@ -119,7 +126,8 @@ def pack_block(entries: Sequence[NewEntry]) -> PackedBlock:
         for (shape, dependencies), runs in runs_by_lane.items()
     ]
     byte_count, priorities = sum(map(len, page.specs)), tuple({entry.spec.priority for entry in entries})
-    return PackedBlock(offset, len(entries), byte_count, pack_page(page), pack_page(lanes), priorities)
+    sizes = {zlib.crc32(encoded): len(encoded) for encoded in context_indexes}
+    return PackedBlock(offset, len(entries), byte_count, pack_page(page), pack_page(lanes), priorities, sizes)
 
 
 def resolve_dependencies(dependencies: tuple[StoredDependency, ...], first_id: int) -> tuple[IdRange, ...]:
@@ -140,9 +148,11 @@ def group_blocks(blocks: Sequence[Block]) -> Iterator[list[Block]]:
     for block in blocks:
         packed = block.packed
         size.add_entries(packed.entry_count, packed.byte_count, packed.priorities)
+        size.context_sizes |= packed.context_sizes
         if group and size.is_exceeded:
             yield group
             group, size = [], BlockSize(packed.entry_count, packed.byte_count, set(packed.priorities))
+            size.context_sizes |= packed.context_sizes
         group.append(block)
     if group:
         yield group

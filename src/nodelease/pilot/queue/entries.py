@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import TaskSpec, TaskState
 
@@ -46,6 +47,13 @@ class SubmissionContext(Struct, array_like=True, frozen=True, gc=False):
 
     working_directory: str
     environment: dict[str, str]
+    inheritance: Inheritance | None = None
+
+    def convert_to_legacy(self) -> "SubmissionContext":
+        """Return the context that release 0.3.1 stored for the same call, in which PATH is content."""
+        path = unpack_variables(self.inheritance).get("PATH")
+        environment = self.environment if path is None else {"PATH": path} | self.environment
+        return SubmissionContext(self.working_directory, environment)
 
 
 class Entry(Struct, frozen=True, eq=False, gc=False):
@@ -110,4 +118,4 @@ def create_command(spec: TaskSpec, submission: SubmissionContext) -> Command:
     if not working_directory.startswith("/"):
         working_directory = f"{submission.working_directory.rstrip('/')}/{working_directory}"
     environment = submission.environment | spec.environment if spec.environment else submission.environment
-    return Command(spec.command, working_directory, environment, spec.worker_request)
+    return Command(spec.command, working_directory, environment, spec.worker_request, submission.inheritance)

@@ -17,6 +17,7 @@ from nodelease.pilot.queue.submissions import (
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.errors import InvalidInputError, RefusedError
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSpec
 
 MAX_DEPENDENCY_COUNT = 1_000_000  # Of all copies of one request.
@@ -37,12 +38,14 @@ async def resubmit_tasks(queue: TaskQueue, request: Resubmission, conditions: Co
     if not (specs := [spec for spec in plan.specs.values() if spec is not None]):
         return Receipt(0, [], is_duplicate=False)
     validated = await validate_submission(Submission(key=request.key, tasks=specs), queue.source)
+    validated.inheritances = plan.inheritances
     return await submit_tasks(queue, validated, conditions)
 
 
 class _CopyPlan:
     def __init__(self, queue: TaskQueue) -> None:
         self.specs: dict[str, TaskSpec | None] = {}  # By key. None: this request adds no copy.
+        self.inheritances: dict[str, Inheritance | None] = {}  # By key.
         self._queue = queue
         self._dependency_count = 0
 
@@ -59,7 +62,7 @@ class _CopyPlan:
         key = _format_key(task_id if code == states.FAILED else entry.ids.start)
         if code == states.CANCELLED or key in self.specs:
             return
-        self.specs[key] = None
+        self.specs[key], self.inheritances[key] = None, entry.submission.inheritance
         if await find_entry(queue, key):
             return
         if code == states.FAILED:

@@ -5,6 +5,7 @@ from itertools import accumulate, groupby
 from typing import NamedTuple
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
@@ -53,7 +54,7 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
             stored, is_duplicate = record.receipt, not record.blocks
             if len(record.blocks) > 1:
                 await queue.finish_jobs()
-    if stored.digest != validated.digest:
+    if stored.digest not in (validated.digest, validated.legacy_digest):
         raise ConflictError(f"key={validated.key!r} was already submitted with other content")
     return await expand_receipt(queue, stored, is_duplicate=is_duplicate)
 
@@ -82,6 +83,7 @@ class SubmissionPlan:
     def __init__(self, queue: TaskQueue, validated: ValidatedSubmission) -> None:
         self.validated = validated
         self._queue = queue
+        self._legacy_context = validated.context.convert_to_legacy()
         self._blocks: list[tuple[PackedBlock, bytes]] = []
         self._runs: list[tuple[int, int, int, bool]] = []  # Those of the receipt, and whether each is new.
         self._new_keys: dict[str, tuple[int, int, bytes]] = {}  # (first offset, last offset, encoded spec)
@@ -103,7 +105,9 @@ class SubmissionPlan:
                     continue
                 self._new_keys[spec.key] = (self._task_count, self._task_count + size - 1, encoded)
                 items.append(create_item(spec.key, self._task_count - block_offset))
-            entries.append(NewEntry(spec, Raw(encoded), self.validated.context, tuple(dependencies)))
+            entries.append(
+                NewEntry(spec, Raw(encoded), self.validated.get_context(spec), tuple(dependencies))
+            )
             self._add_new_entries(size, 1)
         if entries:
             self._blocks.append((pack_block(entries), b"".join(items)))
@@ -134,14 +138,20 @@ class SubmissionPlan:
         if (new := self._new_keys.get(key)) is not None:
             is_same, ids = new[2] == encoded, range(new[0], new[1] + 1)
         elif entry := await find_entry(self._queue, key):
-            command, ids = create_command(spec, self.validated.context), entry.ids
-            is_same = entry.spec == spec and create_command(spec, entry.submission) == command
+            is_same, ids = entry.spec == spec and self._has_same_context(entry), entry.ids
         else:
             return False
         if not is_same:
             raise ConflictError(f"tasks[{self._entry_count}].{key=} was already submitted with other content")
         self._add_run(ids.start, len(ids), 1, is_new=new is not None)
         return True
+
+    def _has_same_context(self, entry: Entry) -> bool:
+        stored = create_command(entry.spec, replace(entry.submission, inheritance=None))
+        return stored == create_command(entry.spec, replace(self.validated.context, inheritance=None)) or (
+            entry.submission.inheritance is None
+            and stored == create_command(entry.spec, self._legacy_context)
+        )
 
     def _add_new_entries(self, size: int, count: int) -> None:
         self._add_run(self._task_count, size, count, is_new=True)

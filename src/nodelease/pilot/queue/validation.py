@@ -26,6 +26,7 @@ from nodelease.pilot.queue.entries import (
 from nodelease.pilot.queue.pages import PageSource
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
+from nodelease.protocol.inheritance import Inheritance, validate_inheritance
 from nodelease.protocol.tasks import MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import describe_validation_error
 
@@ -60,9 +61,16 @@ class ValidatedSubmission:
     key: str
     context: SubmissionContext
     digest: bytes = b""
+    legacy_digest: bytes = b""  # The one that release 0.3.1 stored for the same call.
+    inheritances: dict[str, Inheritance | None] = field(default_factory=dict)  # Overrides, by entry key.
     chunks: list[Chunk] = field(default_factory=list)
     shapes: dict[Shape, int] = field(default_factory=dict)  # With the index of the first entry of each.
     task_count: int = 0
+
+    def get_context(self, spec: TaskSpec) -> SubmissionContext:
+        if spec.key is None or spec.key not in self.inheritances:
+            return self.context
+        return msgspec.structs.replace(self.context, inheritance=self.inheritances[spec.key])
 
     @property
     def has_references(self) -> bool:
@@ -77,10 +85,11 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
         raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
     if not submission.working_directory.startswith("/"):
         raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
-    context = SubmissionContext(submission.working_directory, submission.environment)
+    context = SubmissionContext(submission.working_directory, submission.environment, submission.inheritance)
     validated = ValidatedSubmission(submission.key, context)
-    head, tail = _encode_frame(submission)
-    digest = hashlib.sha256(head)
+    environments = (submission.environment, context.convert_to_legacy().environment)
+    frames = [_encode_frame(submission, environment) for environment in environments]
+    digests = [(hashlib.sha256(head), tail) for head, tail in frames]
     for entries in _split_entries(submission, validated):
         await source.yield_control()
         encoded_specs = b"".join(entry.encoded_spec for entry in entries)
@@ -91,11 +100,13 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
             chunk = Chunk(b"", [], sizes, pack_block(entries))
         validated.chunks.append(chunk)
         validated.task_count += sum(sizes)
-        digest.update(encoded_specs)
+        for digest, _ in digests:
+            digest.update(encoded_specs)
     if (task_count := validated.task_count) > MAX_SUBMISSION_TASKS:
         raise RefusedError(f"the submission's {task_count=} exceeds {MAX_SUBMISSION_TASKS=}")
-    digest.update(tail)
-    validated.digest = digest.digest()
+    for digest, tail in digests:
+        digest.update(tail)
+    validated.digest, validated.legacy_digest = (digest.digest() for digest, _ in digests)
     return validated
 
 
@@ -107,18 +118,20 @@ def require_few_shapes(shape_count: int) -> None:
         )
 
 
-def _encode_frame(submission: Submission) -> tuple[bytes, bytes]:
+def _encode_frame(submission: Submission, environment: dict[str, str]) -> tuple[bytes, bytes]:
     """Return what precedes and follows the entries in the deterministic MessagePack of `submission`."""
     entry_count = len(submission.tasks)
     array_header = msgspec.msgpack.encode([None] * entry_count)[:-entry_count]
     head = msgspec.msgpack.encode(Submission(key=submission.key, tasks=[]))[1:-1]
-    empty = msgspec.msgpack.encode(msgspec.structs.replace(submission, tasks=[]), order="deterministic")
+    content = msgspec.structs.replace(submission, tasks=[], environment=environment, inheritance=None)
+    empty = msgspec.msgpack.encode(content, order="deterministic")
     return empty[:1] + head + array_header, empty[len(head) + 2 :]
 
 
 def _split_entries(submission: Submission, validated: ValidatedSubmission) -> Iterator[list[NewEntry]]:
     """Validate the entries, record their shapes, and yield them block by block."""
     shared_length = validate_context("", submission.working_directory, submission.environment)
+    shared_length += validate_inheritance(submission.inheritance)
     entries: list[NewEntry] = []
     size = BlockSize()
     for index, item in enumerate(submission.tasks):

@@ -8,6 +8,8 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.pilot.dispatch.dispatcher import MAX_TICK_GAP_S, Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
@@ -78,7 +80,8 @@ class WorkerPool:
 
     def start(self, spec: WorkerPoolSpec) -> None:
         """Start a pool. It replaces one whose program has stopped reporting."""
-        if spec == self.spec:  # A retry, or a program that has restarted.
+        # A retry, or a program that has restarted.
+        if self.spec is not None and replace(spec, inheritance=self.spec.inheritance) == self.spec:
             self.report_sequence, self.silence_s = 0, 0.0
             return
         if spec.slots is None and (spec.memory_mb or spec.gpus):
@@ -296,5 +299,9 @@ def _create_submission(spec: WorkerPoolSpec, key: str, resources: list[Capacity]
         for slots, memory_mb, gpus in resources
     ]
     return Submission(
-        key=key, tasks=tasks, working_directory=spec.working_directory, environment=spec.environment
+        key=key,
+        tasks=tasks,
+        working_directory=spec.working_directory,
+        environment=spec.environment,
+        inheritance=spec.inheritance,
     )

@@ -1,0 +1,67 @@
+"""Captures this process's umask and environment for the commands that it submits."""
+
+import functools
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.inheritance import Inheritance, pack_variables
+
+Export = str | Sequence[str]  # "ALL", "NONE", or names as a list or separated by commas.
+
+# They describe the submitter's machine, session or run, so "ALL" omits them. docs/cli.md lists them.
+_LOCAL_VARIABLE_PATTERN = re.compile(
+    rb"""
+    NODELEASE_(?!CONFIG$).* | SLURMD?_(?!CONF).* | (PBS|LSB|FLUX|PMI|OMPI_COMM_WORLD)_.* | PMIX_(?!MCA_).*
+    | (CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES | GPU_DEVICE_ORDINAL | ZE_AFFINITY_MASK
+    | HOSTNAME | HOME | USER | LOGNAME | PWD | OLDPWD | SHLVL | _
+    | DISPLAY | SSH_(AUTH_SOCK|CLIENT|CONNECTION|TTY)
+    | XDG_RUNTIME_DIR | XDG_SESSION_.* | DBUS_SESSION_BUS_ADDRESS | NOTIFY_SOCKET | LISTEN_(PID|FDS|FDNAMES)
+    """,
+    re.VERBOSE,
+)
+_LOCAL_DIRECTORY_PATTERN = re.compile(rb"/(tmp|var/tmp|dev/shm|run)(/|$)")
+_NAME_PATTERN = re.compile(r"[^=\s\0]+")
+
+
+def capture_inheritance(export: Export) -> Inheritance:
+    # os.umask would change the value for a moment, in every thread.
+    umask = Path("/proc/thread-self/status").read_bytes().partition(b"\nUmask:")[2].split()[0]
+    return Inheritance(int(umask, 8), _pack_selection(tuple(os.environb.items()), _parse_export(export)))
+
+
+def _parse_export(export: Export) -> tuple[str, ...]:
+    """Return the names, among which "ALL" may be."""
+    items = export.split(",") if isinstance(export, str) else export
+    if not isinstance(items, Sequence) or not all(
+        isinstance(item, str) and _NAME_PATTERN.fullmatch(item.strip()) for item in items
+    ):
+        # The value is omitted because NAME=VALUE may hold a secret.
+        raise InvalidInputError(
+            "export is not ALL, NONE or a list of names; set a value with --env NAME=VALUE"
+        )
+    names = [name.upper() if name.upper() in ("ALL", "NONE") else name for name in map(str.strip, items)]
+    if "NONE" in names and len(names) > 1:
+        raise InvalidInputError(f"{export=} combines NONE with other names")
+    if unset_names := [name for name in names if name not in ("ALL", "NONE") and name not in os.environ]:
+        raise InvalidInputError(f"export names {unset_names}, which this environment does not have")
+    return () if "NONE" in names else tuple(names)
+
+
+@functools.lru_cache(maxsize=1)
+def _pack_selection(variables: tuple[tuple[bytes, bytes], ...], names: tuple[str, ...]) -> bytes:
+    return pack_variables(
+        {
+            name: value
+            for name, value in variables
+            if os.fsdecode(name) in names or ("ALL" in names and name and not _is_local(name, value))
+        }
+    )
+
+
+def _is_local(name: bytes, value: bytes) -> bool:
+    if name == b"TMPDIR":
+        return bool(_LOCAL_DIRECTORY_PATTERN.match(value))
+    return bool(_LOCAL_VARIABLE_PATTERN.fullmatch(name))
