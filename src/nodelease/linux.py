@@ -99,6 +99,21 @@ def set_only_capabilities(*capabilities: int) -> None:
     _check_result("capset", _libc.capset(header, (ctypes.c_uint32 * 6)(mask, mask)))
 
 
+def list_group_ids(user: str, group_id: int) -> tuple[int, ...]:
+    """Unlike `os.getgrouplist`, it releases the GIL while it waits for a directory service."""
+    capacity, count = 0, ctypes.c_int(256)
+    while count.value > capacity:
+        capacity, group_ids = count.value, (ctypes.c_uint * count.value)()
+        _libc.getgrouplist(os.fsencode(user), ctypes.c_uint(group_id), group_ids, ctypes.byref(count))
+    return tuple(group_ids[: count.value])
+
+
+def set_file_system_ids(user_id: int, group_id: int) -> None:
+    """Set the ids with which the calling thread, and no other, accesses files. It needs root."""
+    _libc.setfsgid(ctypes.c_uint(group_id))
+    _libc.setfsuid(ctypes.c_uint(user_id))
+
+
 def bind_to_parent(parent_pid: int) -> None:
     """Have the kernel kill this process when its parent dies. Exit if that has already happened."""
     set_process_option(PR_SET_PDEATHSIG, signal.SIGKILL)

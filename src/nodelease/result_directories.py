@@ -19,19 +19,15 @@ from nodelease.protocol.message import Command
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
-_SYNC_SCRIPT = r'test ! -d "$1" || exec find "$1" \( -type f -o -type d \) -exec sync -- {} +'
 
 
-def create_sync_command(task_command: Command) -> Command | None:
-    """Return the command that makes an attempt's result directory durable, if it has one.
-
-    Only the attempt's node can do that: Lustre keeps written data in that node's cache after a close.
-    """
+def get_attempt_directory(task_command: Command) -> str:
+    """Return the result directory of an attempt, or an empty string if it has none."""
     environment = task_command.environment
     if STAGING_VARIABLE not in environment or "NODELEASE_TASK_ID" not in environment:
-        return None
+        return ""
     name = f"{environment['NODELEASE_TASK_ID']}.{environment['NODELEASE_ATTEMPT']}"
-    return Command(("/bin/sh", "-c", _SYNC_SCRIPT, "nodelease", f"{environment[STAGING_VARIABLE]}/{name}"))
+    return f"{environment[STAGING_VARIABLE]}/{name}"
 
 
 def require_writable_staging_directory(staging_directory: str) -> None:

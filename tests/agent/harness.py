@@ -11,6 +11,7 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
+from nodelease.agent.containment.process_table import read_proc_file
 from nodelease.certificates import create_certificates
 from nodelease.protocol.attempts import (
     AgentToPilot,
@@ -60,7 +61,8 @@ wait_until = partial(poll_until, timeout_s=TIMEOUT_S, interval_s=0.005)
 
 
 def list_children(pid):
-    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    paths = (f"{pid}/task/{thread_id}/children" for thread_id in os.listdir(f"/proc/{pid}/task"))
+    return [int(child) for path in paths for child in read_proc_file(path).split()]
 
 
 class Peer:

@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from nodelease.agent.containment.exit_monitor import ExitProgress
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
     CloseContainment,
@@ -95,6 +96,8 @@ class Driver:
             self.effects = fence.handle_shutdown(now_s)
         elif event == DISCONNECT:
             fence.handle_disconnect("peer")
+        elif isinstance(event, ExitProgress):
+            self.effects = fence.handle_exit_progress(event.estimate_s, now_s)
         elif isinstance(event, bool):
             self.effects = fence.handle_rank_start(event, now_s)
         elif isinstance(event, Outcome):
@@ -185,8 +188,15 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
     "time_is_no_proof": ([GRANT, REVOKE, 9.0, Probe()], {"state": "draining"}),
     "proof": ([GRANT, REVOKE, EMPTY], {"epoch": 6, "state": "clean", "lease_until_s": None}),
     "proof_before_revoke": ([GRANT, EMPTY, REVOKE], {"epoch": 6, "state": "clean", "end_reason": None}),
-    "unkillable": ([GRANT, REVOKE, 9.0, Probe(), 10.0, TIMER], {"state": "faulty"}),
-    "faulty_recovers": ([GRANT, REVOKE, 10.0, TIMER, EMPTY], {"state": "clean", "detail": ""}),
+    "unkillable": ([GRANT, REVOKE, 59.0, Probe(), 60.0, TIMER], {"state": "faulty"}),
+    "faulty_recovers": ([GRANT, REVOKE, 60.0, TIMER, EMPTY], {"state": "clean", "detail": ""}),
+    "slow_exit": ([GRANT, REVOKE, 50.0, ExitProgress(None), 109.0, Probe()], {"state": "draining"}),
+    "stalled_exit": ([GRANT, REVOKE, 50.0, ExitProgress(None), 110.0, TIMER], {"state": "faulty"}),
+    "resumed_exit": ([GRANT, REVOKE, 60.0, TIMER, ExitProgress(None)], {"state": "draining", "detail": ""}),
+    "exit_estimate": ([GRANT, REVOKE, ExitProgress(40.0)], {"exit_estimate_s": 40.0}),
+    "aged_exit_estimate": ([GRANT, REVOKE, ExitProgress(40.0), 1.0, Probe()], {"exit_estimate_s": 39.0}),
+    "past_exit_estimate": ([GRANT, REVOKE, ExitProgress(1.0), 2.0, Probe()], {"exit_estimate_s": None}),
+    "no_estimate_when_clean": ([GRANT, REVOKE, ExitProgress(40.0), EMPTY], {"exit_estimate_s": None}),
     "lease_before_walltime": ([GRANT, 500.0, EMPTY], {"state": "ended", "end_reason": "lease_expired"}),
     "walltime": ([RANK_GRANT, True, 100.0, TIMER], {"end_reason": "end_time", "exit_code": None}),
     "rank_not_yet_started": ([RANK_GRANT], {"is_started": False, "lease_until_s": None}),

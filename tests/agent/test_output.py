@@ -1,59 +1,187 @@
+"""The way of output from a pipe through the staging directory to a file system that is full or hangs."""
+
 import asyncio
-import errno
+import contextlib
 import os
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from nodelease import InvalidInputError
-from nodelease.agent.containment import output
-from nodelease.agent.containment.output import OutputCapture, OutputDirectory, RankLog
+from nodelease.agent.output.site_directory import require_writable_directory
+from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES
 from nodelease.pilot.output import read_output
+from nodelease.protocol.attempts import (
+    AttemptId,
+    AttemptsEnded,
+    Cancel,
+    Output,
+    OutputChunk,
+    OwnershipEnded,
+    ReadOutput,
+)
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import NodeReport, RankCommand
+from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, QUEUE_ID, list_children, open_site, wait_until
+
+FULL_DISK_SCRIPT = """
+import os
+write = os.pwrite
+def write_until_full(descriptor, data, offset):
+    if "/output/" not in os.readlink(f"/proc/self/fd/{{descriptor}}"):
+        return write(descriptor, data, offset)
+    if offset >= {0}:
+        raise OSError(28, "No space left on device")
+    return write(descriptor, data[: {0} - offset], offset)
+os.pwrite = write_until_full
+"""
+FAILED_SYNC_SCRIPT = """
+import os
+def fail_sync(_):
+    raise OSError(122, "Disk quota exceeded")
+os.fsync = fail_sync
+"""
+HUNG_SYNC_SCRIPT = """
+import os, sys, time
+def wait_for_server(_):
+    while not os.path.exists(f"{sys.argv[1]}/work/resumed"):
+        time.sleep(0.01)
+os.fsync = wait_for_server
+"""
+NUMBERS = subprocess.check_output(["seq", "10000"])
+
+
+@contextlib.asynccontextmanager
+async def open_patched_site(prologue):
+    async with open_site() as site:
+        await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
+        yield site
+
+
+def list_staged_files(site):
+    return list((site.directory / "run/staging/files").glob("*"))
+
+
+def start_rank(site, script):
+    output_path = site.directory / "output/urgent/u1/0.log"
+    command = Command(("sh", "-c", script), str(site.work_directory))
+    site.send_grant(1, queue_id="", rank_command=RankCommand(command, read_clock_s() + 60, str(output_path)))
+    return output_path
 
 
 @pytest.mark.parametrize(("free_bytes", "expected_bytes"), [(0, 4096), (10_000, 10_000)])
-def test_full_disk_keeps_the_written_part_and_the_cause(monkeypatch, tmp_path, free_bytes, expected_bytes):
-    def write_until_full(descriptor, data):
-        if os.fstat(descriptor).st_size >= free_bytes:
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        os.write(descriptor, data)
+def test_full_disk_keeps_the_written_part_and_the_cause(free_bytes, expected_bytes):
+    async def run_task():
+        async with open_patched_site(FULL_DISK_SCRIPT.format(free_bytes)) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, f"head -c {2 * MAX_SEGMENT_COUNT * SEGMENT_BYTES} /dev/zero")
+            result, content = (await pilot.receive_outcome(1)).stdout, b""
+            while chunk := await read_output(result, len(content), str(site.directory / "output")):
+                content += chunk
+            data, notice = content.splitlines()
+            assert data == bytes(expected_bytes)
+            assert b"No space left on device" in notice
+            files = list((site.directory / "output/tasks" / QUEUE_ID).iterdir())
+            assert (files, list_staged_files(site)) == ([Path(result.path)] if free_bytes else [], [])
 
-    monkeypatch.setattr(output, "_write_all", write_until_full)
-    directory = tmp_path / "tasks/queue"
-    capture = OutputCapture(OutputDirectory(str(directory), None), "1.1.stdout")
-    for _ in range(5):
-        capture.append(b"x" * 5000)
-    result, content = capture.finish(), b""
-    while chunk := asyncio.run(read_output(result, len(content), str(tmp_path))):
-        content += chunk
-    data, notice = content.splitlines()
-    assert data == b"x" * expected_bytes
-    assert b"No space left on device" in notice
-    assert list(directory.iterdir()) == ([Path(result.path)] if free_bytes else [])
+    asyncio.run(run_task())
 
 
-def test_rank_log_reports_a_write_that_fails_only_at_the_sync(monkeypatch, tmp_path):
-    def fail_sync(_):
-        raise OSError(errno.EDQUOT, os.strerror(errno.EDQUOT))
+def test_rank_reports_a_write_that_fails_only_at_the_sync():
+    async def run_rank():
+        async with open_patched_site(FAILED_SYNC_SCRIPT) as site:
+            start_rank(site, "echo data")
+            report = await site.scheduler.receive(NodeReport, exit_code=0)
+            assert report.output_error == "cannot write to output_directory: Disk quota exceeded"
 
-    monkeypatch.setattr(os, "fsync", fail_sync)
-    errors = []
-    with (tmp_path / "0.log").open("wb") as file:
-        log = RankLog(file.name, file.fileno(), errors.append)
-        log.append(b"data")
-        log.sync()
-    assert errors == ["cannot write to output_directory: Disk quota exceeded"]
+    asyncio.run(run_rank())
+
+
+def test_silent_rank_gets_an_empty_log():
+    async def run_rank():
+        async with open_patched_site("") as site:
+            output_path = start_rank(site, "true")
+            assert (await site.scheduler.receive(NodeReport, exit_code=0)).output_error == ""
+            assert output_path.read_bytes() == b""
+
+    asyncio.run(run_rank())
+
+
+def test_hung_log_delays_the_exit_code_of_a_rank_only_briefly_and_is_completed_later():
+    async def run_rank():
+        async with open_patched_site(HUNG_SYNC_SCRIPT) as site:
+            output_path = start_rank(site, "seq 10000")
+            assert "still in progress" in (await site.scheduler.receive(NodeReport, exit_code=0)).output_error
+            await site.revoke(2)
+            (site.work_directory / "resumed").touch()
+            await wait_until(lambda: not list_staged_files(site))
+            assert output_path.read_bytes() == NUMBERS
+
+    asyncio.run(run_rank())
+
+
+@pytest.mark.parametrize("victim", [None, "copier", "agent"])
+def test_finished_attempt_outlasts_a_handoff_while_its_output_hangs(victim):
+    async def run_tasks():
+        async with open_patched_site(HUNG_SYNC_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "seq 10000; echo small >&2")
+            pilot.launch(2, "seq 10000; touch printed; exec sleep 600")
+            await site.wait_for_files("printed")
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(2, 1)))
+            assert "still in progress" in (await pilot.receive_outcome(2)).output_error
+            await site.revoke(2)
+            for request_id, (stream, expected_data) in enumerate(
+                [("stdout", NUMBERS), ("stderr", b"small\n")]
+            ):
+                pilot.send(ReadOutput(request_id, QUEUE_ID, AttemptId(1, 1), stream, 0))
+                assert (await pilot.receive(OutputChunk, request_id=request_id)).data == expected_data
+            if victim == "copier":
+                children = list_children(site.process.pid)
+                [pid] = (
+                    pid for pid in children if Path(f"/proc/{pid}/comm").read_text() == "nodelease-copy\n"
+                )
+                os.kill(pid, signal.SIGKILL)
+            elif victim == "agent":
+                site.process.kill()
+                await site.start_daemon("-c", HUNG_SYNC_SCRIPT + AGENT_SCRIPT, site.directory, CURRENT_USER)
+            await site.revoke(3)
+            pilot = await site.attach_pilot(1)
+            assert (pilot.attached.state, pilot.attached.running[0][0]) == ("draining", AttemptId(1, 1))
+
+            (site.work_directory / "resumed").touch()
+            await pilot.receive(OwnershipEnded, epoch=1)
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.kind, outcome.exit_code, outcome.stderr) == ("exited", 0, Output(b"small\n"))
+            assert (outcome.output_error, Path(outcome.stdout.path).read_bytes()) == ("", NUMBERS)
+            await wait_until(lambda: not list_staged_files(site))
+
+    asyncio.run(run_tasks())
+
+
+def test_hung_output_bounds_the_staged_files_and_delays_no_other_task():
+    async def run_tasks():
+        async with open_patched_site(HUNG_SYNC_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "seq 5000000")
+            await wait_until(lambda: len(list_staged_files(site)) == MAX_SEGMENT_COUNT + 2)
+            pilot.launch(2, "sleep 0.3; echo small")
+            assert (await pilot.receive_outcome(2)).stdout == Output(b"small\n")
+            assert len(list_staged_files(site)) == MAX_SEGMENT_COUNT + 2
+            assert sum(isinstance(message, AttemptsEnded) for message in pilot.messages) == 1
+            (site.work_directory / "resumed").touch()
+            output = (await pilot.receive_outcome(1)).stdout
+            assert Path(output.path).read_bytes() == subprocess.check_output(["seq", "5000000"])
+
+    asyncio.run(run_tasks())
 
 
 @pytest.mark.parametrize("name", ["missing", "file"])
 def test_output_directory_that_is_no_directory_is_rejected(tmp_path, name):
     (tmp_path / "file").touch()
-    output.require_writable_directory(str(tmp_path))
+    require_writable_directory(str(tmp_path))
     with pytest.raises(InvalidInputError, match=f"output_directory=.*{name}"):
-        output.require_writable_directory(str(tmp_path / name))
-
-
-def test_silent_rank_gets_the_file_that_root_could_not_create(tmp_path):
-    errors = []
-    RankLog(str(tmp_path / "run/0.log"), None, errors.append).sync()
-    assert ((tmp_path / "run/0.log").read_bytes(), errors) == (b"", [])
+        require_writable_directory(str(tmp_path / name))

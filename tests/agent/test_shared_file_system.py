@@ -31,36 +31,31 @@ def record_open(event, arguments):
         open(f"{arguments[0]}/opened", "w").close()
 sys.addaudithook(record_open)
 """
-SYNC_SCRIPT = """#!/bin/sh
-echo "$@" >> {0}/synced
-case "$*" in
-*/2.1/result) echo "Disk quota exceeded" >&2; exit 1;;
-*/3.1/result) touch {0}/syncing; exec sleep 600;;
-esac
+# It logs each fsync. That of task 2 fails, and that of task 3 waits for the file `resumed`.
+RECORDED_SYNC_SCRIPT = """
+import os, time
+def record_sync(descriptor):
+    path = os.readlink(f"/proc/self/fd/{{descriptor}}")
+    with open("{0}/synced", "a") as file:
+        print(path, file=file)
+    if "/2.1" in path:
+        raise OSError(122, "Disk quota exceeded")
+    while "/3.1" in path and not os.path.exists("{0}/resumed"):
+        time.sleep(0.01)
+os.fsync = record_sync
 """
-SLOW_SYNC_SCRIPT = """#!/usr/bin/env perl
-open my $file, ">", "{0}/syncing";
-select undef, undef, undef, 0.01 until -e "{0}/synced";
-"""
 
 
-def install_fake_sync(script, directory, monkeypatch):
-    (directory / "sync").write_text(script.format(directory))
-    (directory / "sync").chmod(0o755)
-    monkeypatch.setenv("PATH", f"{directory}:{os.environ['PATH']}")
-
-
-def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
-    install_fake_sync(SYNC_SCRIPT, tmp_path, monkeypatch)
-
+def test_success_needs_a_synced_result_directory_whose_sync_delays_no_handoff(tmp_path):
     async def run_tasks():
         async with open_site() as site:
-            await site.start_daemon()
+            script = RECORDED_SYNC_SCRIPT.format(tmp_path) + AGENT_SCRIPT
+            await site.start_daemon("-c", script, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
 
             def launch_task(task_id, exit_code=0):
                 path = tmp_path / f"{task_id}.1"
-                script = f"mkdir {path} && touch {path}/result && exit {exit_code}"
+                script = f"mkdir {path} && touch {path}/result && mkfifo {path}/fifo && exit {exit_code}"
                 pilot.launch(task_id, script, environment={STAGING_VARIABLE: str(tmp_path)})
 
             launch_task(4, exit_code=7)
@@ -68,35 +63,18 @@ def test_success_needs_a_synced_result_directory(tmp_path, monkeypatch):
             launch_task(1)
             outcome = await pilot.receive_outcome(1)
             assert (outcome.kind, outcome.exit_code) == ("exited", 0)
-            assert (tmp_path / "synced").read_text() == f"-- {tmp_path}/1.1 {tmp_path}/1.1/result\n"
+            assert (tmp_path / "synced").read_text().split() == [f"{tmp_path}/1.1/result", f"{tmp_path}/1.1"]
             launch_task(2)
             outcome = await pilot.receive_outcome(2)
             assert outcome.exit_code == 1 and b"Disk quota exceeded" in outcome.stderr.inline
             launch_task(3)
-            await wait_until((tmp_path / "syncing").exists)
+            await wait_until(lambda: "/3.1" in (tmp_path / "synced").read_text())
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(3, 1)))
             await site.revoke(2)
-            assert (await pilot.receive_outcome(3)).kind == "reclaimed"
-
-    asyncio.run(run_tasks())
-
-
-def test_sync_of_a_finished_task_outlasts_a_cancellation_and_the_signal_of_a_reclaim(tmp_path, monkeypatch):
-    install_fake_sync(SLOW_SYNC_SCRIPT, tmp_path, monkeypatch)
-
-    async def run_tasks():
-        async with open_site() as site:
-            await site.start_daemon()
-            pilot = await site.grant_to_pilot(1)
-            pilot.launch(1, f"mkdir {tmp_path}/1.1", environment={STAGING_VARIABLE: str(tmp_path)})
-            await wait_until((tmp_path / "syncing").exists)
-            pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
-            pilot.launch(2, "touch started; exec sleep 600")
-            await site.wait_for_files("started")
-            revocation = asyncio.create_task(site.revoke(2, grace_s=500))
-            assert (await pilot.receive_outcome(2)).kind == "reclaimed"
-            (tmp_path / "synced").touch()
-            await revocation
-            outcome = await pilot.receive_outcome(1)
+            attached = (await site.attach_pilot(1)).attached
+            assert (attached.state, [each[0] for each in attached.running]) == ("draining", [AttemptId(3, 1)])
+            (tmp_path / "resumed").touch()
+            outcome = await pilot.receive_outcome(3)
             assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
     asyncio.run(run_tasks())

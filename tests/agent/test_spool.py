@@ -1,8 +1,11 @@
+import os
+
 import msgspec
 import pytest
 
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
-from nodelease.agent.spool import CELL_BYTES, Spool
+from nodelease.agent.output.staging import UnsavedFiles
+from nodelease.agent.spool import CELL_BYTES, Spool, SpoolRecord, write_record
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import InvalidInputError
 
@@ -32,10 +35,10 @@ def test_only_unconfirmed_outcomes_survive_and_cells_are_reused(tmp_path, restar
         if task_id not in (7, 500):
             spool.delete_outcome(create_outcome(task_id))
     spool, records = restart_spool()
-    assert records == [("q", create_outcome(7)), ("q", create_outcome(500))]
+    assert records == [SpoolRecord("q", create_outcome(7)), SpoolRecord("q", create_outcome(500))]
     spool.add_outcome("other", create_outcome(7, epoch=6))
-    assert spool.read_outcomes(6, lambda _: True) == [create_outcome(7, epoch=6)]
-    assert restart_spool()[1] == [*records, ("other", create_outcome(7, epoch=6))]
+    assert spool.read_outcomes(6, lambda _: True) == [SpoolRecord("other", create_outcome(7, epoch=6))]
+    assert restart_spool()[1] == [*records, SpoolRecord("other", create_outcome(7, epoch=6))]
     assert (tmp_path / "spool" / "outcomes").stat().st_size <= 3 * CELL_BYTES
 
 
@@ -46,7 +49,7 @@ def test_incomplete_write_loses_only_its_own_outcome(tmp_path, restart_spool):
     with open(tmp_path / "spool" / "outcomes", "r+b") as file:
         file.seek(4096)
         file.write(bytes(4096))
-    assert restart_spool()[1] == [("q", create_outcome(2))]
+    assert restart_spool()[1] == [SpoolRecord("q", create_outcome(2))]
 
 
 def test_later_version_is_refused(tmp_path, restart_spool):
@@ -62,9 +65,9 @@ def test_version_1_files_are_migrated(tmp_path, restart_spool):
     record = {"version": 1, "queue_id": "q", "outcome": create_outcome(1)}
     (directory / "1.1").write_bytes(msgspec.msgpack.encode(record))
     (directory / "2.1").touch()
-    assert restart_spool()[1] == [("q", create_outcome(1))]
+    assert restart_spool()[1] == [SpoolRecord("q", create_outcome(1))]
     assert not directory.exists()
-    assert restart_spool()[1] == [("q", create_outcome(1))]
+    assert restart_spool()[1] == [SpoolRecord("q", create_outcome(1))]
 
 
 @pytest.mark.parametrize(("next_name", "expected_count"), [("node1", 1), ("node2", 0)])
@@ -75,3 +78,14 @@ def test_outcomes_stay_only_with_their_node(tmp_path, next_name, expected_count)
     spool.claim_file(next_name)
     assert len(spool.load_outcomes()) == expected_count
     spool.close_file()
+
+
+def test_outcome_with_unsaved_files_does_not_outlast_a_reboot(restart_spool):
+    spool, _ = restart_spool()
+    record = spool.create_record("q", create_outcome(1), UnsavedFiles([], "/results/1.1", None))
+    descriptor = spool.open_writer()
+    write_record(descriptor, 0, record)
+    assert restart_spool()[1] == [record]
+    write_record(descriptor, 0, record._replace(kernel_boot_id="earlier"))
+    os.close(descriptor)
+    assert restart_spool()[1] == []

@@ -58,7 +58,7 @@ def miss_daemons():
 
     Containment.send = send_without_closing
     Containment.take_keeper = lambda self: None  # The next spare would otherwise kill the daemons.
-    _Init._kill_orphans = lambda self: set()
+    _Init._kill_orphans = lambda self, _: set()
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 

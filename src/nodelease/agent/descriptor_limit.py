@@ -3,9 +3,10 @@
 A command gets the agent's value, usually 1,024, because `select` fails on a higher descriptor.
 """
 
+import contextlib
 import os
 import resource
-from collections.abc import Callable
+from collections.abc import Iterator
 
 
 class DescriptorLimit:
@@ -19,8 +20,9 @@ class DescriptorLimit:
         self._null_descriptor = os.open(os.devnull, os.O_RDONLY)
         self._low_descriptors = [os.dup(self._null_descriptor) for _ in range(3)]
 
-    def spawn_process(self, descriptors: dict[int, int], spawn: Callable[[dict[int, int]], int]) -> int:
-        """Call `spawn` under the inherited limit. `descriptors` maps 0, 1 and 2 to their sources."""
+    @contextlib.contextmanager
+    def apply_inherited_limit(self, descriptors: dict[int, int]) -> Iterator[dict[int, int]]:
+        """Yield `descriptors`, which maps 0, 1 and 2 to their sources, with sources below that limit."""
         copies = {
             target: os.dup2(source, self._low_descriptors[target], inheritable=False)
             for target, source in descriptors.items()
@@ -28,7 +30,7 @@ class DescriptorLimit:
         }
         resource.setrlimit(resource.RLIMIT_NOFILE, self._inherited_limits)
         try:
-            return spawn(descriptors | copies)
+            yield descriptors | copies
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, self._raised_limits)
             for copy in copies.values():

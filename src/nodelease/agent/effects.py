@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from msgspec import Struct
 
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind
-from nodelease.protocol.message import Command, Message
+from nodelease.protocol.message import Command, Message, SignalTarget
 from nodelease.protocol.node import NodeReport
 
 RANK_ATTEMPT_ID = AttemptId(0, 0)  # Identifies the command of a Grant. Attempts of tasks count from 1.
@@ -70,9 +70,10 @@ class KillAttempt(Message):
 
 
 class SignalProcesses(Message):
-    """Signals every process. Attempts that have not ended yet become `reclaimed`."""
+    """Signals the attempts that have not ended yet, which become `reclaimed`."""
 
     signal_number: int
+    target: SignalTarget = "all"
 
 
 class CloseContainment(Message):

@@ -52,7 +52,7 @@ from nodelease.protocol.node import (
     SchedulerToAgent,
 )
 
-CLEAN_TIMEOUT_S = 10.0  # A revoked node whose processes outlive SIGKILL this long is faulty.
+EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
@@ -78,8 +78,10 @@ class Fence:
         self._timeouts = timeouts
         self._ownership: Ownership | None = None  # Of the latest applied Grant.
         self._outcomes: dict[str, dict[AttemptId, Outcome]] = {}  # Unconfirmed, by queue.
+        # (queue, outcome, start time) by epoch and attempt. To pilots they run until their files are saved.
+        self._unsaved: dict[tuple[int, AttemptId], tuple[str, Outcome, float]] = {}
         self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
-        self._end_subscribers: dict[Hashable, None] = {}  # Peers that await `OwnershipEnded`.
+        self._end_subscribers: dict[tuple[Hashable, int], None] = {}  # (peer, epoch) for `OwnershipEnded`.
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
         self._is_shutting_down = False
         self._has_hooks = self._needs_hooks = has_hooks  # They are needed from a Grant until they succeed.
@@ -106,13 +108,17 @@ class Fence:
 
     @property
     def has_unconfirmed_outcomes(self) -> bool:
-        return bool(self._outcomes)
+        return bool(self._outcomes or self._unsaved)
 
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
         ownership = self._get_live_ownership()
         return (
             ownership is not None and ownership.grant.queue_id == queue_id and attempt_id in ownership.running
         )
+
+    def get_unsaved_outcome(self, queue_id: str, attempt_id: AttemptId) -> Outcome | None:
+        entries = self._unsaved.items()
+        return next((each[1] for key, each in entries if (each[0], key[1]) == (queue_id, attempt_id)), None)
 
     def get_timer(self) -> float:
         """Return the time of the next `handle_timer`."""
@@ -124,7 +130,7 @@ class Fence:
             if not ownership.is_signalled:
                 times_s.append(ownership.signal_at_s)
         elif ownership is not None and ownership.is_revoked and not ownership.is_faulty:
-            times_s.append(ownership.kill_at_s + CLEAN_TIMEOUT_S)
+            times_s.append(_get_faulty_time(ownership))
         return min(times_s)
 
     def handle_timer(self, now_s: float) -> list[Effect]:
@@ -168,7 +174,7 @@ class Fence:
     def handle_disconnect(self, peer: Hashable) -> None:
         self._sessions = {key: None for key in self._sessions if key[0] != peer}
         self._early_attaches = {key: attach for key, attach in self._early_attaches.items() if key[0] != peer}
-        self._end_subscribers.pop(peer, None)
+        self._end_subscribers = {key: None for key in self._end_subscribers if key[0] != peer}
 
     def handle_rank_start(self, is_started: bool, now_s: float) -> list[Effect]:
         """The Grant's command was executed, or its `start_by_s` had passed."""
@@ -184,6 +190,46 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.output_error = error
             self._request_report()
+        return self._finish_step(now_s)
+
+    def begin_log_sync(self) -> None:
+        """A rank has exited, and whoever learns of that expects to find its whole log."""
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.log_sync_count += 1
+
+    def handle_log_sync(self, error: str, now_s: float) -> list[Effect]:
+        """The sync of a `begin_log_sync` in the live grant has ended, or has timed out."""
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.log_sync_count -= 1
+            ownership.output_error = ownership.output_error or error
+            self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_unsaved_outcome(self, queue_id: str, outcome: Outcome, now_s: float) -> list[Effect]:
+        """The attempt's processes are dead, so it delays no handoff. `handle_saved_outcome` follows."""
+        started_at_s = now_s - outcome.duration_s
+        if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == outcome.epoch:
+            started_at_s = ownership.running.pop(outcome.attempt_id).started_at_s
+        self._unsaved[outcome.epoch, outcome.attempt_id] = (queue_id, outcome, started_at_s)
+        return self._finish_step(now_s)
+
+    def handle_saved_outcome(self, outcome: Outcome, now_s: float) -> list[Effect]:
+        queue_id = self._unsaved.pop((outcome.epoch, outcome.attempt_id))[0]
+        self._effects.append(SpoolOutcome(queue_id, outcome))
+        self._offer_outcomes(queue_id, [outcome])
+        self._announce_ownership_end(outcome.epoch)
+        return self._finish_step(now_s)
+
+    def handle_exit_progress(self, estimate_s: float | None, now_s: float) -> list[Effect]:
+        """The killed processes are still exiting, and may need another `estimate_s`."""
+        if (ownership := self._get_live_ownership()) is not None and ownership.close_kind is not None:
+            if ownership.is_faulty:
+                ownership.is_faulty, ownership.detail = False, ""
+                self._request_report()
+            ownership.exit_progress_at_s = now_s
+            ownership.expected_empty_at_s = -math.inf if estimate_s is None else now_s + estimate_s
+            if estimate_s is not None:
+                self._request_report()
         return self._finish_step(now_s)
 
     def handle_outcomes(self, outcomes: Iterable[Outcome], now_s: float) -> list[Effect]:
@@ -212,9 +258,7 @@ class Fence:
             if ownership.grant.queue_id:
                 self._effects += (SpoolOutcome(ownership.grant.queue_id, outcome) for outcome in outcomes)
             self._publish_outcomes(ownership, outcomes)
-            for peer in self._end_subscribers:
-                self._send(peer, OwnershipEnded(ownership.grant.epoch))
-            self._end_subscribers.clear()
+            self._announce_ownership_end(ownership.grant.epoch)
             self._request_report()
         return self._finish_step(now_s)
 
@@ -307,12 +351,23 @@ class Fence:
                 return
         self._sessions[peer, attach.queue_id] = None
         outcomes = list(self._outcomes.get(attach.queue_id, {}).values())
-        answer = Attached(epoch, self._boot_id, now_s, "ended", [], outcomes)
+        unsaved = [(key[1], entry[2]) for key, entry in self._unsaved.items() if key[0] == epoch]
+        answer = Attached(epoch, self._boot_id, now_s, "draining" if unsaved else "ended", unsaved, outcomes)
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == epoch:
-            self._end_subscribers[peer] = None
             answer.state = "active" if ownership.is_active and not ownership.is_signalled else "draining"
-            answer.running = [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
+            answer.running += [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
+        if answer.state != "ended":
+            self._end_subscribers[peer, epoch] = None
         self._send(peer, answer)
+
+    def _announce_ownership_end(self, epoch: int) -> None:
+        """Send `OwnershipEnded` if every process of `epoch` is dead and every outcome has been sent."""
+        ownership = self._get_live_ownership()
+        is_live = ownership is not None and ownership.grant.epoch == epoch
+        if not is_live and all(key[0] != epoch for key in self._unsaved):
+            for key in [key for key in self._end_subscribers if key[1] == epoch]:
+                del self._end_subscribers[key]
+                self._send(key[0], OwnershipEnded(epoch))
 
     def _apply_command(
         self, peer: Hashable, command: Launch | Cancel | RenewLease, now_s: float
@@ -331,8 +386,10 @@ class Fence:
             self._send(peer, LeaseExtended(command.authority.epoch, now_s))
         elif isinstance(command, Cancel):
             self._kill_attempt(ownership, command.attempt_id, "cancelled")
-        elif command.attempt_id not in ownership.running and command.attempt_id not in self._outcomes.get(
-            ownership.grant.queue_id, ()
+        elif not (
+            command.attempt_id in ownership.running
+            or command.attempt_id in self._outcomes.get(ownership.grant.queue_id, ())
+            or (ownership.grant.epoch, command.attempt_id) in self._unsaved
         ):
             if ownership.is_signalled:
                 return "ended"
@@ -360,23 +417,27 @@ class Fence:
             if ownership.running.pop(outcome.attempt_id, None) is None:
                 continue
             if queue_id or outcome.attempt_id != RANK_ATTEMPT_ID:
-                self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
                 new_outcomes.append(outcome)
             elif outcome.kind == "exited":
                 ownership.exit_code = outcome.exit_code
                 self._request_report()
+        self._offer_outcomes(queue_id, new_outcomes)
+
+    def _offer_outcomes(self, queue_id: str, outcomes: list[Outcome]) -> None:
+        for outcome in outcomes:
+            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
         for peer, session_queue_id in self._sessions:
-            if new_outcomes and session_queue_id == queue_id:
-                self._send(peer, AttemptsEnded(new_outcomes))
+            if outcomes and session_queue_id == queue_id:
+                self._send(peer, AttemptsEnded(outcomes))
 
     def _apply_deadlines(self, now_s: float) -> None:
         ownership = self._get_live_ownership()
         if ownership is None:
             return
         if ownership.close_kind is not None:
-            if self.state == "draining" and now_s >= ownership.kill_at_s + CLEAN_TIMEOUT_S:
+            if self.state == "draining" and now_s >= _get_faulty_time(ownership):
                 ownership.is_faulty = True
-                ownership.detail = f"processes are alive {CLEAN_TIMEOUT_S:g} s after SIGKILL"
+                ownership.detail = f"killed processes have made no progress for {EXIT_PROGRESS_TIMEOUT_S:g} s"
                 self._request_report()
         elif (reason := _get_expiry_reason(ownership, now_s)) is not None:
             self._end_grant(ownership, reason, now_s)
@@ -388,7 +449,7 @@ class Fence:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
             if now_s >= ownership.signal_at_s and not ownership.is_signalled:
                 ownership.is_signalled = True
-                self._effects.append(SignalProcesses(ownership.signal_number))
+                self._effects.append(SignalProcesses(ownership.signal_number, ownership.grant.signal_target))
 
     def _end_grant(self, ownership: Ownership, reason: EndReason, now_s: float) -> None:
         if ownership.is_active:
@@ -438,6 +499,10 @@ class Fence:
             # The result of the Grant's command stays in the report until the next Grant.
             report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
             report.output_error, report.start_delay_s = ownership.output_error, ownership.start_delay_s
+            if ownership.log_sync_count and ownership.is_active:
+                report.exit_code = None
+            if not ownership.is_empty and now_s <= ownership.expected_empty_at_s:
+                report.exit_estimate_s = ownership.expected_empty_at_s - now_s
             if not ownership.is_revoked:
                 report.version, report.end_reason = ownership.version, ownership.end_reason
             if report.state != "clean":
@@ -445,6 +510,10 @@ class Fence:
                 report.lease_until_s = ownership.lease_until_s if ownership.lease_until_s < math.inf else None
         report.detail = self._hook_error or report.detail
         return report
+
+
+def _get_faulty_time(ownership: Ownership) -> float:
+    return max(ownership.kill_at_s, ownership.exit_progress_at_s) + EXIT_PROGRESS_TIMEOUT_S
 
 
 def _get_expiry_reason(ownership: Ownership, now_s: float) -> EndReason | None:

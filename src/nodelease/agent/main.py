@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from nodelease import linux
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
-from nodelease.agent.containment.output import require_writable_directory
 from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.departure import Departure, HolderOptions
+from nodelease.agent.output.site_directory import require_writable_directory
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
 from nodelease.agent.spool import Spool

@@ -8,17 +8,19 @@ import signal
 import time
 import uuid
 from functools import partial
-from typing import cast
+from typing import Any, cast
 
 from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import (
     AttemptEnded,
     InitToAgent,
+    OutputStaged,
     RankOutputFailed,
     RankStarted,
     ReadAttemptOutput,
 )
+from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous_memory_kib
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
@@ -38,10 +40,12 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.hooks import HookRunner
+from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
+from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
 from nodelease.config import Hook, Timeouts
-from nodelease.protocol.attempts import Outcome, OutputChunk, PilotToAgent, ReadOutput
+from nodelease.protocol.attempts import Outcome, OutcomeKind, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent
@@ -52,6 +56,9 @@ from nodelease.transport.leader_link import LeaderLink
 # timer of the previous containment must not have killed the keeper that the spare reuses.
 COMMAND_START_DELAY_S = 0.25
 _TIMER_RESOLUTION_S = 0.001
+# The first two samples of a slow exit precede the report that answers the Revoke.
+_FIRST_EXIT_SAMPLE_INTERVAL_S = 0.1
+_EXIT_SAMPLE_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -76,9 +83,13 @@ class AgentService:
         )
         self._spool = settings.spool
         self._spool.claim_file(name)
-        self._fence = Fence(
-            name, boot_id, description, timeouts, self._spool.load_outcomes(), has_hooks=bool(hooks)
-        )
+        records = self._spool.load_outcomes()
+        saved_outcomes = [(record.queue_id, record.outcome) for record in records if record.unsaved is None]
+        self._fence = Fence(name, boot_id, description, timeouts, saved_outcomes, has_hooks=bool(hooks))
+        self._unsaved_records = [record for record in records if record.unsaved is not None]
+        self._saver = OutputSaver(self._spool.run_directory, self._handle_rank_error, self._finish_task)
+        self._empty_memory_kib = 0  # At the start of the latest grant.
+        self._exit_timer: asyncio.TimerHandle | None = None
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
         self._hook_task: asyncio.Task[None] | None = None
         self._loop = asyncio.get_running_loop()
@@ -103,6 +114,11 @@ class AgentService:
                 f"{error}; run the agent as root, or allow unprivileged user namespaces "
                 "(sysctl user.max_user_namespaces; on Ubuntu, kernel.apparmor_restrict_unprivileged_userns=0)"
             )
+        while self._unsaved_records:
+            queue_id, outcome, unsaved, _ = self._unsaved_records.pop()
+            assert unsaved is not None
+            self._save_outcome(queue_id, outcome, unsaved)
+        self._saver.close_streams()
         self._handle_timer()
 
     async def stop(self) -> None:
@@ -115,8 +131,10 @@ class AgentService:
         if self._hook_task is not None:
             self._hook_task.cancel()
         await self._pool.close()
+        await self._saver.wait_until_saved(COPY_TIMEOUT_S)
         if self._departure is not None:
             await poll_until(lambda: not self._fence.has_unconfirmed_outcomes, CONFIRMATION_TIMEOUT_S)
+        self._saver.stop()
         await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
 
     async def wait_for_departure(self, departure: Departure) -> None:
@@ -134,15 +152,33 @@ class AgentService:
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
 
     def _handle_pilot(self, connection: Connection, message: PilotToAgent) -> None:
-        if not isinstance(message, ReadOutput):
-            self._apply_effects(self._fence.handle_pilot_message(connection, message, read_clock_s()))
-        elif self._containment is not None and self._fence.is_running(message.queue_id, message.attempt_id):
-            request_id = next(self._request_ids)
-            self._output_requests[request_id] = (connection, message.request_id)
-            request = ReadAttemptOutput(request_id, message.attempt_id, message.stream, message.offset)
-            self._containment.send(request)
+        if isinstance(message, ReadOutput):
+            self._read_output(connection, message)
         else:
-            connection.send(OutputChunk(message.request_id, None))
+            self._apply_effects(self._fence.handle_pilot_message(connection, message, read_clock_s()))
+
+    def _read_output(self, connection: Connection, request: ReadOutput) -> None:
+        def send_chunk(data: bytes | None) -> None:
+            connection.send(OutputChunk(request.request_id, data))
+
+        queue_id, attempt_id, offset = (
+            request.queue_id,
+            request.attempt_id,
+            min(max(0, request.offset), 2**62),
+        )
+        if self._saver.read_stream(
+            format_task_output_path(queue_id, attempt_id, request.stream), offset, send_chunk
+        ):
+            return
+        if self._containment is not None and self._fence.is_running(queue_id, attempt_id):
+            request_id = next(self._request_ids)
+            self._output_requests[request_id] = (connection, request.request_id)
+            self._containment.send(ReadAttemptOutput(request_id, attempt_id, request.stream, offset))
+        elif (outcome := self._fence.get_unsaved_outcome(queue_id, attempt_id)) is not None:
+            output = outcome.stdout if request.stream == "stdout" else outcome.stderr
+            send_chunk(b"" if output is None else output.inline[offset:])
+        else:
+            send_chunk(None)
 
     def _handle_disconnect(self, connection: Connection) -> None:
         self._fence.handle_disconnect(connection)
@@ -158,35 +194,79 @@ class AgentService:
             self._containment.receive_messages()
 
     def _handle_init_messages(self, messages: list[InitToAgent]) -> None:
-        outcomes = []
+        endings = []
         for message in messages:
             if isinstance(message, AttemptEnded):
                 if self._witness is not None and is_killed_by_others(message.outcome):
-                    self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_outcome, message.outcome)
+                    self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_ending, message)
                 else:
-                    outcomes.append(message.outcome)
+                    endings.append(message)
+            elif isinstance(message, OutputStaged):
+                self._saver.follow_stream(message.job)
             elif isinstance(message, RankStarted):
                 self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
             elif isinstance(message, RankOutputFailed):
                 self._apply_effects(self._fence.handle_rank_output_error(message.error, read_clock_s()))
             else:
                 self._answer_output_request(message.request_id, message.data)
-        self._apply_outcomes(outcomes)
+        self._apply_endings(endings)
 
-    def _apply_held_outcome(self, outcome: Outcome) -> None:
-        if self._grant is not None and self._grant.epoch == outcome.epoch:  # Else the spool has supplied it.
-            self._apply_outcomes([outcome])
+    def _apply_held_ending(self, ending: AttemptEnded) -> None:
+        if self._is_live(ending.outcome.epoch):  # Else the spool has supplied it.
+            self._apply_endings([ending])
 
-    def _apply_outcomes(self, outcomes: list[Outcome]) -> None:
-        if outcomes and self._witness is not None:
+    def _is_live(self, epoch: int) -> bool:
+        return self._grant is not None and self._grant.epoch == epoch
+
+    def _apply_endings(self, endings: list[AttemptEnded]) -> None:
+        reclaimed_kinds: list[OutcomeKind] = []
+        if endings and self._witness is not None:
             reclaimed_kinds = ["lost"] if self._is_stopping else []  # The end of the job is no task's fault.
             if self._witness.is_signalled():
                 # No later exit could be trusted either, so the pilot must not refill the free slots.
                 reclaimed_kinds = ["exited", "lost"]
                 self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
                 signal.raise_signal(signal.SIGTERM)
-            outcomes = [replace(o, kind="reclaimed") if o.kind in reclaimed_kinds else o for o in outcomes]
+        outcomes, queue_id = [], "" if self._grant is None else self._grant.queue_id
+        for ending in endings:
+            outcome, unsaved = ending.outcome, ending.unsaved
+            if outcome.kind in reclaimed_kinds:
+                outcome = replace(outcome, kind="reclaimed")
+            if unsaved is not None and not queue_id:
+                self._fence.begin_log_sync()
+                self._saver.sync_rank_log(unsaved, partial(self._handle_log_sync, outcome.epoch))
+            if unsaved is None or not queue_id:
+                outcomes.append(outcome)
+            elif self._fence.is_running(queue_id, outcome.attempt_id):
+                self._save_outcome(queue_id, outcome, unsaved)
         self._apply_effects(self._fence.handle_outcomes(outcomes, read_clock_s()))
+
+    def _save_outcome(self, queue_id: str, outcome: Outcome, unsaved: UnsavedFiles) -> None:
+        def offer_outcome(saved_outcome: Outcome) -> None:
+            self._apply_effects(self._fence.handle_saved_outcome(saved_outcome, read_clock_s()))
+
+        self._apply_effects(self._fence.handle_unsaved_outcome(queue_id, outcome, read_clock_s()))
+        self._saver.save_outcome(outcome, unsaved, offer_outcome)
+
+    def _handle_log_sync(self, epoch: int, error: str) -> None:
+        if self._is_live(epoch):
+            self._apply_effects(self._fence.handle_log_sync(error, read_clock_s()))
+
+    def _handle_rank_error(self, epoch: int, error: str) -> None:
+        if self._is_live(epoch):
+            self._apply_effects(self._fence.handle_rank_output_error(error, read_clock_s()))
+
+    def _record_empty_memory(self) -> None:
+        self._empty_memory_kib = read_anonymous_memory_kib()
+
+    def _sample_exit(self, containment: Containment, monitor: ExitMonitor | None) -> None:
+        now_s = read_clock_s()
+        interval_s = _FIRST_EXIT_SAMPLE_INTERVAL_S if monitor is None else _EXIT_SAMPLE_INTERVAL_S
+        progress = None if monitor is None else monitor.measure_progress(now_s)
+        monitor = monitor or ExitMonitor(containment.init_pid, self._empty_memory_kib, now_s)
+        self._exit_timer = self._loop.call_later(interval_s, self._sample_exit, containment, monitor)
+        if progress is not None:
+            self._apply_effects(self._fence.handle_exit_progress(progress.estimate_s, now_s))
 
     def _answer_output_request(self, request_id: int, data: bytes | None) -> None:
         connection, pilot_request_id = self._output_requests.pop(request_id)
@@ -195,12 +275,17 @@ class AgentService:
     def _handle_containment_end(self, containment: Containment) -> None:
         if containment is not self._containment or (grant := self._grant) is None:
             return
-        self._containment = self._grant = None
+        self._containment = None
+        if self._exit_timer is not None:
+            self._exit_timer.cancel()
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
         is_running = partial(self._fence.is_running, grant.queue_id)
-        self._apply_outcomes(self._spool.read_outcomes(grant.epoch, is_running))
+        records = self._spool.read_outcomes(grant.epoch, is_running)
+        self._apply_endings([AttemptEnded(record.outcome, record.unsaved) for record in records])
+        self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
+        self._saver.close_streams()
 
     def _apply_effects(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -222,6 +307,7 @@ class AgentService:
                     if effect.queue_id:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
+                    self._loop.call_soon(self._record_empty_memory)
                 case RunHooks():
                     self._start_hooks(effect)
                 case _ if self._containment is None:
@@ -231,6 +317,9 @@ class AgentService:
                     self._containment.send(effect)
                 case CloseContainment():
                     self._containment.send(effect)
+                    self._exit_timer = self._loop.call_later(
+                        _FIRST_EXIT_SAMPLE_INTERVAL_S, self._sample_exit, self._containment, None
+                    )
                     # The spool of an agent in a batch job can end with the job.
                     if not self._is_stopping and self._witness is None:
                         self._deferral.begin(MAX_DEFERRAL_S)
@@ -263,6 +352,6 @@ class AgentService:
             extra = fields | {"owner": self._fence.latest_owner, "time": time.time()}
             self._deferral.submit_call(partial(_logger.info, "the node is %s", report.state, extra=extra))
 
-    def _finish_task(self, task: asyncio.Task[None]) -> None:
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
         if not task.cancelled() and (error := task.exception()) is not None and not self.failure.done():
             self.failure.set_exception(error)

@@ -12,9 +12,11 @@ import struct
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
+from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.protocol.attempts import AttemptId, Outcome
 from nodelease.protocol.errors import InvalidInputError
 
@@ -22,8 +24,17 @@ SPOOL_VERSION = 2
 CELL_BYTES = 2**15  # Above two inline outputs with their notices. Unwritten pages take no space.
 
 _HEADER = struct.Struct("!BHI")  # The version, or 0 in a cleared cell, then the record's length and CRC-32.
-_RECORD_DECODER = msgspec.msgpack.Decoder(tuple[str, Outcome])
 _logger = logging.getLogger(__name__)
+
+
+class SpoolRecord(NamedTuple):
+    queue_id: str
+    outcome: Outcome
+    unsaved: UnsavedFiles | None = None
+    kernel_boot_id: str = ""  # Set with `unsaved`, because those files do not outlast a reboot.
+
+
+_RECORD_DECODER = msgspec.msgpack.Decoder(SpoolRecord)
 
 
 class _Version1Record(msgspec.Struct):
@@ -33,11 +44,11 @@ class _Version1Record(msgspec.Struct):
     outcome: Outcome
 
 
-def write_outcome(descriptor: int | None, offset: int, queue_id: str, outcome: Outcome) -> bool:
+def write_record(descriptor: int | None, offset: int, spool_record: SpoolRecord) -> bool:
     """Return whether the cell was written. The agent has the outcome in memory even if it was not."""
     if descriptor is None:
         return False
-    record = msgspec.msgpack.encode((queue_id, outcome))
+    record = msgspec.msgpack.encode(spool_record)
     try:
         if _HEADER.size + len(record) > CELL_BYTES:
             raise OSError(f"its {len(record)} bytes exceed {CELL_BYTES=}")
@@ -45,14 +56,20 @@ def write_outcome(descriptor: int | None, offset: int, queue_id: str, outcome: O
         if os.pwrite(descriptor, cell, offset) < len(cell):
             raise OSError("the write was incomplete")
     except OSError as error:
-        _logger.warning("cannot spool the outcome of %s: %s", outcome.attempt_id, error)
+        _logger.warning("cannot spool the outcome of %s: %s", spool_record.outcome.attempt_id, error)
         return False
     return True
 
 
+def _get_key(record: SpoolRecord) -> tuple[int, AttemptId]:
+    return record.outcome.epoch, record.outcome.attempt_id
+
+
 class Spool:
     def __init__(self, run_directory: Path) -> None:
-        self._path = run_directory.absolute() / "spool" / "outcomes"
+        self.run_directory = run_directory.absolute()
+        self._path = self.run_directory / "spool" / "outcomes"
+        self._kernel_boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
         self._descriptor: int | None = None
         self._offsets: dict[tuple[int, AttemptId], int] = {}  # Of the reserved cells, by epoch and attempt.
         self._free_offsets: list[int] = []
@@ -72,7 +89,7 @@ class Spool:
             self._descriptor = None
 
     def open_writer(self) -> int:
-        """Return an init's descriptor for `write_outcome`."""
+        """Return an init's descriptor for `write_record`."""
         return os.open(self._path, os.O_WRONLY)
 
     def claim_file(self, node_name: str) -> None:
@@ -86,18 +103,18 @@ class Spool:
         with contextlib.suppress(OSError):  # `open_file` has reported it.
             name_path.write_text(node_name)
 
-    def load_outcomes(self) -> list[tuple[str, Outcome]]:
-        """Open the file, and return each (queue id, outcome) that an earlier agent left."""
+    def load_outcomes(self) -> list[SpoolRecord]:
+        """Open the file, and return each record that an earlier agent left."""
         self.open_file()
         records = {}
         file_size = 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
         for offset in range(0, file_size, CELL_BYTES):
             record = self._read_cell(offset)
-            if record is None or (key := (record[1].epoch, record[1].attempt_id)) in records:
+            if record is None or (key := _get_key(record)) in records:
                 self._free_offsets.append(offset)
             else:
                 records[key], self._offsets[key] = record, offset
-        records |= {(record[1].epoch, record[1].attempt_id): record for record in self._migrate_version_1()}
+        records |= {_get_key(record): record for record in self._migrate_version_1()}
         return list(records.values())
 
     def reserve_cell(self, epoch: int, attempt_id: AttemptId) -> int:
@@ -107,15 +124,18 @@ class Spool:
             self._offsets[epoch, attempt_id] = offset
         return offset
 
+    def create_record(self, queue_id: str, outcome: Outcome, unsaved: UnsavedFiles | None) -> SpoolRecord:
+        return SpoolRecord(queue_id, outcome, unsaved, "" if unsaved is None else self._kernel_boot_id)
+
     def add_outcome(self, queue_id: str, outcome: Outcome) -> bool:
         offset = self.reserve_cell(outcome.epoch, outcome.attempt_id)
-        return write_outcome(self._descriptor, offset, queue_id, outcome)
+        return write_record(self._descriptor, offset, SpoolRecord(queue_id, outcome))
 
-    def read_outcomes(self, epoch: int, is_selected: Callable[[AttemptId], bool]) -> list[Outcome]:
-        """Return the outcomes of the selected attempts of `epoch`, whose init must have exited."""
+    def read_outcomes(self, epoch: int, is_selected: Callable[[AttemptId], bool]) -> list[SpoolRecord]:
+        """Return the records of the selected attempts of `epoch`, whose init must have exited."""
         offsets = (offset for key, offset in self._offsets.items() if key[0] == epoch and is_selected(key[1]))
         records = map(self._read_cell, offsets)
-        return [record[1] for record in records if record is not None and record[1].epoch == epoch]
+        return [record for record in records if record is not None and record.outcome.epoch == epoch]
 
     def delete_outcome(self, outcome: Outcome) -> None:
         if (offset := self._offsets.pop((outcome.epoch, outcome.attempt_id), None)) is None:
@@ -125,18 +145,20 @@ class Spool:
             with contextlib.suppress(OSError):  # A pilot ignores an outcome that it has already recorded.
                 os.pwrite(self._descriptor, b"\0", offset)
 
-    def _read_cell(self, offset: int) -> tuple[str, Outcome] | None:
-        """Return None for a cell that is cleared, or whose writer was killed during the write."""
+    def _read_cell(self, offset: int) -> SpoolRecord | None:
+        """Return None for a cell that is cleared or incomplete, or whose unsaved files are lost."""
         header = b"" if self._descriptor is None else os.pread(self._descriptor, _HEADER.size, offset)
         if self._descriptor is None or len(header) < _HEADER.size or header[0] == 0:
             return None
         version, length, checksum = _HEADER.unpack(header)
         if version != SPOOL_VERSION:
             raise InvalidInputError(f"{self._path} has {version=} at {offset=}, not {SPOOL_VERSION=}")
-        record = os.pread(self._descriptor, length, offset + _HEADER.size)
-        return _RECORD_DECODER.decode(record) if zlib.crc32(record) == checksum else None
+        if zlib.crc32(data := os.pread(self._descriptor, length, offset + _HEADER.size)) != checksum:
+            return None
+        record = _RECORD_DECODER.decode(data)
+        return record if record.kernel_boot_id in ("", self._kernel_boot_id) else None
 
-    def _migrate_version_1(self) -> Iterator[tuple[str, Outcome]]:
+    def _migrate_version_1(self) -> Iterator[SpoolRecord]:
         """Move each outcome that has a file of its own into a cell."""
         for path in list(self._path.parent.glob("*/*")):
             try:
@@ -147,7 +169,7 @@ class Spool:
                 continue
             if self.add_outcome(record.queue_id, record.outcome):
                 path.unlink()
-            yield record.queue_id, record.outcome
+            yield SpoolRecord(record.queue_id, record.outcome)
         for path in self._path.parent.glob("*/"):
             with contextlib.suppress(OSError):
                 path.rmdir()

@@ -213,6 +213,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.credential = derive_credential(holder, node)
         grant.notice_s = holder.record.spec.get_end_notice_s(is_loan=grant.is_loan)
         grant.signal_number = holder.record.spec.signal_number
+        grant.signal_target = holder.record.spec.signal_target
     else:
         add_run_terms(ledger, holder, node, grant)
     return grant

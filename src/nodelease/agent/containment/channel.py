@@ -7,6 +7,7 @@ from typing import Any, Literal
 import msgspec
 
 from nodelease.agent.effects import ContainmentEffect
+from nodelease.agent.output.staging import CopyJob, UnsavedFiles
 from nodelease.protocol.attempts import AttemptId, Outcome, OutputChunk
 from nodelease.protocol.message import Message
 
@@ -31,6 +32,13 @@ class RankOutputFailed(Message):
 
 class AttemptEnded(Message):
     outcome: Outcome
+    unsaved: UnsavedFiles | None = None
+
+
+class OutputStaged(Message):
+    """A stream has begun to fill its staged file."""
+
+    job: CopyJob
 
 
 class StrictModeEntered(Message):
@@ -38,12 +46,12 @@ class StrictModeEntered(Message):
 
 
 AgentToInit = ContainmentEffect | ReadAttemptOutput
-InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | OutputChunk
+InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | OutputStaged | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)
 
 
-def _encode_frame(message: Message) -> bytes:
+def encode_frame(message: object) -> bytes:
     payload = msgspec.msgpack.encode(message)
     return _LENGTH.pack(len(payload)) + payload
 
@@ -59,12 +67,12 @@ class Channel:
         self._received = bytearray()
         self._unsent = bytearray()
 
-    def enqueue(self, message: Message) -> None:
-        self._unsent += _encode_frame(message)
+    def enqueue(self, message: object) -> None:
+        self._unsent += encode_frame(message)
 
     def copy_unsent(self, last_message: Message) -> bytes:
         """Return the bytes that `flush` would send, followed by `last_message`."""
-        return bytes(self._unsent) + _encode_frame(last_message)
+        return bytes(self._unsent) + encode_frame(last_message)
 
     def flush(self) -> bool:
         """Return whether nothing is left to send. Messages to a dead peer are dropped."""

@@ -8,11 +8,14 @@ handoff. The agent relies on /proc, and not on the init's message. See journal/h
 import contextlib
 import os
 import signal
+import time
 
 from nodelease import linux
 from nodelease.agent.containment.channel import Channel, StrictModeEntered
 
 _READ_BYTES = 2**14
+_SINGLE_THREAD_LINK_COUNT = 3
+_THREAD_POLL_INTERVAL_S = 0.0001
 
 
 def wait_in_strict_mode(channel: Channel) -> None:
@@ -20,6 +23,8 @@ def wait_in_strict_mode(channel: Channel) -> None:
     with contextlib.suppress(ChildProcessError):
         os.waitpid(-1, os.WNOHANG)
         return
+    while os.stat("/proc/self/task").st_nlink > _SINGLE_THREAD_LINK_COUNT:  # The others were told to exit.
+        time.sleep(_THREAD_POLL_INTERVAL_S)
     reader, _ = os.pipe()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     channel.socket.setblocking(True)

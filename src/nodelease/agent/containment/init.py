@@ -1,37 +1,45 @@
-"""Process 1 of a containment: it starts, reaps and kills the owner's processes, and spools outcomes."""
+"""Process 1 of a containment: it starts, reaps and kills the owner's processes, and spools outcomes.
+
+Its main thread touches only /proc and the run directory. spawner.py and ../output/ do what can block.
+"""
 
 import contextlib
 import itertools
 import logging
+import math
 import os
 import select
 import signal
 import socket
-from dataclasses import dataclass, field
+from functools import partial
 from typing import assert_never
 
 from nodelease import linux
 from nodelease.agent.account import Account
+from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.call_threads import CallThreads
 from nodelease.agent.containment.channel import (
     INIT_DECODER,
     AgentToInit,
     AttemptEnded,
     Channel,
-    RankOutputFailed,
     RankStarted,
     ReadAttemptOutput,
 )
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.namespaces import Namespaces
-from nodelease.agent.containment.output import (
-    OutputCapture,
-    OutputDirectory,
-    RankLog,
-    copy_from_pipe,
-    create_log_file,
+from nodelease.agent.containment.notice import NoticePlan, plan_notice
+from nodelease.agent.containment.pipes import BACKLOG_POLL_INTERVAL_S, OutputPipes
+from nodelease.agent.containment.process_table import (
+    Process,
+    ProcessTable,
+    has_ended,
+    has_executed,
+    read_exit_code,
+    send_signal,
 )
-from nodelease.agent.containment.process_table import ProcessTable, send_signal
-from nodelease.agent.containment.workers import Worker, WorkerPool
+from nodelease.agent.containment.spawner import Spawn, Spawner, StartMissedError, is_node_error
+from nodelease.agent.containment.workers import WorkerPool
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -39,43 +47,17 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags, set_attempt_tag
-from nodelease.agent.spool import Spool, write_outcome
-from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind, OutputChunk
+from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags
+from nodelease.agent.spool import Spool, SpoolRecord, write_record
+from nodelease.protocol.attempts import AttemptId, OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.message import Command
-from nodelease.result_directories import create_sync_command, revalidate_directories
 
 EXEC_FAILURE_EXIT_CODE = 127
 # The outcomes of a close are sent together, unless a process takes longer than this to die.
 CLOSE_BATCH_S = 0.25
+_MAX_ERROR_LENGTH = 1000
 
 _logger = logging.getLogger(__name__)
-
-
-@dataclass(slots=True)
-class _Attempt:
-    attempt_id: AttemptId
-    tag: int
-    started_at_s: float
-    spool_offset: int | None
-    pid: int = 0
-    worker: Worker | None = None  # Set while its answer is awaited.
-    sync_command: Command | None = None  # Becomes the main process after exit code 0.
-    is_syncing: bool = False  # Its command has succeeded, so only the close of the containment kills it.
-    captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
-    # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
-    pipes: list[tuple[int, int]] = field(default_factory=list)
-    signal_kind: OutcomeKind | None = None  # Set by a signal that it can handle.
-    kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
-    exit_code: int | None = None
-    duration_s: float = 0.0
-
-    def get_kind(self) -> OutcomeKind:
-        if self.is_syncing and self.exit_code == 0:
-            return "exited"
-        # SIGKILL reaches the main process first, so any other status means that it had already ended.
-        return self.signal_kind or (self.kill_kind if self.exit_code == -signal.SIGKILL else None) or "exited"
 
 
 def bind_to_keeper(keeper_socket: socket.socket) -> None:
@@ -102,314 +84,395 @@ def run_init(
     if os.getpid() != 1:
         raise RuntimeError(f"the init has pid {os.getpid()}, so it is not in a new PID namespace")
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
-    namespaces.enter()
-    process_table = ProcessTable()
+    namespaces.enter()  # Before the first thread, which would stay in the former mount namespace.
+    channel = Channel(agent_socket, INIT_DECODER)
+    init = _Init(channel, keeper_socket, spool, namespaces)
     keeper_socket.send(b"\0")  # Ready.
     if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
         return
-    channel = Channel(agent_socket, INIT_DECODER)
     poller = select.poll()
     poller.register(agent_socket, select.POLLIN)
     while not (commands := channel.receive()):
         if channel.is_at_end:
             return
         poller.poll()
-    init = _Init(channel, commands[0], process_table, spool, output_directory, namespaces)
-    bind_to_keeper(keeper_socket)
+    init.open_grant(commands[0], output_directory)
     init.run(commands[1:])
 
 
 class _Init:
-    def __init__(
-        self,
-        channel: Channel,
-        grant: OpenContainment,
-        process_table: ProcessTable,
-        spool: Spool,
-        output_directory: str,
-        namespaces: Namespaces,
-    ) -> None:
-        self._channel = channel
-        self._namespaces = namespaces
-        self._grant = grant
-        self._process_table = process_table
-        self._account = Account(grant.user)
-        self._tags = itertools.count(FIRST_ATTEMPT_TAG)
-        self._running: dict[int, _Attempt] = {}  # By the pid of the main process.
-        self._ending: list[_Attempt] = []  # The main process is reaped; descendants may remain.
-        self._captures: dict[int, OutputCapture | RankLog] = {}  # By pipe.
-        self._workers = WorkerPool(self._account)
-        self._worker_attempts: dict[int, _Attempt] = {}  # By the descriptor of the worker's socket.
-        self._closed_at_s: float | None = None
-        self._poller = select.poll()
-        self._channel_events = 0
-        self._spool_descriptor: int | None = None
-        self._rank_output_descriptor: int | None = None
-        self._output_directory = OutputDirectory(
-            os.path.join(output_directory, "tasks", grant.queue_id), None
-        )
-        self._open_files(spool)
-        self._account.drop_privileges(may_kill_any_process=True)
+    _grant: OpenContainment
+    _pipes: OutputPipes
 
-    def run(self, commands: list[AgentToInit]) -> None:
-        wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    def __init__(
+        self, channel: Channel, keeper_socket: socket.socket, spool: Spool, namespaces: Namespaces
+    ) -> None:
+        """Prepare all that needs no grant."""
+        self._channel = channel
+        self._keeper_socket = keeper_socket
+        self._spool = spool
+        self._namespaces = namespaces
+        self._process_table = table = ProcessTable()
+        self._wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
-        self._poller.register(wakeup_reader, select.POLLIN)
+        self._threads = CallThreads(
+            wakeup_writer, lambda thread: table.add_thread(thread.children_descriptor)
+        )
+        self._spawner = Spawner(self._threads, table, self._handle_account)
+        self._workers = WorkerPool()
+        self._tags = itertools.count(FIRST_ATTEMPT_TAG)
+        self._attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
+        self._running: dict[int, Attempt] = {}  # By the pid of the unreaped main process.
+        self._ending: list[Attempt] = []  # They have no main process any more; descendants may remain.
+        self._timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
+        self._worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
+        self._awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
+        self._is_closed = False
+        self._batch_end_s: float | None = None  # Set for `CLOSE_BATCH_S` after the close.
+        self._poller = select.poll()
+        self._poller.register(self._wakeup_reader, select.POLLIN)
+        self._channel_events = 0
+        self._spool_descriptor: int | None = None
+
+    def open_grant(self, grant: OpenContainment, output_directory: str) -> None:
+        """Open, while still privileged, what the owner's account could not. No failure is fatal."""
+        self._grant = grant
+        self._pipes = OutputPipes(grant, self._spool, output_directory, self._channel, self._poller)
+        if grant.queue_id:
+            try:
+                self._spool_descriptor = self._spool.open_writer()
+            except OSError as error:
+                _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
+            self._spawner.require_account(grant.user, lambda _: None)
+
+    def run(self, commands: list[AgentToInit]) -> None:
         while not self._channel.is_at_end:
             for command in commands:
                 self._apply_command(command)
-            commands = []
+            self._apply_deadlines()
             self._finish_attempts()
-            if self._closed_at_s is not None and not self._running and not self._ending:
-                self._close_files()
-                wait_in_strict_mode(self._channel)
+            if self._is_closed and not self._attempts:
+                self._pipes.close()
+                if self._spool_descriptor is not None:
+                    os.close(self._spool_descriptor)
+                if not self._threads.has_blocked_calls:
+                    self._threads.stop_idle_threads()
+                    wait_in_strict_mode(self._channel)
                 self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
-            answered_attempts, has_child_signal = [], False
-            for descriptor, _ in self._flush_and_poll():
-                if descriptor == wakeup_reader:
-                    has_child_signal = bool(os.read(wakeup_reader, 4096))
-                elif descriptor in self._worker_attempts:
-                    answered_attempts.append(self._worker_attempts[descriptor])
-                elif descriptor not in self._captures:
-                    commands = self._channel.receive()
-                else:
-                    copy_from_pipe(descriptor, self._captures[descriptor])
-            for attempt in answered_attempts:
-                self._receive_answer(attempt)
-            if has_child_signal:
-                self._reap_children()
+            commands = self._handle_events([descriptor for descriptor, _ in self._flush_and_poll()])
 
     def _flush_and_poll(self) -> list[tuple[int, int]]:
-        hold_s = 0.0 if self._closed_at_s is None else self._closed_at_s + CLOSE_BATCH_S - read_clock_s()
-        events = select.POLLIN if hold_s > 0 or self._channel.flush() else select.POLLIN | select.POLLOUT
+        is_held = self._batch_end_s is not None
+        events = select.POLLIN if is_held or self._channel.flush() else select.POLLIN | select.POLLOUT
         if events != self._channel_events:
             self._channel_events = events
             self._poller.register(self._channel.socket, events)
-        return self._poller.poll(1000 * hold_s if hold_s > 0 else None)
-
-    def _open_files(self, spool: Spool) -> None:
-        """Open, while still privileged, what the owner's account could not create. No failure is fatal."""
-        grant, take_ownership = self._grant, self._account.take_ownership
-        try:
-            if grant.queue_id:
-                self._spool_descriptor = spool.open_writer()
-        except OSError as error:
-            _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
-        try:
-            if grant.rank_output_path:
-                self._rank_output_descriptor = create_log_file(grant.rank_output_path)
-                take_ownership(self._rank_output_descriptor)  # The descriptor is usable even if this fails.
-            elif grant.queue_id:
-                path = self._output_directory.path
-                os.makedirs(path, mode=0o700, exist_ok=True)
-                descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
-                try:
-                    self._output_directory = OutputDirectory(path, take_ownership(descriptor))
-                except PermissionError:
-                    os.rmdir(path)  # With NFS's root_squash it is not the owner's, who can create it instead.
-        except OSError as error:
-            _logger.warning("cannot open the output: %s", error, extra={"epoch": grant.epoch})
-
-    def _close_files(self) -> None:
-        descriptors = (
-            self._spool_descriptor,
-            self._rank_output_descriptor,
-            self._output_directory.descriptor,
+        times_s = (self._batch_end_s, *(attempt.start_by_s for attempt in self._timed_starts))
+        timeout_s = min(
+            (time_s - read_clock_s() for time_s in times_s if time_s is not None), default=math.inf
         )
+        if self._pipes.has_paused_pipes:
+            timeout_s = min(timeout_s, BACKLOG_POLL_INTERVAL_S)
+        return self._poller.poll(None if timeout_s == math.inf else 1000 * min(max(timeout_s, 0.0), 3600.0))
+
+    def _handle_events(self, descriptors: list[int]) -> list[AgentToInit]:
+        """Return the commands that have arrived."""
+        commands, answered_attempts, has_wakeup = [], [], False
         for descriptor in descriptors:
-            if descriptor is not None:
-                with contextlib.suppress(OSError):
-                    os.close(descriptor)
+            if descriptor == self._wakeup_reader:
+                has_wakeup = bool(os.read(descriptor, 4096))
+            elif descriptor in self._pipes:
+                self._pipes.copy_from_pipe(descriptor)
+            elif descriptor in self._worker_attempts:
+                answered_attempts.append(self._worker_attempts[descriptor])
+            elif descriptor in self._awaiting_attempts:
+                self._close_pidfd(descriptor)
+            else:
+                commands = self._channel.receive()
+        for attempt in answered_attempts:
+            if not self._collect_answer(attempt):
+                self._discard_worker(attempt)  # The attempt ends with the worker's process.
+        if has_wakeup:
+            self._reap_children()
+            self._threads.finish_blocked_calls()
+        self._pipes.resume_pipes()
+        return commands
 
     def _apply_command(self, command: AgentToInit) -> None:
         match command:
             case StartProcess():
                 self._start_attempt(command)
             case KillAttempt():
-                for attempt in self._running.values():
-                    if attempt.attempt_id == command.attempt_id and not attempt.is_syncing:
-                        self._kill_main_process(attempt, command.kind)
+                if (attempt := self._attempts.get(command.attempt_id)) is not None:
+                    self._kill_attempt(attempt, command.kind)
             case SignalProcesses():
-                self._reap_children()
-                for attempt in self._running.values():
-                    attempt.signal_kind = attempt.kill_kind or "reclaimed"
-                send_signal(-1, command.signal_number)
+                self._send_notice(command)
             case CloseContainment():
-                self._closed_at_s = self._closed_at_s or read_clock_s()
-                for attempt in self._running.values():
-                    self._kill_main_process(attempt, command.kind)
+                self._is_closed, self._batch_end_s = True, read_clock_s() + CLOSE_BATCH_S
+                for attempt in list(self._attempts.values()):
+                    self._kill_attempt(attempt, command.kind)
                 self._process_table.kill_all_processes()
+                self._threads.stop_idle_threads()
             case ReadAttemptOutput():
-                self._channel.enqueue(OutputChunk(command.request_id, self._read_output(command)))
+                attempt = self._attempts.get(command.attempt_id)
+                capture = None if attempt is None else attempt.captures.get(command.stream)
+                data = None if capture is None else capture.inline[command.offset :]
+                self._channel.enqueue(OutputChunk(command.request_id, data))
             case OpenContainment():
                 raise RuntimeError(f"the containment of epoch {self._grant.epoch} got {command}")
             case _:
                 assert_never(command)
 
+    def _apply_deadlines(self) -> None:
+        now_s = read_clock_s()
+        self._timed_starts = [attempt for attempt in self._timed_starts if attempt.start_by_s is not None]
+        for attempt in self._timed_starts:
+            if attempt.start_by_s is not None and now_s > attempt.start_by_s:
+                if self._has_executed(attempt):
+                    self._report_start(attempt, is_started=True)
+                else:
+                    self._miss_start(attempt)
+        if self._batch_end_s is not None and now_s >= self._batch_end_s:
+            self._batch_end_s = None
+            self._spool_expected_outcomes()
+
+    def _handle_account(self, account: Account) -> None:
+        bind_to_keeper(self._keeper_socket)
+        self._pipes.owner = account.file_owner
+
     def _start_attempt(self, start: StartProcess) -> None:
-        attempt = _Attempt(start.attempt_id, next(self._tags), read_clock_s(), start.spool_offset)
-        if start.start_by_s is not None and attempt.started_at_s > start.start_by_s:
-            self._channel.enqueue(RankStarted(False))
+        attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
+        self._attempts[start.attempt_id] = attempt
+        if start.start_by_s is not None:
+            self._timed_starts.append(attempt)
+        self._spawner.require_account(self._grant.user, partial(self._spawn_command, attempt))
+
+    def _spawn_command(self, attempt: Attempt, account_error: Exception | None) -> None:
+        if not attempt.is_starting:
             return
-        writers: list[int] = []
+        start = attempt.start
         try:
-            start.command = self._namespaces.prepare_command(start.command)
-            revalidate_directories(start.stale_directories)
-            for stream in ("stdout", "stderr"):
-                writers.append(self._open_stream(attempt, stream))
-            if start.command.worker_request is not None and self._grant.queue_id:
-                worker = attempt.worker = self._workers.send_request(start.command, attempt.tag, writers)
-                attempt.pid, attempt.tag = worker.pid, worker.tag
+            writers = self._pipes.open_pipes(attempt)
+            if account_error is not None:
+                raise account_error
+            command = self._namespaces.prepare_command(start.command)
+            descriptors = {1: writers[0], 2: writers[1]}
+            if command.worker_request is not None and self._grant.queue_id:
+                worker = attempt.worker = self._workers.send_request(command, attempt.tag, writers)
                 self._worker_attempts[worker.socket.fileno()] = attempt
                 self._poller.register(worker.socket, select.POLLIN)
-            else:
-                set_attempt_tag(attempt.tag)
-                attempt.pid = self._account.spawn_command(start.command, *writers)
-                attempt.sync_command = create_sync_command(start.command) if self._grant.queue_id else None
-            self._running[attempt.pid] = attempt
+                if worker.child_socket is None:
+                    attempt.tag, attempt.is_starting = worker.tag, False
+                    self._set_main_process(attempt, worker.pid)
+                    return
+                command = worker.command
+                descriptors = {0: worker.child_socket.fileno(), 1: writers[1], 2: writers[1]}
         except (OSError, ValueError) as error:
-            self._fail_start(attempt, writers, error)
-        if start.start_by_s is not None:
-            self._channel.enqueue(RankStarted(True))
-
-    def _fail_start(self, attempt: _Attempt, writers: list[int], error: Exception) -> None:
-        if writers:
-            notice = f"nodelease: cannot start the command: {error}"[:1000] + "\n"
-            with contextlib.suppress(OSError):
-                os.write(writers[-1], notice.encode(errors="replace"))
-        attempt.exit_code = EXEC_FAILURE_EXIT_CODE
-        self._ending.append(attempt)
-
-    def _end_main_process(self, attempt: _Attempt) -> None:
-        """End `attempt`, unless it has a result directory to sync before it counts as a success."""
-        command, attempt.sync_command = attempt.sync_command, None
-        if command is not None and attempt.exit_code == 0 and self._closed_at_s is not None:
-            attempt.signal_kind = attempt.signal_kind or attempt.kill_kind
-        if command is None or attempt.exit_code != 0 or attempt.signal_kind:
-            self._ending.append(attempt)
+            self._end_start(attempt, error)
             return
-        writers = [writer for _, writer in attempt.pipes]
-        attempt.is_syncing, attempt.kill_kind = True, None
-        try:
-            set_attempt_tag(attempt.tag)
-            attempt.pid = self._account.spawn_command(command, *writers, blocks_signals=True)
-            self._running[attempt.pid] = attempt
-        except (OSError, ValueError) as error:
-            self._fail_start(attempt, writers, error)
+        on_fork, on_end = partial(self._set_main_process, attempt), partial(self._end_start, attempt)
+        attempt.spawn = Spawn(start, command, attempt.tag, descriptors, on_fork, on_end)
+        self._spawner.start_process(attempt.spawn)
 
-    def _receive_answer(self, attempt: _Attempt) -> None:
-        """End `attempt` if its worker has answered. Otherwise it ends with the worker's process."""
-        if (worker := self._detach_worker(attempt)) is None:
+    def _set_main_process(self, attempt: Attempt, pid: int) -> None:
+        """A `pid` of 0 means that the child has failed to execute the command."""
+        self._running.pop(attempt.pid, None)
+        attempt.pid = pid
+        if pid:
+            self._running[pid] = attempt
+            if attempt.worker is not None:
+                attempt.worker.set_pid(pid)
+
+    def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
+        if not attempt.is_starting:
             return
-        exit_code = worker.receive_exit_code()
-        if exit_code is None or attempt.kill_kind or attempt.signal_kind:
-            worker.socket.close()
+        if isinstance(error, StartMissedError):
+            self._miss_start(attempt)
             return
+        attempt.is_starting = False
+        if error is not None:
+            message = f"cannot start the command: {error}"[:_MAX_ERROR_LENGTH]
+            self._pipes.write_error(attempt, f"nodelease: {message}\n")
+            attempt.exit_code = EXEC_FAILURE_EXIT_CODE
+            attempt.node_error = message.encode(errors="replace").decode() if is_node_error(error) else ""
+            self._end_main_process(attempt)
+        self._report_start(attempt, is_started=True)
+
+    def _miss_start(self, attempt: Attempt) -> None:
+        self._report_start(attempt, is_started=False)
+        self._kill_attempt(attempt, "lost")
+
+    def _report_start(self, attempt: Attempt, *, is_started: bool) -> None:
+        if attempt.start_by_s is not None:
+            attempt.start_by_s = None
+            self._channel.enqueue(RankStarted(is_started))
+
+    def _has_executed(self, attempt: Attempt) -> bool:
+        if not attempt.is_starting or not attempt.pid:
+            return not attempt.is_starting
+        return attempt.pid not in self._running or has_executed(self._process_table.get_proc_pid(attempt.pid))
+
+    def _collect_answer(self, attempt: Attempt) -> bool:
+        """End `attempt` if its worker has answered before any signal, and return whether it has."""
+        worker = attempt.worker
+        if worker is None or attempt.kill_kind or attempt.signal_kind:
+            return False
+        if (exit_code := worker.receive_exit_code()) is None:
+            return False
+        self._detach_worker(attempt)
         attempt.exit_code, attempt.duration_s = exit_code, read_clock_s() - attempt.started_at_s
+        attempt.is_starting = False
         del self._running[worker.pid]
         self._workers.idle_workers[worker.pid] = worker
         self._publish_outcome(attempt)
+        return True
 
-    def _detach_worker(self, attempt: _Attempt) -> Worker | None:
-        worker, attempt.worker = attempt.worker, None
-        if worker is not None:
-            del self._worker_attempts[worker.socket.fileno()]
-            self._poller.unregister(worker.socket)
-        return worker
+    def _detach_worker(self, attempt: Attempt) -> None:
+        if attempt.worker is not None:
+            del self._worker_attempts[attempt.worker.socket.fileno()]
+            self._poller.unregister(attempt.worker.socket)
+            attempt.worker = None
 
-    def _open_stream(self, attempt: _Attempt, stream: str) -> int:
-        """Return the descriptor to which the attempt writes `stream`. A rank has one for both streams."""
-        if self._grant.queue_id:
-            file_name = f"{attempt.attempt_id.task_id}.{attempt.attempt_id.attempt}.{stream}"
-            attempt.captures[stream] = OutputCapture(self._output_directory, file_name)
-            self._open_pipe(attempt, attempt.captures[stream])
-        elif not attempt.pipes:
-            log = RankLog(
-                self._grant.rank_output_path,
-                self._rank_output_descriptor,
-                lambda error: self._channel.enqueue(RankOutputFailed(error)),
-            )
-            self._open_pipe(attempt, log)
-        return attempt.pipes[-1][1]
+    def _discard_worker(self, attempt: Attempt) -> None:
+        if (worker := attempt.worker) is not None:
+            self._detach_worker(attempt)
+            worker.close()
 
-    def _open_pipe(self, attempt: _Attempt, target: OutputCapture | RankLog) -> None:
-        reader, writer = os.pipe()
-        os.set_blocking(reader, False)
-        self._captures[reader] = target
-        attempt.pipes.append((reader, writer))
-        self._poller.register(reader, select.POLLIN)
+    def _send_notice(self, notice: SignalProcesses) -> None:
+        """An attempt becomes `reclaimed` only if its main process is still running just before its signal."""
+        processes = self._group_processes() if notice.target == "all" else {}
+        for attempt in list(self._attempts.values()):
+            if not self._has_executed(attempt):
+                self._kill_attempt(attempt, "reclaimed")
+            elif attempt.pid in self._running and not attempt.kill_kind:
+                plan = NoticePlan([attempt.pid], [])
+                if attempt.tag in processes:
+                    plan = plan_notice(attempt.pid, processes[attempt.tag], notice.signal_number)
+                proc_pid = self._process_table.get_proc_pid(attempt.pid)
+                if not self._collect_answer(attempt) and not has_ended(proc_pid):
+                    plan.send_signals(notice.signal_number)
+                    attempt.signal_kind = "reclaimed"
+                    self._await_processes(attempt, plan.awaited_pids)
 
-    def _read_output(self, request: ReadAttemptOutput) -> bytes | None:
-        for attempt in (*self._running.values(), *self._ending):
-            if attempt.attempt_id == request.attempt_id and request.stream in attempt.captures:
-                return attempt.captures[request.stream].read_chunk(min(max(0, request.offset), 2**62))
-        return None
+    def _group_processes(self) -> dict[int | None, list[Process]]:
+        """Return the processes by attempt tag."""
+        processes: dict[int | None, list[Process]] = {}
+        for process in self._process_table.list_processes():
+            attempt = self._running.get(process.pid) or self._running.get(process.group_id)
+            tag = _read_attempt_tag(process.proc_pid) if attempt is None else attempt.tag
+            processes.setdefault(tag, []).append(process)
+        return processes
 
-    def _kill_main_process(self, attempt: _Attempt, kind: OutcomeKind) -> None:
-        attempt.kill_kind = attempt.kill_kind or kind
-        send_signal(attempt.pid, signal.SIGKILL)
+    def _await_processes(self, attempt: Attempt, pids: list[int]) -> None:
+        for pid in pids:
+            with contextlib.suppress(OSError):
+                attempt.awaited_pidfds.add(pidfd := linux.open_pidfd(pid))
+                self._awaiting_attempts[pidfd] = attempt
+                self._poller.register(pidfd, select.POLLIN)
+
+    def _close_pidfd(self, pidfd: int) -> None:
+        self._awaiting_attempts.pop(pidfd).awaited_pidfds.remove(pidfd)
+        self._poller.unregister(pidfd)
+        os.close(pidfd)
+
+    def _kill_attempt(self, attempt: Attempt, kind: OutcomeKind) -> None:
+        if self._collect_answer(attempt):
+            return
+        if attempt.start_by_s is not None and self._has_executed(attempt):
+            self._report_start(attempt, is_started=True)
+        attempt.start_by_s = None
+        for pidfd in list(attempt.awaited_pidfds):
+            self._close_pidfd(pidfd)
+        if attempt.pid in self._running:
+            attempt.kill_kind = attempt.kill_kind or kind
+            send_signal(attempt.pid, signal.SIGKILL)
+        elif attempt.is_starting and not attempt.pid:
+            attempt.kill_kind, attempt.exit_code, attempt.is_starting = kind, None, False
+            if attempt.spawn is not None:
+                attempt.spawn.is_abandoned = True
+            self._end_main_process(attempt)
 
     def _reap_children(self) -> None:
         with contextlib.suppress(ChildProcessError):
-            while (child := os.waitpid(-1, os.WNOHANG))[0]:
-                self._workers.discard_worker(child[0])
-                if (attempt := self._running.pop(child[0], None)) is not None:
-                    if (worker := self._detach_worker(attempt)) is not None:
-                        worker.socket.close()
-                    attempt.exit_code = os.waitstatus_to_exitcode(child[1])
-                    attempt.duration_s = read_clock_s() - attempt.started_at_s
-                    send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
-                    self._end_main_process(attempt)
+            while (child := os.wait4(-1, os.WNOHANG))[0]:
+                pid, status, usage = child
+                self._workers.discard_worker(pid)
+                if (attempt := self._running.pop(pid, None)) is None:
+                    continue
+                attempt.exit_code = os.waitstatus_to_exitcode(status)
+                if attempt.start.command.worker_request is None:
+                    attempt.cpu_time_s = usage.ru_utime + usage.ru_stime
+                    attempt.peak_memory_bytes = usage.ru_maxrss * 1024
+                if not attempt.awaited_pidfds:
+                    send_signal(-pid, signal.SIGKILL)  # Its process group.
+                self._end_main_process(attempt)
 
-    def _kill_orphans(self) -> set[int | None]:
-        """Kill each adopted process that belongs to no running attempt, and return their attempt tags.
+    def _end_main_process(self, attempt: Attempt) -> None:
+        self._discard_worker(attempt)
+        attempt.duration_s = read_clock_s() - attempt.started_at_s
+        if attempt not in self._ending:
+            self._ending.append(attempt)
+
+    def _kill_orphans(self, spared_tags: set[int]) -> set[int | None]:
+        """Kill each adopted process that has none of `spared_tags`, and return their attempt tags.
 
         Every descendant of an ended attempt is such a process or descends from one. Killing one makes its
         children ours, and its SIGCHLD brings the next pass.
         """
         orphan_tags: set[int | None] = set()
-        running_tags = {attempt.tag for attempt in self._running.values()}
         known_pids = self._running.keys() | self._workers.idle_workers.keys()
         for pid, proc_pid in self._process_table.list_unknown_children(known_pids):
-            tag = tags[0] if (tags := read_tags(proc_pid)) is not None else None
-            if tag not in running_tags:
+            if (tag := _read_attempt_tag(proc_pid)) not in spared_tags:
                 orphan_tags.add(tag)
                 send_signal(pid, signal.SIGKILL)
         return orphan_tags
 
     def _finish_attempts(self) -> None:
-        if not self._ending:
+        ended = [
+            attempt for attempt in self._ending if not attempt.is_starting and not attempt.awaited_pidfds
+        ]
+        if not ended:
             return
-        orphan_tags = self._kill_orphans()
-        if not orphan_tags <= {attempt.tag for attempt in self._ending}:
+        ended_tags = {attempt.tag for attempt in ended}
+        orphan_tags = self._kill_orphans({attempt.tag for attempt in self._attempts.values()} - ended_tags)
+        if not orphan_tags <= ended_tags:
             return  # A process that changed its tag may belong to any of them.
-        finished = [attempt for attempt in self._ending if attempt.tag not in orphan_tags]
-        self._ending = [attempt for attempt in self._ending if attempt.tag in orphan_tags]
-        for attempt in sorted(finished, key=lambda attempt: attempt.get_kind() != "exited"):
-            self._publish_outcome(attempt)
+        for attempt in sorted(ended, key=lambda attempt: attempt.get_kind() != "exited"):
+            if attempt.tag not in orphan_tags:
+                self._ending.remove(attempt)
+                self._publish_outcome(attempt)
 
-    def _publish_outcome(self, attempt: _Attempt) -> None:
-        for reader, writer in attempt.pipes:
-            os.close(writer)
-            target = self._captures.pop(reader)
-            while copy_from_pipe(reader, target):
-                pass
-            if isinstance(target, RankLog) and attempt.get_kind() == "exited":
-                target.sync()
-            self._poller.unregister(reader)
-            os.close(reader)
-        outputs = {stream: capture.finish() for stream, capture in attempt.captures.items()}
-        outcome = Outcome(
-            attempt.attempt_id,
-            self._grant.epoch,
-            attempt.get_kind(),
-            attempt.exit_code,
-            attempt.duration_s,
-            outputs.get("stdout"),
-            outputs.get("stderr"),
-        )
-        if attempt.spool_offset is not None:
-            write_outcome(self._spool_descriptor, attempt.spool_offset, self._grant.queue_id, outcome)
-        self._channel.enqueue(AttemptEnded(outcome))
+    def _spool_expected_outcomes(self) -> None:
+        """The init is killed `CLOSE_TIMEOUT_S` after the close, however slowly the processes exit.
+
+        The agent reads these outcomes only after it has proven the containment empty.
+        """
+        running = self._running.items()
+        exit_codes = {pid: read_exit_code(self._process_table.get_proc_pid(pid)) for pid, _ in running}
+        self._reap_children()
+        for attempt in self._attempts.values():
+            if attempt.pid in self._running:
+                attempt.exit_code = exit_codes[attempt.pid]
+                attempt.duration_s = read_clock_s() - attempt.started_at_s
+            if not attempt.is_starting:
+                self._spool_outcome(attempt)
+
+    def _spool_outcome(self, attempt: Attempt) -> SpoolRecord:
+        unsaved = self._pipes.drain_pipes(attempt)
+        outcome = attempt.create_outcome(self._grant.epoch)
+        record = self._spool.create_record(self._grant.queue_id, outcome, unsaved)
+        if attempt.start.spool_offset is not None:
+            write_record(self._spool_descriptor, attempt.start.spool_offset, record)
+        return record
+
+    def _publish_outcome(self, attempt: Attempt) -> None:
+        record = self._spool_outcome(attempt)
+        self._pipes.close_pipes(attempt)
+        del self._attempts[attempt.start.attempt_id]
+        self._channel.enqueue(AttemptEnded(record.outcome, record.unsaved))
+
+
+def _read_attempt_tag(proc_pid: int) -> int | None:
+    return tags[0] if (tags := read_tags(proc_pid)) is not None else None

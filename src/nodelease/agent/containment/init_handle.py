@@ -48,6 +48,10 @@ class Containment:
         self._is_keeper_released = asyncio.Event()  # It has died, or `take_keeper` has returned it.
         self.task = self._loop.create_task(self._run())
 
+    @property
+    def init_pid(self) -> int:
+        return 0 if self._keeper is None else self._keeper.init_pid
+
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
             self._is_closing = True

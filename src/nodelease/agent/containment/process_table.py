@@ -1,10 +1,16 @@
-"""An init's view of the processes in its PID namespace."""
+"""An init's view of the processes in its PID namespace. A `proc_pid` is a pid as /proc shows it."""
 
 import contextlib
 import os
 import signal
+from collections.abc import Container, Iterator
+from dataclasses import dataclass
+
+from nodelease.agent.process_tags import read_tags
 
 _READ_BYTES = 2**14
+_PF_FORKNOEXEC = 0x40
+_STAT_FLAGS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 6, 20, 49  # Indices among the fields after the name.
 
 
 def send_signal(pid: int, signal_number: int) -> None:
@@ -12,22 +18,106 @@ def send_signal(pid: int, signal_number: int) -> None:
         os.kill(pid, signal_number)
 
 
+def read_proc_file(path: str) -> bytes:
+    """Return the content of /proc/`path`, or no bytes if its process has gone."""
+    with contextlib.suppress(OSError), open(f"/proc/{path}", "rb", buffering=0) as file:
+        return file.readall()
+    return b""
+
+
+def list_thread_ids(proc_pid: int) -> list[str]:
+    with contextlib.suppress(OSError):
+        return os.listdir(f"/proc/{proc_pid}/task")
+    return []
+
+
+def iterate_descendants(proc_pid: int) -> Iterator[int]:
+    """It may miss a process that is forked or adopted meanwhile."""
+    parents = [proc_pid]
+    while parents:
+        parent = parents.pop()
+        for thread_id in list_thread_ids(parent):
+            children = list(map(int, read_proc_file(f"{parent}/task/{thread_id}/children").split()))
+            parents += children
+            yield from children
+
+
+def has_ended(proc_pid: int) -> bool:
+    """Return whether each thread has left user space for good. Freeing the memory may take much longer."""
+    if b"\nVmSize:" in read_proc_file(f"{proc_pid}/status"):
+        return False
+    paths = (f"{proc_pid}/task/{thread_id}/status" for thread_id in list_thread_ids(proc_pid))
+    return not any(b"\nVmSize:" in read_proc_file(path) for path in paths)
+
+
+def has_executed(proc_pid: int) -> bool:
+    """Return whether the process has completed an execve since its fork."""
+    fields = _read_stat(str(proc_pid))
+    return bool(fields) and not int(fields[_STAT_FLAGS]) & _PF_FORKNOEXEC
+
+
+def read_exit_code(proc_pid: int) -> int | None:
+    """Return the exit code of a process that has ended but cannot be reaped yet, if /proc shows it."""
+    try:
+        os.readlink(f"/proc/{proc_pid}/ns/user")  # Without this permission, every exit code reads as 0.
+    except OSError:
+        return None
+    if not has_ended(proc_pid):
+        return None
+    threads = [_read_stat(f"{proc_pid}/task/{thread_id}") for thread_id in list_thread_ids(proc_pid)]
+    if not threads or not all(fields and fields[_STAT_VIRTUAL_SIZE] == b"0" for fields in threads):
+        return None
+    return os.waitstatus_to_exitcode(max(int(fields[_STAT_EXIT_CODE]) for fields in threads))
+
+
+def _read_stat(path: str) -> list[bytes]:
+    return read_proc_file(f"{path}/stat").rpartition(b")")[2].split()
+
+
+def _get_status_field(status: bytes, name: bytes) -> list[bytes]:
+    return status.partition(b"\n%b:" % name)[2].partition(b"\n")[0].split()
+
+
+@dataclass(frozen=True, slots=True)
+class Process:
+    pid: int
+    proc_pid: int
+    group_id: int
+    handled_signals: int  # A mask of those that it catches or blocks.
+
+
 class ProcessTable:
     """Create it after /proc is mounted. That fails on a kernel without CONFIG_PROC_CHILDREN."""
 
     def __init__(self) -> None:
-        self._children_descriptor = os.open("/proc/thread-self/children", os.O_RDONLY)
-        self._is_proc_private = os.readlink("/proc/self") == "1"
+        # The main thread's comes last, because it adopts the children of a thread that exits.
+        self._children_descriptors = [os.open("/proc/thread-self/children", os.O_RDONLY)]
+        self._own_proc_pid = int(os.readlink("/proc/self"))
+        self._is_proc_private = self._own_proc_pid == 1
+        self._depth = len(_get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
 
-    def list_unknown_children(self, known_pids: set[int]) -> list[tuple[int, int]]:
-        """Return (pid in this namespace, pid in /proc) of each child besides the unreaped `known_pids`."""
-        listing = b""
-        while data := os.pread(self._children_descriptor, _READ_BYTES, len(listing)):
-            listing += data
-        if len(proc_pids := listing.split()) <= len(known_pids):
-            return []
-        pids = ((pid if self._is_proc_private else _read_local_pid(pid), pid) for pid in map(int, proc_pids))
-        return [(pid, proc_pid) for pid, proc_pid in pids if pid not in known_pids]
+    def add_thread(self, children_descriptor: int) -> None:
+        self._children_descriptors.insert(0, children_descriptor)
+
+    def list_unknown_children(self, known_pids: Container[int]) -> list[tuple[int, int]]:
+        """Return (pid, proc_pid) of each child besides `known_pids`."""
+        return [child for child in self._list_children() if child[0] not in known_pids]
+
+    def find_child(self, children_descriptor: int, tag: int) -> int:
+        """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
+        for pid, proc_pid in self._read_children(children_descriptor)[-1:]:  # The list is ordered by age.
+            if (tags := read_tags(proc_pid)) is not None and tags[0] == tag:
+                return pid
+        return 0
+
+    def get_proc_pid(self, child_pid: int) -> int:
+        """Return 0 if the child has been reaped."""
+        return child_pid if self._is_proc_private else dict(self._list_children()).get(child_pid, 0)
+
+    def list_processes(self) -> list[Process]:
+        """Return the other processes of this namespace."""
+        proc_pids = _list_other_pids() if self._is_proc_private else iterate_descendants(self._own_proc_pid)
+        return [process for process in map(self._read_process, proc_pids) if process is not None]
 
     def kill_all_processes(self) -> None:
         """Send SIGKILL to every other process of this namespace.
@@ -44,11 +134,27 @@ class ProcessTable:
                     return
         send_signal(-1, signal.SIGKILL)
 
+    def _list_children(self) -> list[tuple[int, int]]:
+        return [child for each in self._children_descriptors for child in self._read_children(each)]
+
+    def _read_children(self, descriptor: int) -> list[tuple[int, int]]:
+        listing = b""
+        with contextlib.suppress(ProcessLookupError):  # The thread has exited.
+            while data := os.pread(descriptor, _READ_BYTES, len(listing)):
+                listing += data
+        proc_pids = map(int, listing.split())
+        if self._is_proc_private:
+            return [(pid, pid) for pid in proc_pids]
+        return [(each.pid, each.proc_pid) for each in map(self._read_process, proc_pids) if each is not None]
+
+    def _read_process(self, proc_pid: int) -> Process | None:
+        status = read_proc_file(f"{proc_pid}/status")
+        pids, group_ids = _get_status_field(status, b"NSpid"), _get_status_field(status, b"NSpgid")
+        if len(pids) <= self._depth or not int(pids[self._depth]):
+            return None
+        caught, blocked = (int(_get_status_field(status, name)[0], 16) for name in (b"SigCgt", b"SigBlk"))
+        return Process(int(pids[self._depth]), proc_pid, int(group_ids[self._depth]), caught | blocked)
+
 
 def _list_other_pids() -> set[int]:
     return {int(name) for name in os.listdir("/proc") if name.isdecimal()} - {1}
-
-
-def _read_local_pid(proc_pid: int) -> int:
-    with open(f"/proc/{proc_pid}/status", "rb") as file:
-        return int(file.read().partition(b"\nNSpid:")[2].partition(b"\n")[0].split()[-1])

@@ -8,8 +8,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from nodelease.agent.account import Account
-from nodelease.agent.process_tags import set_attempt_tag
 from nodelease.protocol.message import Command
 
 ATTEMPT_VARIABLES = ("NODELEASE_TASK_ID", "NODELEASE_ATTEMPT", "NODELEASE_ARRAY_INDEX")
@@ -17,10 +15,15 @@ ATTEMPT_VARIABLES = ("NODELEASE_TASK_ID", "NODELEASE_ATTEMPT", "NODELEASE_ARRAY_
 
 @dataclass(slots=True)
 class Worker:
-    pid: int
     tag: int
     command: Command  # Without the request and `ATTEMPT_VARIABLES`.
+    child_socket: socket.socket | None  # The worker's standard input, until its process exists.
     socket: socket.socket
+    pid: int = 0
+
+    def set_pid(self, pid: int) -> None:
+        self.pid = pid
+        self._close_child_socket()
 
     def receive_exit_code(self) -> int | None:
         """Return the answer to the current request, or None if the worker has sent none."""
@@ -33,18 +36,29 @@ class Worker:
     def kill(self) -> None:
         with contextlib.suppress(OSError):
             os.killpg(self.pid, signal.SIGKILL)
+        self.close()
+
+    def close(self) -> None:
         self.socket.close()
+        self._close_child_socket()
+
+    def _close_child_socket(self) -> None:
+        if self.child_socket is not None:
+            self.child_socket.close()
+            self.child_socket = None
 
 
 class WorkerPool:
     """A new worker replaces an idle one, so there are never more workers than slots."""
 
-    def __init__(self, account: Account) -> None:
+    def __init__(self) -> None:
         self.idle_workers: dict[int, Worker] = {}  # By pid, least recently used first.
-        self._account = account
 
     def send_request(self, command: Command, new_tag: int, writers: list[int]) -> Worker:
-        """Return the worker that has the request and `writers`, or raise OSError or ValueError."""
+        """Return the worker that has the request and `writers`, or raise OSError.
+
+        If it has a `child_socket`, the caller starts its `command`.
+        """
         environment = dict(command.environment)
         header = " ".join(
             f"{name}={environment.pop(name)}" for name in ATTEMPT_VARIABLES if name in environment
@@ -60,14 +74,13 @@ class WorkerPool:
         if self.idle_workers:
             self.discard_worker(next(iter(self.idle_workers)))
         init_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with worker_end, contextlib.ExitStack() as on_failure:
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(worker_end)
             on_failure.enter_context(init_end)
             init_end.setblocking(False)
             socket.send_fds(init_end, message, writers)
-            set_attempt_tag(new_tag)
-            pid = self._account.spawn_command(command, writers[1], writers[1], worker_end.fileno())
             on_failure.pop_all()
-        return Worker(pid, new_tag, command, init_end)
+        return Worker(new_tag, command, worker_end, init_end)
 
     def discard_worker(self, pid: int) -> None:
         if (worker := self.idle_workers.pop(pid, None)) is not None:

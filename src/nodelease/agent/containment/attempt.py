@@ -1,0 +1,63 @@
+"""What an init knows about one attempt, and the outcome that follows from it."""
+
+import signal
+from dataclasses import dataclass, field
+
+from nodelease.agent.account import FileOwner
+from nodelease.agent.containment.output import OutputCapture
+from nodelease.agent.containment.spawner import Spawn
+from nodelease.agent.containment.workers import Worker
+from nodelease.agent.effects import StartProcess
+from nodelease.agent.output.staging import UnsavedFiles
+from nodelease.protocol.attempts import Outcome, OutcomeKind
+from nodelease.result_directories import get_attempt_directory
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    start: StartProcess
+    tag: int
+    started_at_s: float
+    pid: int = 0  # Of the main process, once it exists.
+    is_starting: bool = True  # Until the exec has succeeded or failed, or the start is abandoned.
+    start_by_s: float | None = None  # Set while the agent awaits its `RankStarted`.
+    spawn: Spawn | None = None
+    worker: Worker | None = None  # Set while its answer is awaited.
+    captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
+    # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
+    pipes: list[tuple[int, int]] = field(default_factory=list)
+    awaited_pidfds: set[int] = field(default_factory=set)  # Of `NoticePlan.awaited_pids`.
+    signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process before its end.
+    kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
+    exit_code: int | None = None
+    duration_s: float = 0.0
+    node_error: str = ""
+    cpu_time_s: float | None = None
+    peak_memory_bytes: int | None = None
+
+    def get_kind(self) -> OutcomeKind:
+        # SIGKILL reaches the main process first, so any other exit code means that it had already ended.
+        is_killed = self.exit_code in (None, -signal.SIGKILL)
+        return self.signal_kind or (self.kill_kind if is_killed else None) or "exited"
+
+    def create_outcome(self, epoch: int) -> Outcome:
+        outputs = {stream: capture.get_output() for stream, capture in self.captures.items()}
+        return Outcome(
+            self.start.attempt_id,
+            epoch,
+            self.get_kind(),
+            self.exit_code,
+            self.duration_s,
+            outputs.get("stdout"),
+            outputs.get("stderr"),
+            self.node_error,
+            self.cpu_time_s,
+            self.peak_memory_bytes,
+        )
+
+    def list_unsaved_files(self, owner: FileOwner | None) -> UnsavedFiles | None:
+        """Return what a task's attempt must have on the shared file system before its outcome is sent."""
+        copies = [(file.job, file.size_bytes) for each in self.captures.values() if (file := each.file)]
+        is_success = self.exit_code == 0 and self.get_kind() == "exited"
+        result_directory = get_attempt_directory(self.start.command) if is_success else ""
+        return UnsavedFiles(copies, result_directory, owner) if copies or result_directory else None

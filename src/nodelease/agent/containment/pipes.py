@@ -1,0 +1,136 @@
+"""The pipes of an init's attempts, and the local files into which it copies them."""
+
+import contextlib
+import os
+import select
+from functools import partial
+
+from nodelease.agent.account import FileOwner
+from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.channel import Channel, OutputStaged, RankOutputFailed
+from nodelease.agent.containment.output import MAX_INLINE_BYTES, OutputCapture
+from nodelease.agent.effects import OpenContainment
+from nodelease.agent.output.staging import (
+    CopyJob,
+    StagedFile,
+    StagingDirectory,
+    UnsavedFiles,
+    format_task_output_path,
+)
+from nodelease.agent.spool import Spool
+
+BACKLOG_POLL_INTERVAL_S = 0.005
+
+
+class OutputPipes:
+    """Create it while the init is still privileged."""
+
+    def __init__(
+        self,
+        grant: OpenContainment,
+        spool: Spool,
+        output_directory: str,
+        channel: Channel,
+        poller: "select.poll",
+    ) -> None:
+        self.owner: FileOwner | None = None
+        self._grant = grant
+        self._output_directory = output_directory
+        self._channel = channel
+        self._poller = poller
+        self._captures: dict[int, OutputCapture] = {}  # By the reader of a pipe.
+        self._paused_readers: set[int] = set()  # Their captures wait for the copier.
+        self._rank_log = OutputCapture(partial(self._stage_file, grant.rank_output_path), 0)
+        self._is_rank_error_sent = False
+        self._staging: StagingDirectory | OSError
+        try:
+            self._staging = StagingDirectory(spool.run_directory)
+        except OSError as error:
+            self._staging = error
+
+    def __contains__(self, descriptor: int) -> bool:
+        return descriptor in self._captures
+
+    @property
+    def has_paused_pipes(self) -> bool:
+        return bool(self._paused_readers)
+
+    def open_pipes(self, attempt: Attempt) -> list[int]:
+        """Return the descriptors for standard output and standard error. A rank has one pipe for both."""
+        if not self._grant.queue_id:
+            return [self._open_pipe(attempt, self._rank_log)] * 2
+        attempt_id = attempt.start.attempt_id
+        for stream in ("stdout", "stderr"):
+            path = self._output_directory + format_task_output_path(self._grant.queue_id, attempt_id, stream)
+            attempt.captures[stream] = OutputCapture(partial(self._stage_file, path), MAX_INLINE_BYTES)
+        return [self._open_pipe(attempt, capture) for capture in attempt.captures.values()]
+
+    def write_error(self, attempt: Attempt, message: str) -> None:
+        capture = attempt.captures["stderr"] if self._grant.queue_id else self._rank_log
+        capture.append(message.encode(errors="replace"))
+
+    def copy_from_pipe(self, reader: int) -> None:
+        capture = self._captures[reader]
+        capture.copy_from_pipe(reader)
+        if capture.is_backlogged():
+            self._paused_readers.add(reader)
+            self._poller.modify(reader, 0)
+        self._report_rank_error()
+
+    def resume_pipes(self) -> None:
+        for reader in [each for each in self._paused_readers if not self._captures[each].is_backlogged()]:
+            self._paused_readers.remove(reader)
+            self._poller.modify(reader, select.POLLIN)
+
+    def drain_pipes(self, attempt: Attempt) -> UnsavedFiles | None:
+        """Every process of `attempt` must be dead or killed."""
+        for reader, _ in attempt.pipes:
+            while self._captures[reader].copy_from_pipe(reader):
+                pass
+        if self._grant.queue_id:
+            return attempt.list_unsaved_files(self.owner)
+        has_exited = attempt.get_kind() == "exited"
+        self._rank_log.append(b"", requires_file=has_exited)  # A missing log would count as a lost one.
+        self._report_rank_error()
+        if not has_exited or (file := self._rank_log.file) is None:
+            return None
+        return UnsavedFiles([(file.job, file.size_bytes)], "", self.owner)
+
+    def close_pipes(self, attempt: Attempt) -> None:
+        for reader, writer in attempt.pipes:
+            del self._captures[reader]
+            self._paused_readers.discard(reader)
+            self._poller.unregister(reader)
+            os.close(reader)
+            os.close(writer)
+        for capture in attempt.captures.values():
+            if capture.file is not None:
+                capture.file.close()
+
+    def close(self) -> None:
+        for file in (self._rank_log.file, self._staging):
+            if isinstance(file, StagedFile | StagingDirectory):
+                with contextlib.suppress(OSError):
+                    file.close()
+
+    def _open_pipe(self, attempt: Attempt, capture: OutputCapture) -> int:
+        reader, writer = os.pipe()
+        os.set_blocking(reader, False)
+        self._captures[reader] = capture
+        attempt.pipes.append((reader, writer))
+        self._poller.register(reader, select.POLLIN)
+        return writer
+
+    def _stage_file(self, path: str) -> StagedFile:
+        if isinstance(self._staging, OSError):
+            raise self._staging
+        file = StagedFile(
+            self._staging, CopyJob(self._grant.epoch, path, not self._grant.queue_id, self.owner)
+        )
+        self._channel.enqueue(OutputStaged(file.job))
+        return file
+
+    def _report_rank_error(self) -> None:
+        if self._rank_log.error and not self._is_rank_error_sent:
+            self._is_rank_error_sent = True
+            self._channel.enqueue(RankOutputFailed(self._rank_log.error))

@@ -1,0 +1,203 @@
+"""Starts an init's commands. A hung file system or account lookup blocks only the starts that need it.
+
+The lookup of the account, the search of PATH and posix_spawn each run on a thread. The child inherits limits
+that the whole init shares, so the main thread waits until the child exists. It never waits for the exec.
+"""
+
+import contextlib
+import errno
+import os
+import stat
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from nodelease.agent.account import Account
+from nodelease.agent.containment.call_threads import Call, CallThreads
+from nodelease.agent.containment.posix_spawn import spawn_process
+from nodelease.agent.containment.process_table import ProcessTable
+from nodelease.agent.descriptor_limit import DescriptorLimit
+from nodelease.agent.effects import StartProcess
+from nodelease.agent.process_tags import set_attempt_tag
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.result_directories import revalidate_directories
+
+# The command would get these on every node. Any other error is the node's.
+_COMMAND_ERROR_NUMBERS = frozenset(
+    (
+        *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EACCES),
+        *(errno.EPERM, errno.ENOEXEC, errno.ELIBBAD, errno.ETXTBSY, errno.E2BIG, errno.EINVAL),
+    )
+)
+_FORK_POLL_INTERVAL_S = 0.001
+
+
+class StartMissedError(Exception):
+    """The `start_by_s` of a start has passed."""
+
+
+def is_node_error(error: Exception) -> bool:
+    """Return whether the node, and not the command, is the cause of a failed start."""
+    return isinstance(error, OSError) and error.errno not in _COMMAND_ERROR_NUMBERS
+
+
+@dataclass(slots=True, eq=False)
+class Spawn:
+    start: StartProcess
+    command: Command
+    tag: int
+    descriptors: dict[int, int]  # Sources by target. They must stay open until `on_fork` or `on_end`.
+    on_fork: Callable[[int], None]  # Gets the pid, possibly before the exec, and 0 if the exec then fails.
+    on_end: Callable[[Exception | None], None]  # Gets None after the exec, or if the child was killed.
+    is_abandoned: bool = False  # No child is created any more, and `on_end` may not be called.
+
+
+class Spawner:
+    """`on_account` is called once, with the account that this process has just become."""
+
+    def __init__(
+        self, threads: CallThreads, process_table: ProcessTable, on_account: Callable[[Account], None]
+    ) -> None:
+        self._threads = threads
+        self._process_table = process_table
+        self._on_account = on_account
+        self._descriptor_limit = DescriptorLimit()
+        self._account: Account | None = None
+        self._lookup_callbacks: list[Callable[[Exception | None], None]] = []
+
+    def require_account(self, user: str, callback: Callable[[Exception | None], None]) -> None:
+        """Become `user`, then call `callback`. After a failed lookup, the next call tries again."""
+        if self._account is not None:
+            callback(OSError(self._account.error) if self._account.error else None)
+            return
+        self._lookup_callbacks.append(callback)
+        if len(self._lookup_callbacks) == 1:
+            self._run_call(partial(Account, user), self._finish_lookup)
+
+    def start_process(self, spawn: Spawn) -> None:
+        """It needs a successful `require_account`."""
+        assert self._account is not None
+        environment = self._account.base_environment | spawn.command.environment
+
+        def continue_start(path: str, error: Exception | None) -> None:
+            if spawn.is_abandoned:
+                return
+            if error is None:
+                self._create_child(spawn, path, environment)
+            else:
+                spawn.on_end(error)
+
+        if not spawn.command.argv:
+            spawn.on_end(ValueError("argv is empty"))
+        elif "/" in spawn.command.argv[0] and not spawn.start.stale_directories:
+            continue_start(spawn.command.argv[0], None)
+        else:
+            self._run_call(partial(_find_program, spawn, environment["PATH"]), continue_start)
+
+    def _run_call(
+        self, function: Callable[[], Any], on_done: Callable[[Any, Exception | None], None]
+    ) -> None:
+        try:
+            call = self._threads.start_call(function, lambda call: on_done(call.result, call.error))
+        except OSError as error:
+            on_done(None, error)
+        else:
+            self._threads.finish_call(call)
+
+    def _finish_lookup(self, account: Account, error: Exception | None) -> None:
+        if error is None and not account.error:
+            self._account = account
+            account.drop_privileges(may_kill_any_process=True)
+            self._on_account(account)
+        if error is None and account.error:
+            error = OSError(account.error)
+        callbacks, self._lookup_callbacks = self._lookup_callbacks, []
+        for callback in callbacks:
+            callback(error)
+
+    def _create_child(self, spawn: Spawn, path: str, environment: dict[str, str]) -> None:
+        command, pid = spawn.command, 0
+        if spawn.start.start_by_s is not None and read_clock_s() > spawn.start.start_by_s:
+            spawn.on_end(StartMissedError())
+            return
+
+        def call_spawn(descriptors: dict[int, int]) -> int:
+            affinity = os.sched_getaffinity(0) if spawn.start.cpu_indices else None  # Of this thread.
+            try:
+                if affinity is not None:
+                    with contextlib.suppress(OSError):
+                        os.sched_setaffinity(0, spawn.start.cpu_indices)
+                return spawn_process(path, command.argv, environment, command.working_directory, descriptors)
+            finally:
+                if affinity is not None:
+                    os.sched_setaffinity(0, affinity)
+
+        def finish_spawn(call: Call) -> None:
+            if isinstance(error := call.error, OSError):
+                spawn.on_fork(0)
+                self._run_call(partial(_raise_cause, error, command, path), lambda _, e: spawn.on_end(e))
+            else:
+                spawn.on_end(error)
+
+        try:
+            set_attempt_tag(spawn.tag)
+            with (
+                self._descriptor_limit.apply_inherited_limit(spawn.descriptors) as descriptors,
+                _apply_umask(None if command.inheritance is None else command.inheritance.umask),
+            ):
+                call = self._threads.start_call(partial(call_spawn, descriptors), finish_spawn)
+                while not call.is_done and not pid:
+                    pid = self._process_table.find_child(call.thread.children_descriptor, spawn.tag)
+                    call.wait(0 if pid else _FORK_POLL_INTERVAL_S)
+        except OSError as error:
+            spawn.on_end(error)
+            return
+        if pid := pid or call.result:
+            spawn.on_fork(pid)
+        self._threads.finish_call(call)
+
+
+@contextlib.contextmanager
+def _apply_umask(umask: int | None) -> Iterator[None]:
+    own_umask = None if umask is None else os.umask(umask)
+    try:
+        yield
+    finally:
+        if own_umask is not None:
+            os.umask(own_umask)
+
+
+def _find_program(spawn: Spawn, search_path: str) -> str:
+    """Return the path of the program. Unlike `shutil.which`, it tells an I/O error from a missing file."""
+    revalidate_directories(spawn.start.stale_directories)
+    program, working_directory = spawn.command.argv[0], spawn.command.working_directory
+    if "/" in program:
+        return program
+    search_error = OSError(errno.ENOENT, f"Not found in PATH={search_path}", program)
+    for directory in search_path.split(os.pathsep):
+        path = os.path.join(directory, program)
+        absolute_path = os.path.join(working_directory, path)
+        try:
+            if not stat.S_ISDIR(os.stat(absolute_path).st_mode) and os.access(absolute_path, os.X_OK):
+                return path
+        except OSError as error:
+            search_error = error if is_node_error(error) else search_error
+    raise search_error
+
+
+def _raise_cause(error: OSError, command: Command, path: str) -> None:
+    """posix_spawn does not say whether chdir or execve has failed."""
+    try:
+        os.stat(os.path.join(command.working_directory, "."))
+    except OSError as directory_error:
+        message = f"working_directory={command.working_directory!r}: {directory_error.strerror}"
+        # A file system that this node has not mounted looks like a missing directory.
+        is_node_fault = is_node_error(directory_error) or directory_error.errno == errno.ENOENT
+        raise OSError(message) if is_node_fault else ValueError(message) from None
+    if error.errno == errno.ENOENT and os.path.isfile(os.path.join(command.working_directory, path)):
+        raise ValueError(
+            f"the interpreter of {path} does not exist; check its #! line, also for a CRLF line end"
+        )
+    raise OSError(error.errno, error.strerror, path)

@@ -1,0 +1,1 @@
+"""The way of output and result directories from a node to the shared file system."""
