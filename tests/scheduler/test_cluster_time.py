@@ -124,6 +124,17 @@ def test_follower_is_its_own_witness_after_a_new_clock_id():
     assert outage.start_term(follower, 10) == pytest.approx(0.0, abs=0.002)
 
 
+def test_witness_from_before_a_new_clock_id_verifies_nothing():
+    """Term 4 is 30 s ahead by its wall clock, so the witness and a right wall clock agree on a wrong time."""
+    outage = Outage(wall_clock_error_s=30.0)
+    outage.start_term(outage.clock, 4)
+    outage.now_s += 60.0
+    outage.clock = outage.create_clock("c", 0.0)
+    outage.connect_witness(3, 0.0)
+    outage.start_term(outage.clock, 5)
+    assert outage.clock.clock_id == 5
+
+
 def test_clock_id_outlives_its_term():
     outage = Outage()
     outage.start_term(outage.clock, 4)

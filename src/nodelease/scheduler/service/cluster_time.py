@@ -69,6 +69,8 @@ class ClusterClock:
         return not self._is_confirmed_by_witness(wall_estimate_s, now_s)
 
     def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
+        if self._witness_term < self.clock_id:  # The term `clock_id` may have moved ahead of this witness.
+            return False
         witness_time_s = self._witness_estimate.convert_time(now_s)
         lower_bound_s = max(self._estimate.convert_time(now_s), witness_time_s)
         tolerance_s = MAX_LAG_AFTER_TWO_CHANGES_S
