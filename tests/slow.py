@@ -6,6 +6,7 @@ SLOW_PREFIXES = (
     "tests/cluster/test_fencing.py::test_paused_pilot_starts_nothing_on_reclaimed_nodes[replaced_",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot]",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot scheduler]",
+    "tests/exhaustive/test_searches.py::test_cluster_time_",
     "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[borrower_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",
