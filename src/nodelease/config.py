@@ -37,17 +37,26 @@ class SchedulerReplica(Section, frozen=True):
     http_address: str
 
 
-class Hook(Section, frozen=True, kw_only=True):
-    """A command that every agent runs between two owners."""
-
+class BaseHook(Section, frozen=True, kw_only=True):
     name: str
     command: Annotated[tuple[str, ...], Meta(min_length=1)]
     timeout_s: Seconds = 10.0
-    retry_interval_s: Seconds = 30.0  # After a failure.
 
     def __post_init__(self) -> None:
         if any("\0" in argument for argument in self.command):
             raise ValueError(f"command={list(self.command)} contains a NUL character")
+
+
+class Hook(BaseHook, frozen=True, kw_only=True):
+    """A command that every agent runs between two owners."""
+
+    retry_interval_s: Seconds = 30.0  # After a failure.
+
+
+class HealthHook(BaseHook, frozen=True, kw_only=True):
+    """A command that every agent runs periodically, also while the node has an owner."""
+
+    interval_s: Seconds = 60.0  # From the end of one run until the next.
 
 
 class NodeSettings(Section, frozen=True, kw_only=True):
@@ -55,6 +64,9 @@ class NodeSettings(Section, frozen=True, kw_only=True):
 
     private_directories: tuple[str, ...] = ("/tmp", "/var/tmp", "/dev/shm")  # Each grant has its own.
     shared_paths: tuple[str, ...] = ()  # Entries of those directories that every command sees.
+    # On a dedicated node, the processes of these accounts, and of those below this id, outlive a grant.
+    exempt_users: tuple[str, ...] = ()
+    min_user_id: Annotated[int, Meta(ge=1)] = 1000
 
     def __post_init__(self) -> None:
         for name in ("private_directories", "shared_paths"):
@@ -164,6 +176,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     node: NodeSettings = NodeSettings()
     pool: Pool | None = None
     hook: tuple[Hook, ...] = ()
+    health_hook: tuple[HealthHook, ...] = ()
 
     @property
     def hook_timeout_s(self) -> float:
@@ -174,7 +187,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
         if not re.fullmatch(r"([0-9a-fA-F]{64})?", self.admin_token_sha256.strip()):
             # The value is omitted because it may be the token itself.
             raise ValueError("admin_token_sha256 is not a SHA-256 digest of 64 hexadecimal digits")
-        for table_name in ("store", "scheduler", "hook"):
+        for table_name in ("store", "scheduler", "hook", "health_hook"):
             entries = getattr(self, table_name)
             names = {f"{table_name}[{index}].name": entry.name for index, entry in enumerate(entries)}
             for key, name in names.items():

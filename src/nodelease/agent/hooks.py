@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from nodelease.agent.effects import RunHooks
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
-from nodelease.config import Hook
+from nodelease.config import BaseHook, Hook
 from nodelease.linux import bind_to_parent, create_memory_file, open_pidfd
 
 OUTPUT_TAIL_BYTES = 2048  # Of a failed hook, for the log.
@@ -26,20 +26,20 @@ class HookRunner:
 
     async def run_hooks(self, request: RunHooks, on_result: Callable[[str | None], None]) -> None:
         """Run each hook in order until it succeeds. `on_result` gets each failure's cause, and then None."""
-        environment = os.environ | {
-            "NODELEASE_NODE": self._node_name,
+        variables = {
             "NODELEASE_FORMER_OWNER": request.former_owner,
             "NODELEASE_FORMER_USER": request.former_user,
         }
         for hook in self._hooks:
-            while not await self._run_hook(hook, environment, on_result):
+            while not await self.run_hook(hook, variables, on_result):
                 await asyncio.sleep(hook.retry_interval_s)
         on_result(None)
 
-    async def _run_hook(
-        self, hook: Hook, environment: dict[str, str], on_failure: Callable[[str], None]
+    async def run_hook(
+        self, hook: BaseHook, variables: dict[str, str], on_failure: Callable[[str], None]
     ) -> bool:
         """Return whether `hook` succeeded, once every process of its group has exited."""
+        environment = os.environ | variables | {"NODELEASE_NODE": self._node_name}
         async with contextlib.AsyncExitStack() as stack:
             output = ""
             try:
@@ -61,7 +61,7 @@ class HookRunner:
         return False
 
     def _start_process(
-        self, hook: Hook, environment: dict[str, str], output_descriptor: int
+        self, hook: BaseHook, environment: dict[str, str], output_descriptor: int
     ) -> subprocess.Popen[bytes]:
         agent_pid = os.getpid()
 

@@ -18,6 +18,8 @@ from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.departure import Departure, HolderOptions
+from nodelease.agent.gpus import select_device_variables, select_gpu_devices
+from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.site_directory import require_writable_directory
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
@@ -52,6 +54,9 @@ class AgentOptions:
     # and reach its terminal. The local cluster turns it on; see journal/handoff-latency.md.
     shares_session: bool = False
     hosts_file: str | None = None  # With it, commands have the host name `name`, and this /etc/hosts.
+    # Ends every process of an owner's account with its grant; see logins.py. It is off by default because
+    # on a shared machine it would end that user's other work. The supplied systemd unit turns it on.
+    is_dedicated: bool = False
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -61,6 +66,10 @@ class AgentOptions:
             raise InvalidInputError(
                 f"pilots cannot connect to address={self.advertised_address or self.address!r}; "
                 "set advertised_address to this node's HOST:PORT"
+            )
+        if self.is_dedicated and (os.geteuid() != 0 or self.is_in_batch_job):
+            raise InvalidInputError(
+                "--dedicated needs a root agent that is in no batch job; pass --no-dedicated instead"
             )
         for parameter, minimum in (("slots", 1), ("memory_mb", 0), ("gpus", 0)):
             if (value := getattr(self, parameter)) < minimum:
@@ -104,7 +113,10 @@ def _create_namespace_settings(
     own_paths = [config.output_directory, str(options.run_directory), sys.prefix, sys.base_prefix, __file__]
     paths = [*config.node.shared_paths, *own_paths, *os.get_exec_path()]
     return NamespaceSettings(
-        storage, tuple({*map(os.path.abspath, paths), *map(os.path.realpath, paths)}), host
+        storage,
+        tuple({*map(os.path.abspath, paths), *map(os.path.realpath, paths)}),
+        host,
+        select_device_variables(os.environ),
     )
 
 
@@ -112,6 +124,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
     client_context = create_context(config.tls_directory, identity, is_server=False)
+    gpu_devices = select_gpu_devices(options.gpus, os.environ)
     daemon_tag = compute_daemon_tag(config.tls_directory, identity)
     linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
     service: AgentService | None = None
@@ -126,6 +139,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         host, _, port = (options.advertised_address or options.address).rpartition(":")
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
+        description = replace(description, gpu_devices=gpu_devices)
         departure = None
         if (holder := options.holder) is not None:
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
@@ -138,7 +152,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             Spool(options.run_directory),
             output_directory,
             options.shares_session,
-            requires_init_exit=bool(config.hook),
+            requires_init_exit=bool(config.hook) or options.is_dedicated,
             namespaces=namespaces,
         )
         service = AgentService(
@@ -149,6 +163,8 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             witness=witness,
             departure=departure,
             hooks=config.hook,
+            health_hooks=config.health_hook,
+            logins=LoginGuard(config.node) if options.is_dedicated else None,
         )
         await service.start()
         tasks = [asyncio.create_task(service.wait_for_departure(departure))] if departure else []

@@ -154,5 +154,8 @@ class Ownership:
         environment["NODELEASE_OWNER"] = self.grant.owner
         environment["NODELEASE_EPOCH"] = str(self.grant.epoch)
         if self._node.gpus:
-            environment["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, attempt.gpu_indices))
+            devices = self._node.gpu_devices or range(self._node.gpus)
+            environment["CUDA_VISIBLE_DEVICES"] = ",".join(
+                str(devices[index]) for index in attempt.gpu_indices
+            )
         return replace(command, environment=environment)

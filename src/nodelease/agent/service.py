@@ -39,12 +39,14 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence
+from nodelease.agent.health import HealthMonitor
 from nodelease.agent.hooks import HookRunner
+from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
-from nodelease.config import Hook, Timeouts
+from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutcomeKind, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
@@ -74,6 +76,8 @@ class AgentService:
         witness: Witness | None = None,
         departure: Departure | None = None,
         hooks: tuple[Hook, ...] = (),
+        health_hooks: tuple[HealthHook, ...] = (),
+        logins: LoginGuard | None = None,
     ) -> None:
         self._witness, self._departure = witness, departure
         boot_id = uuid.uuid4().hex
@@ -85,12 +89,17 @@ class AgentService:
         self._spool.claim_file(name)
         records = self._spool.load_outcomes()
         saved_outcomes = [(record.queue_id, record.outcome) for record in records if record.unsaved is None]
-        self._fence = Fence(name, boot_id, description, timeouts, saved_outcomes, has_hooks=bool(hooks))
+        self._fence = Fence(
+            name, boot_id, description, timeouts, saved_outcomes, has_hooks=bool(hooks or logins)
+        )
         self._unsaved_records = [record for record in records if record.unsaved is not None]
         self._saver = OutputSaver(self._spool.run_directory, self._handle_rank_error, self._finish_task)
         self._empty_memory_kib = 0  # At the start of the latest grant.
         self._exit_timer: asyncio.TimerHandle | None = None
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
+        self._logins = logins
+        self._health = HealthMonitor(health_hooks, self._hook_runner, lambda: self._handle_scheduler(Probe()))
+        self._health_task: asyncio.Task[None] | None = None
         self._hook_task: asyncio.Task[None] | None = None
         self._loop = asyncio.get_running_loop()
         self._containment: Containment | None = None  # Of `_grant`, until it is proven empty.
@@ -120,6 +129,9 @@ class AgentService:
             self._save_outcome(queue_id, outcome, unsaved)
         self._saver.close_streams()
         self._handle_timer()
+        self._health_task = self._loop.create_task(self._health.run())
+        self._health_task.add_done_callback(self._finish_task)
+        await self._health.has_results.wait()  # A restart must not return a failing node to use.
 
     async def stop(self) -> None:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
@@ -128,10 +140,12 @@ class AgentService:
         if self._departure is not None:
             self._departure.advance_leave_time(read_clock_s())
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
-        if self._hook_task is not None:
-            self._hook_task.cancel()
+        for task in filter(None, (self._hook_task, self._health_task)):
+            task.cancel()
         await self._pool.close()
         await self._saver.wait_until_saved(COPY_TIMEOUT_S)
+        if self._logins is not None:
+            await self._logins.close()
         if self._departure is not None:
             await poll_until(lambda: not self._fence.has_unconfirmed_outcomes, CONFIRMATION_TIMEOUT_S)
         self._saver.stop()
@@ -278,6 +292,8 @@ class AgentService:
         self._containment = None
         if self._exit_timer is not None:
             self._exit_timer.cancel()
+        if self._logins is not None:
+            self._logins.start_sweep()
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
         is_running = partial(self._fence.is_running, grant.queue_id)
@@ -308,6 +324,8 @@ class AgentService:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
                     self._loop.call_soon(self._record_empty_memory)
+                    if self._logins is not None:
+                        self._logins.admit_user(effect.user)
                 case RunHooks():
                     self._start_hooks(effect)
                 case _ if self._containment is None:
@@ -338,13 +356,19 @@ class AgentService:
         def apply_result(error: str | None) -> None:
             self._apply_effects(self._fence.handle_hook_result(error, read_clock_s()))
 
+        async def prepare_node() -> None:
+            if self._logins is not None:
+                await self._logins.wait_for_sweep(apply_result)
+            await self._hook_runner.run_hooks(request, apply_result)
+
         if not self._is_stopping:
-            self._hook_task = self._loop.create_task(self._hook_runner.run_hooks(request, apply_result))
+            self._hook_task = self._loop.create_task(prepare_node())
             self._hook_task.add_done_callback(self._finish_task)
 
     def _send_report(self, report: NodeReport) -> None:
         if self._departure is not None:
             report.leave_at_s = self._departure.leave_at_s
+        report.health_error = self._health.error
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)

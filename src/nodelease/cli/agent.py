@@ -32,11 +32,20 @@ def run_agent_daemon(
     ] = None,
     slots: Annotated[int | None, typer.Option(help="Default: the number of usable cores.")] = None,
     memory_mb: Annotated[int, typer.Option(help="Memory that tasks can reserve. 0: not accounted.")] = 0,
-    gpus: Annotated[int, typer.Option(help="GPUs that tasks can reserve, numbered from 0.")] = 0,
+    gpus: Annotated[
+        int, typer.Option(help="GPUs that tasks can reserve: the first of CUDA_VISIBLE_DEVICES, or from 0.")
+    ] = 0,
     label: LabelOption = None,
     is_in_batch_job: Annotated[
         bool,
         typer.Option("--in-batch-job", "--hold-outcomes", help="Requeue tasks that a batch system signals."),
+    ] = False,
+    is_dedicated: Annotated[
+        bool,
+        typer.Option(
+            "--dedicated/--no-dedicated",
+            help="End ALL processes of an owner's account with its grant, also its logins. Needs root.",
+        ),
     ] = False,
     is_service: Annotated[bool, typer.Option("--service", help="Run pilots instead of tasks.")] = False,
     host: Annotated[
@@ -58,6 +67,7 @@ def run_agent_daemon(
         "--gpus": gpus,
         "--label": label,
         "--in-batch-job": is_in_batch_job,
+        "--dedicated": is_dedicated,
     }
     for option, value in (node_options if is_service else {"--host": host}).items():
         if value:
@@ -78,6 +88,7 @@ def run_agent_daemon(
         parse_assignments("--label", label),
         advertised_address,
         is_in_batch_job=is_in_batch_job,
+        is_dedicated=is_dedicated,
     )
     if exit_code := run_agent(load_site_config(config_path), options):
         raise typer.Exit(exit_code)

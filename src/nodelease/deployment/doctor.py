@@ -21,10 +21,11 @@ from msgspec import Struct
 from nodelease import linux
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.logins import LOGIN_DIRECTORY
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool
 from nodelease.certificates import STORE_ROLE
-from nodelease.config import Hook, SchedulerReplica, SiteConfig
+from nodelease.config import BaseHook, SchedulerReplica, SiteConfig
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.store.binary import find_restore_program
 from nodelease.store.credentials import find_certificate_name
@@ -51,7 +52,8 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     findings = [_check_certificate(path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
-        findings += map(_check_hook, config.hook)
+        findings += map(_check_hook, (*config.hook, *config.health_hook))
+        findings += _check_logins()
     if roles & {"agent", "scheduler", "service"}:  # The last two serve the output.
         findings.append(_check_directory("output_directory", config.output_directory))
     if roles & {"scheduler", "service"} and config.archive_directory is not None:
@@ -98,11 +100,21 @@ def _check_directory(key: str, path: str) -> Finding:
     return Finding(key, "ok", f"{path} is writable")
 
 
-def _check_hook(hook: Hook) -> Finding:
+def _check_hook(hook: BaseHook) -> Finding:
     """It is not run, because the node may have an owner."""
     if (path := shutil.which(hook.command[0])) is None:
         return Finding(f"hook {hook.name}", "error", f"command[0]={hook.command[0]!r} is not executable")
     return Finding(f"hook {hook.name}", "ok", f"{path} is executable")
+
+
+def _check_logins() -> Iterator[Finding]:
+    if LOGIN_DIRECTORY.exists() and (path := Path("/etc/pam.d/sshd")).exists():  # A dedicated agent has run.
+        if b"nodelease" in path.read_bytes():
+            yield Finding("logins", "ok", f"{path} admits only the node's owner")
+        else:
+            yield Finding(
+                "logins", "warning", f"former owners can log in, because {path} lacks nodelease.pam"
+            )
 
 
 async def _check_containment() -> Finding:

@@ -27,6 +27,7 @@ from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement
 # faulty:   revoked at `epoch`, but the node could not be cleaned or a site hook failed.
 AgentState = Literal["clean", "owned", "ended", "draining", "faulty"]
 EndReason = Literal["lease_expired", "end_time", "start_missed", "containment_lost"]
+MAX_GPU_DEVICES_LENGTH = 4096  # 8 GPUs with 7 MIG instances each need 2,300.
 
 
 class Holder(Part, frozen=True):
@@ -48,6 +49,7 @@ class NodeDescription(Part, frozen=True):
     is_firm: bool = True  # False if a batch system may preempt the node, which then takes no loans.
     holder: Holder | None = None
     launch_port: int = 0  # On the host of `address`, where a run's other nodes and its user connect.
+    gpu_devices: tuple[str, ...] = ()  # Of the agent's CUDA_VISIBLE_DEVICES. Empty: they count from 0.
 
 
 def validate_description(description: NodeDescription) -> None:
@@ -55,6 +57,8 @@ def validate_description(description: NodeDescription) -> None:
     holder_id = description.holder.id if description.holder else ""
     if (length := max(len(description.address), len(holder_id))) > MAX_TEXT_LENGTH:
         raise InvalidInputError(f"the address or the holder's id has {length=}, above {MAX_TEXT_LENGTH=}")
+    if (length := len(",".join(description.gpu_devices))) > MAX_GPU_DEVICES_LENGTH:
+        raise InvalidInputError(f"gpu_devices has {length=}, above {MAX_GPU_DEVICES_LENGTH=}")
 
 
 class AgentHello(Message):
@@ -90,8 +94,11 @@ class NodeReport(Message):
     exit_estimate_s: float | None = None
     is_world: bool = False  # The Grant's command has joined an MPI world, whose ranks end together.
     failure: str = ""  # The first one, such as "rank 5 on n3: exit code 3". It may precede `exit_code`.
+    health_error: str = ""  # A health hook fails, so the node must get no new owner.
 
     def __post_init__(self) -> None:
+        if self.health_error:
+            self.health_error = truncate_text(self.health_error)
         if self.detail or self.output_error:
             self.detail, self.output_error = truncate_text(self.detail), truncate_text(self.output_error)
 

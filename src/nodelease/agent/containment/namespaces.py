@@ -35,6 +35,7 @@ class NamespaceSettings:
     storage: DirectoryStorage = field(default_factory=lambda: DirectoryStorage({}))
     shared_paths: tuple[str, ...] = ()  # They stay reachable, also inside a private directory.
     virtual_host: VirtualHost | None = None
+    device_variables: dict[str, str] = field(default_factory=dict)  # They override inherited ones.
 
 
 class Namespaces:
@@ -68,11 +69,13 @@ class Namespaces:
 
     def prepare_command(self, command: Command) -> Command:
         """Return the command to start, whose `environment` includes the inherited one, or raise OSError."""
-        if command.inheritance is not None:
-            environment = _unpack_cached_variables(command.inheritance) | command.environment
-            command = replace(
-                command, environment=environment, inheritance=Inheritance(command.inheritance.umask)
-            )
+        inheritance = command.inheritance
+        environment = (
+            _unpack_cached_variables(inheritance) | self._settings.device_variables | command.environment
+        )
+        command = replace(
+            command, environment=environment, inheritance=inheritance and Inheritance(inheritance.umask)
+        )
         return command if self._directories is None else self._directories.prepare_command(command)
 
 

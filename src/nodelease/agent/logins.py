@@ -1,0 +1,160 @@
+"""A dedicated node: only its owner may log in, and every process of that user ends with the grant.
+
+sshd, atd, cron and systemd start processes outside the containment. Their PAM configuration reads the file
+that this module writes; see deploy/nodelease.pam and journal/dedicated-nodes.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import pwd
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+from nodelease.config import NodeSettings
+from nodelease.linux import open_pidfd, signal_pidfd
+
+LOGIN_DIRECTORY = Path("/run/nodelease")  # Like the processes, it outlives the agent but not a reboot.
+SWEEP_TIMEOUT_S = 10.0
+# A login that PAM permitted just before the grant ended may become the user's process after the first sweep.
+SECOND_SWEEP_DELAY_S = 1.0
+_RESERVED_USER_IDS = range(61184, 65536)  # systemd's dynamic users, and nobody.
+
+_logger = logging.getLogger(__name__)
+
+
+class LoginGuard:
+    """It needs root. It signals no process of an account that has not owned the node."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings = settings
+        self._allowed_path, self._owner_path = LOGIN_DIRECTORY / "allowed-users", LOGIN_DIRECTORY / "owner"
+        LOGIN_DIRECTORY.mkdir(mode=0o755, parents=True, exist_ok=True)
+        self._allow_users()
+        self._user = self._owner_path.read_text() if self._owner_path.exists() else ""  # The predecessor's.
+        self._lookup: asyncio.Task[int | None] | None = None
+        self._sweep: asyncio.Task[None] | None = None
+        self._second_sweeps: dict[str, asyncio.Task[None]] = {}  # By user.
+
+    def admit_user(self, user: str) -> None:
+        """A grant has started. `wait_for_sweep` has returned since the previous one."""
+        if (second_sweep := self._second_sweeps.pop(user, None)) is not None:
+            second_sweep.cancel()
+        self._user, self._sweep = user, None
+        self._lookup = asyncio.create_task(self._find_user_id(user))
+        try:
+            _replace_file(self._owner_path, user)
+            self._allow_users(user)
+        except OSError as error:
+            _logger.warning("user=%r cannot log in to its node: %s", user, error)
+
+    def start_sweep(self) -> None:
+        """The containment is empty: deny the owner's logins, and kill its other processes."""
+        self._sweep = self._sweep or asyncio.create_task(self._sweep_owner())
+
+    async def wait_for_sweep(self, on_failure: Callable[[str], None]) -> None:
+        """Return when the former owner has no process. `on_failure` gets the cause of each delay."""
+        while True:
+            self.start_sweep()
+            assert self._sweep is not None
+            try:
+                await asyncio.wait_for(asyncio.shield(self._sweep), SWEEP_TIMEOUT_S)
+                return
+            except TimeoutError:
+                on_failure(f"processes of user={self._user!r} are alive {SWEEP_TIMEOUT_S:g} s after SIGKILL")
+            except OSError as error:
+                on_failure(f"cannot end the logins of user={self._user!r}: {error}")
+                self._sweep = None
+                await asyncio.sleep(SWEEP_TIMEOUT_S)
+
+    async def close(self) -> None:
+        """Let a sweep end. The agent's successor repeats one that does not."""
+        if self._sweep is not None:
+            await asyncio.wait([self._sweep], timeout=SWEEP_TIMEOUT_S)
+
+    async def _sweep_owner(self) -> None:
+        self._allow_users()
+        user_id = None if self._lookup is None else await self._lookup
+        if user_id is None and self._user:  # The first lookup may have failed for a moment.
+            user_id = await self._find_user_id(self._user)
+        if user_id is not None and self._is_ordinary_user(user_id):
+            await _kill_user_processes(user_id)
+            self._second_sweeps = {
+                user: task for user, task in self._second_sweeps.items() if not task.done()
+            }
+            self._second_sweeps[self._user] = asyncio.create_task(_repeat_sweep(user_id))
+        self._owner_path.unlink(missing_ok=True)
+
+    def _is_ordinary_user(self, user_id: int) -> bool:
+        is_system_account = user_id < self._settings.min_user_id or user_id in _RESERVED_USER_IDS
+        return not is_system_account and self._user not in self._settings.exempt_users
+
+    def _allow_users(self, *users: str) -> None:
+        _replace_file(
+            self._allowed_path, "".join(f"{user}\n" for user in (*self._settings.exempt_users, *users))
+        )
+
+    @staticmethod
+    async def _find_user_id(user: str) -> int | None:
+        try:
+            return (await asyncio.to_thread(pwd.getpwnam, user)).pw_uid
+        except (KeyError, ValueError):
+            return None
+
+
+def _replace_file(path: Path, text: str) -> None:
+    (new_path := path.with_suffix(".new")).write_text(text)
+    new_path.chmod(0o644)  # pam_listfile rejects a file that others can write.
+    new_path.replace(path)
+
+
+async def _repeat_sweep(user_id: int) -> None:
+    await asyncio.sleep(SECOND_SWEEP_DELAY_S)
+    await _kill_user_processes(user_id)
+
+
+async def _kill_user_processes(user_id: int) -> None:
+    """Return when no live process has `user_id` as its real, effective or saved user id."""
+    delay_s = 0.001
+    while _signal_user_processes(user_id):
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, 0.1)
+
+
+def _signal_user_processes(user_id: int) -> bool:
+    """Return whether one was alive. The last listing has no new pid, so a fork cannot hide a process."""
+    seen_pids, is_found = _list_kernel_threads(), False
+    while pids := {int(name) for name in os.listdir("/proc") if name.isdecimal()} - seen_pids:
+        seen_pids |= pids
+        for pid in sorted(pids, reverse=True):
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                if _is_live_process_of(pid, user_id):
+                    is_found, pidfd = True, open_pidfd(pid)
+                    try:
+                        if _is_live_process_of(pid, user_id):  # The pid may have been reused meanwhile.
+                            signal_pidfd(pidfd, signal.SIGKILL)
+                    finally:
+                        os.close(pidfd)
+    return is_found
+
+
+def _list_kernel_threads() -> set[int]:
+    """A large machine has thousands, and reading their status would take most of a sweep's time."""
+    with contextlib.suppress(OSError):
+        if _read_status(2)[b"PPid"] == [b"0"] and _read_status(2)[b"Name"] == [b"kthreadd"]:
+            return set(map(int, Path("/proc/2/task/2/children").read_bytes().split()))
+    return set()
+
+
+def _is_live_process_of(pid: int, user_id: int) -> bool:
+    status = _read_status(pid)
+    is_dead = status[b"State"][0] in (b"Z", b"X") and int(status[b"Threads"][0]) <= 1
+    return not is_dead and b"%d" % user_id in status[b"Uid"][:3]
+
+
+def _read_status(pid: int) -> dict[bytes, list[bytes]]:
+    with open(f"/proc/{pid}/status", "rb", buffering=0) as file:
+        lines = (line.partition(b":") for line in file.read().split(b"\n"))
+    return {name: value.split() for name, _, value in lines}
