@@ -18,6 +18,9 @@ from nodelease.transport.tls import Identity
 STORE_ROLE = "store"
 BACKDATING = timedelta(days=30)  # A certificate stays valid when the wall clock steps back.
 VALIDITY = timedelta(days=3650)
+# Browsers connect to schedulers, and Apple's reject a server certificate that is valid for longer.
+BROWSER_VALIDITY = timedelta(days=824) - BACKDATING
+EXPIRY_WARNING_PERIOD = timedelta(days=90)
 
 
 def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity, Sequence[str]]) -> None:
@@ -38,6 +41,20 @@ def create_certificates(tls_directory: Path, hosts_by_identity: Mapping[Identity
         issuer = store_authority if identity.role == STORE_ROLE else authority
         path = role_directory / f"{validate_name('name', identity.name)}.pem"
         write_private_file(path, issuer.issue_certificate(identity, hosts))
+
+
+def get_authority_path(certificate_path: Path) -> Path:
+    """Return the file of the authorities that verify `TLS_DIRECTORY/ROLE/NAME.pem`."""
+    is_store = certificate_path.parent.name == STORE_ROLE
+    return certificate_path.parents[1] / ("store-ca.pem" if is_store else "ca.pem")
+
+
+def read_expiry(certificate_path: Path) -> datetime:
+    """Return when the certificate or its issuer expires, whichever is earlier."""
+    certificate = x509.load_pem_x509_certificate(certificate_path.read_bytes())
+    authorities = x509.load_pem_x509_certificates(get_authority_path(certificate_path).read_bytes())
+    issuers = [authority for authority in authorities if authority.subject == certificate.issuer]
+    return min(entry.not_valid_after_utc for entry in (certificate, *issuers))
 
 
 def get_hosts(certificate: x509.Certificate) -> list[str]:
@@ -62,7 +79,7 @@ class Authority:
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
         authority = cls(key, subject)
         authority.certificate_pem = authority._sign(
-            authority._create_builder(subject, key, is_authority=True)
+            authority._create_builder(subject, key, VALIDITY, is_authority=True)
         )
         return authority
 
@@ -88,14 +105,16 @@ class Authority:
             ]
         )
         usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
-        builder = self._create_builder(subject, key, is_authority=False).add_extension(usages, critical=False)
+        validity = BROWSER_VALIDITY if identity.role == "scheduler" else VALIDITY
+        builder = self._create_builder(subject, key, validity, is_authority=False)
+        builder = builder.add_extension(usages, critical=False)
         if hosts:
             names = x509.SubjectAlternativeName([_parse_host(host) for host in hosts])
             builder = builder.add_extension(names, critical=False)
         return self._sign(builder) + _encode_key(key)
 
     def _create_builder(
-        self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+        self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, validity: timedelta, *, is_authority: bool
     ) -> x509.CertificateBuilder:
         now = datetime.now(UTC)
         key_usage = x509.KeyUsage(
@@ -118,7 +137,7 @@ class Authority:
             .public_key(key.public_key())
             .serial_number(x509.random_serial_number())
             .not_valid_before(now - BACKDATING)
-            .not_valid_after(now + VALIDITY)
+            .not_valid_after(now + validity)
             .add_extension(constraints, critical=True)
             .add_extension(key_usage, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

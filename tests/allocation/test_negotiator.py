@@ -40,6 +40,9 @@ class StaticWorkload:
     def take_changed_nodes(self):
         return set()
 
+    def take_losses(self):
+        return []
+
     def list_unreachable_nodes(self):
         return []
 

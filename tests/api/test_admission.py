@@ -68,5 +68,5 @@ def test_call_is_skipped_if_its_client_disconnected_while_it_waited(is_connected
     if not is_connected:
         request.read.side_effect = lambda: setattr(request, "transport", None)
     with contextlib.nullcontext() if is_connected else pytest.raises(UnavailableError, match="disconnected"):
-        asyncio.run(routes.SchedulerRoutes(Mock())._serve_request(endpoint, request))
+        asyncio.run(routes.SchedulerRoutes(Mock(), Mock())._serve_request(endpoint, request))
     assert endpoint.call_function.called == is_connected

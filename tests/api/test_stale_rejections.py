@@ -32,7 +32,7 @@ def test_deposed_leader_rejects_no_call(error_type, monkeypatch):
     replica = Mock()
     replica.leader.wait_for_commit = AsyncMock(side_effect=UnavailableError("deposed"))
     with pytest.raises(UnavailableError, match="deposed"):
-        asyncio.run(routes.SchedulerRoutes(replica)._serve_request(endpoint, AsyncMock()))
+        asyncio.run(routes.SchedulerRoutes(replica, AsyncMock())._serve_request(endpoint, AsyncMock()))
 
 
 def test_replaced_pilot_reports_no_conflict(monkeypatch):

@@ -32,6 +32,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.version import VERSION
 from nodelease.transport.connection import Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.tls import Identity, create_context
@@ -139,7 +140,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         host, _, port = (options.advertised_address or options.address).rpartition(":")
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
-        description = replace(description, gpu_devices=gpu_devices)
+        description = replace(description, gpu_devices=gpu_devices, version=VERSION)
         departure = None
         if (holder := options.holder) is not None:
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)

@@ -172,6 +172,7 @@ class Negotiator:
             now_s, desired_node_count, is_idle=self.is_idle, accepts_deltas=True, **progress._asdict()
         )
         if self.workload is not None:
+            renew.losses = self.workload.take_losses()
             nodes = self.workload.take_changed_nodes()
             if self._needs_all_costs:
                 nodes, self._needs_all_costs = set(self.grants), False

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple, Protocol
 
-from nodelease.protocol.allocation import NodeCost
+from nodelease.protocol.allocation import NodeCost, NodeLoss
 
 
 class Progress(NamedTuple):
@@ -26,6 +26,9 @@ class Workload(Protocol):
 
     def take_changed_nodes(self) -> set[str]:
         """Return the nodes whose cost has changed since the previous call."""
+
+    def take_losses(self) -> list[NodeLoss]:
+        """Return the losses of the grants that have ended since the previous call."""
 
     def list_unreachable_nodes(self) -> list[str]: ...
 

@@ -62,6 +62,14 @@ class NodeCost(Part, frozen=True):
         return max(waste_slot_s, 0.0)
 
 
+class NodeLoss(Part, frozen=True):
+    """The slot-seconds of the attempts that died with the grant of `epoch`, which has ended."""
+
+    node: str
+    epoch: int
+    slot_s: FiniteFloat
+
+
 class Renew(Message):
     """Renews the pilot lease, every `pilot_renewal_interval_s` and when the demand changes."""
 
@@ -76,6 +84,7 @@ class Renew(Message):
     accepts_deltas: bool = False  # The pilot understands `AllocationDelta`.
     # A node is useful if it covers one of these, the minimal sizes of the waiting tasks. Empty: any node is.
     required_sizes: list[NodeSize] = []
+    losses: list[NodeLoss] = []  # Of the grants that have ended since the previous `Renew`.
 
 
 class Release(Message):

@@ -24,6 +24,14 @@ class NodeHistory(Struct):
     ownerships: list[Ownership]  # Oldest first.
 
 
+class NodeReturn(Struct):
+    """Nodes of an ended urgent request went to their next owner."""
+
+    owner: str
+    nodes: list[str]
+    time: float
+
+
 class Usage(Struct, kw_only=True):
     user: str
     kind: OwnerKind | None = None  # None in the total of a user.

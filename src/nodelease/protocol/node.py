@@ -50,13 +50,14 @@ class NodeDescription(Part, frozen=True):
     holder: Holder | None = None
     launch_port: int = 0  # On the host of `address`, where a run's other nodes and its user connect.
     gpu_devices: tuple[str, ...] = ()  # Of the agent's CUDA_VISIBLE_DEVICES. Empty: they count from 0.
+    version: str = ""  # The agent's release. Before 0.4.0 it is empty.
 
 
 def validate_description(description: NodeDescription) -> None:
     validate_labels(description.labels)
     holder_id = description.holder.id if description.holder else ""
-    if (length := max(len(description.address), len(holder_id))) > MAX_TEXT_LENGTH:
-        raise InvalidInputError(f"the address or the holder's id has {length=}, above {MAX_TEXT_LENGTH=}")
+    if (length := max(map(len, (description.address, holder_id, description.version)))) > MAX_TEXT_LENGTH:
+        raise InvalidInputError(f"the address, holder or version has {length=}, above {MAX_TEXT_LENGTH=}")
     if (length := len(",".join(description.gpu_devices))) > MAX_GPU_DEVICES_LENGTH:
         raise InvalidInputError(f"gpu_devices has {length=}, above {MAX_GPU_DEVICES_LENGTH=}")
 

@@ -173,7 +173,9 @@ class UrgentRequest(Run, kw_only=True):
     secured_node_count: int
     deadline_time: float
     reclaimed_node_counts: dict[str, int] = {}  # By pilot.
-    estimated_waste_slot_s: float = 0.0
+    estimated_waste_slot_s: float = 0.0  # When its victims were selected.
+    lost_slot_s: dict[str, float] = {}  # By pilot: the measured slot-seconds of the attempts that it killed.
+    is_loss_complete: bool = False  # Every victim is in `lost_slot_s`. The loss of a worker is never known.
     timeline: dict[str, float] = {}  # Seconds from the first send to each step.
     start_after_s: float = 0.0  # From `submit_time`.
     labels: dict[str, str] = {}
@@ -227,6 +229,9 @@ class Node(Struct):
     slots: int
     labels: dict[str, str]
     reason: str | None
+    memory_mb: int = 0
+    gpus: int = 0
+    version: str | None = None  # Of its agent, from release 0.4.0 on.
 
 
 class Loan(Struct):
@@ -281,18 +286,26 @@ class Status(Struct, kw_only=True):
     pilot_counts: dict[str, int]  # By state, as are the next three.
     urgent_counts: dict[str, int]
     job_counts: dict[str, int]
-    task_counts: dict[str, int]
+    task_counts: dict[str, int]  # As each pilot last reported them.
+    warnings: list[str] = []  # What an administrator should look into.
+    version: str | None = None  # Of the leader.
 
 
 class Overview(Struct):
-    """What the dashboard shows. Its pilots and runs have no node lists."""
+    """What the dashboard shows. It has the pilots and runs that the caller sees, without node lists."""
 
     status: Status
     nodes: list[tuple[str, NodeState, str | None, bool]]  # (name, state, owner, is a loan)
-    pilots: list[Pilot]  # Those that have not ended.
-    requests: list[UrgentRequest]  # The newest, as are the jobs.
+    pilots: list[Pilot]  # Those that have not ended or have queued tasks, and the last that ended.
+    requests: list[UrgentRequest]  # The open ones, then the last that ended, as are the jobs.
     jobs: list[Job]
     loans: list[Loan]
+    omitted_request_count: int = 0  # Open ones beyond the limit of an overview, as is the next.
+    omitted_job_count: int = 0
+    reservations: list[Reservation] = []
+    owned_node_counts: dict[str, int] = {}  # By owner.
+    endpoints: list[str] = []  # Of the replicas.
+    principal: Principal | None = None  # The caller.
 
 
 class ErrorBody(Struct):

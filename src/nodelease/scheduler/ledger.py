@@ -30,6 +30,7 @@ from nodelease.scheduler.entities import (
     Run,
     ServiceHost,
 )
+from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.records import (
     OWNERSHIP_END_KINDS,
@@ -74,6 +75,7 @@ class Ledger:
         self.service_hosts: dict[str, ServiceHost] = {}  # Connected ones.
         self.claims: dict[str, Claim] = {}  # By owner.
         self.reservation: Reservation | None = None
+        self.loss_meter = LossMeter(self._save_retained_run)
         self.is_contended = False
         self.bridge_id: str | None = None
         self.pool_version = 0  # Rises with each change of a transfer.
@@ -144,6 +146,10 @@ class Ledger:
 
     def save(self, record: Record) -> None:
         self.changed_records[record] = None
+
+    def _save_retained_run(self, run: Run) -> None:
+        if self.runs.get(run.owner) is run:
+            self.save(run.record)
 
     def delete(self, record: Record) -> None:
         self.changed_records.pop(record, None)
@@ -361,6 +367,8 @@ class Ledger:
         self.mark_node(node)
         self.rescind_offer(node)
         self.cancel_timer(f"node/{node.name}")
+        if record.reclaim_time_s is not None and record.claimant in self.runs:
+            self.loss_meter.expect_loss(node.name, record.epoch, self.runs[record.claimant])
         if record.owner is not None:
             del self.owners[record.owner].nodes[node.name]
             self._revoked_nodes[node.name] = record.owner

@@ -13,6 +13,8 @@ from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
+from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.routes import SchedulerRoutes
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.replica import Replica
@@ -42,10 +44,13 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         replica = Replica(config, settings.name, client)
         context = create_context(config.tls_directory, identity, is_server=True)
         listening_socket = stack.enter_context(create_listening_socket(settings.address))
-        dashboard = DashboardRoutes(replica, client)
-        stack.push_async_callback(dashboard.close)
-        routes = SchedulerRoutes(replica).list_routes() + dashboard.list_routes()
         authenticator = Authenticator(config, client)
+        dashboard = DashboardRoutes(replica, authenticator)
+        stack.push_async_callback(dashboard.close)
+        health = Health(config, settings.name, client)
+        metrics = Metrics(replica, health)
+        api = SchedulerRoutes(replica, health)
+        routes = api.list_routes() + dashboard.list_routes() + metrics.list_routes()
         http_socket = stack.enter_context(create_listening_socket(settings.http_address))
         http_context = create_api_context(config.tls_directory, identity)
         runner = await create_runner(routes, authenticator)
@@ -64,4 +69,6 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
             ):
                 group.create_task(accept_connections(*listener))
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
+            group.create_task(health.run())
+            group.create_task(metrics.run())
             await replica.run()

@@ -212,6 +212,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
             node.cost, node.notice_s = cost, record.spec.notice_s
+    ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts = renew.task_counts

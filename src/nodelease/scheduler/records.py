@@ -124,6 +124,8 @@ class UrgentRecord(Struct, omit_defaults=True):
     timeline: dict[str, float] = {}
     transfer: TransferRecord | None = None
     clock_id: int = 0  # Of the cluster time from which the deadline counts.
+    lost_slot_s: dict[str, float] = {}  # By pilot.
+    unmeasured_node_count: int = 0  # Fenced for this request, and not in `lost_slot_s` yet.
 
 
 class RankFailure(Struct, frozen=True, omit_defaults=True):

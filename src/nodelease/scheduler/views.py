@@ -2,20 +2,19 @@
 
 import itertools
 from collections import Counter
-from typing import Any, Literal
-
-from msgspec.structs import replace
+from collections.abc import Iterator
+from typing import Literal
 
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
+from nodelease.protocol.version import VERSION
 from nodelease.scheduler.backfill import explain_headroom_excess
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.records import EventRecord
+from nodelease.scheduler.records import EventRecord, RunRecord, UrgentRecord
 from nodelease.scheduler.victims import count_urgent_available_nodes
 
-OVERVIEW_RUN_COUNT = 20
+NO_SERVICE_HOST = "no service host is connected; start one with `nodelease agent run --service`"
 # Only a transfer fails without nodes: the batch system has forgotten its job, which may have started.
 _STATUSES_WITHOUT_NODES: dict[str, Literal["pending", "unavailable"]] = {
     "starting": "pending",
@@ -83,7 +82,25 @@ class LedgerView:
             record.description.slots,
             record.description.labels,
             node.problem or record.drain_reason or (record.claimant and f"set aside for {record.claimant}"),
+            record.description.memory_mb,
+            record.description.gpus,
+            record.description.version or None,
         )
+
+    def find_node(self, name: str) -> resources.Node | None:
+        node = self._ledger.nodes.get(name)
+        return None if node is None else self.build_node(node)
+
+    def iterate_node_rows(self) -> Iterator[tuple[str, NodeState, str | None, bool]]:
+        """Yield the rows of `Overview.nodes`. The ledger may change between two of them."""
+        nodes = self._ledger.nodes
+        for name in sorted(nodes):
+            if node := nodes.get(name):
+                yield name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None
+
+    def count_owned_nodes(self) -> dict[str, int]:
+        holders: list[Pilot | Run] = [*self._ledger.running_pilots.values(), *self._ledger.open_runs.values()]
+        return {holder.owner: len(holder.nodes) for holder in holders if holder.nodes}
 
     def list_nodes(self) -> list[resources.Node]:
         return [self.build_node(node) for _, node in sorted(self._ledger.nodes.items())]
@@ -92,7 +109,7 @@ class LedgerView:
         record = pilot.record
         reason = self._get_reason(pilot)
         if record.needs_process and not self._ledger.service_hosts:
-            reason = "no service host is connected; start one with `nodelease agent run --service`"
+            reason = NO_SERVICE_HOST
         return resources.Pilot(
             name=pilot.name,
             user=record.user,
@@ -143,6 +160,8 @@ class LedgerView:
                 deadline_time=self._convert_time(run.deadline_time_s),
                 reclaimed_node_counts=dict(urgent.reclaimed_node_counts),
                 estimated_waste_slot_s=round(urgent.estimated_waste_slot_s, 3),
+                lost_slot_s={name: round(slot_s, 3) for name, slot_s in urgent.lost_slot_s.items()},
+                is_loss_complete=_is_loss_complete(record, urgent),
                 timeline=dict(urgent.timeline),
                 start_after_s=urgent.spec.start_after_s,
                 labels=urgent.spec.labels,
@@ -193,30 +212,6 @@ class LedgerView:
             record.work,
         )
 
-    async def build_overview(self, leader_name: str) -> resources.Overview:
-        """It pauses for other work, so its parts may be some milliseconds apart."""
-        ledger = self._ledger
-
-        async def list_newest_runs(*, is_urgent: bool) -> list[Any]:
-            runs = (run for run in reversed(ledger.runs.values()) if bool(run.record.urgent) == is_urgent)
-            newest = iterate_paced(list(itertools.islice(runs, OVERVIEW_RUN_COUNT)))
-            return [replace(self.build_run(run, with_ranks=False), nodes=[]) async for run in newest]
-
-        rows = [
-            (name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None)
-            async for name in iterate_paced(sorted(ledger.nodes))
-            if (node := ledger.nodes.get(name))
-        ]
-        pilots = [pilot for _, pilot in sorted(ledger.pilots.items()) if pilot.record.state != "ended"]
-        return resources.Overview(
-            self.build_status(leader_name),
-            rows,
-            [replace(self.build_pilot(pilot), nodes=[]) async for pilot in iterate_paced(pilots)],
-            await list_newest_runs(is_urgent=True),
-            await list_newest_runs(is_urgent=False),
-            self.list_loans(),
-        )
-
     def build_status(self, leader_name: str) -> resources.Status:
         ledger = self._ledger
         task_counts: Counter[str] = Counter()
@@ -236,4 +231,22 @@ class LedgerView:
             urgent_counts=dict(Counter(record.state for record in records if record.urgent)),
             job_counts=dict(Counter(record.state for record in records if not record.urgent)),
             task_counts=dict(task_counts),
+            warnings=list(self._iterate_warnings()),
+            version=VERSION,
         )
+
+    def _iterate_warnings(self) -> Iterator[str]:
+        ledger = self._ledger
+        if not ledger.service_hosts:
+            yield f"{NO_SERVICE_HOST}. Until then no pilot starts or fails over"
+        if silent_count := sum(pilot.endpoint is None for pilot in ledger.running_pilots.values()):
+            yield (
+                f"{silent_count} of {len(ledger.running_pilots)} running pilots have no connected process, "
+                "so their task counts are not current"
+            )
+
+
+def _is_loss_complete(record: RunRecord, urgent: UrgentRecord) -> bool:
+    """A request that was granted before release 0.4.0 has victims, and no measurement of any."""
+    is_unmeasured = record.nodes and urgent.reclaimed_node_counts and not urgent.lost_slot_s
+    return not (urgent.unmeasured_node_count or is_unmeasured)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from nodelease.allocation.workload import Progress
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
-from nodelease.protocol.allocation import NodeCost
+from nodelease.protocol.allocation import NodeCost, NodeLoss
 
 REFILL_QUANTILE = 0.1
 
@@ -75,6 +75,9 @@ class TaskWorkload:
             if remaining_count <= 0:
                 return duration_s
         return 0.0
+
+    def take_losses(self) -> list[NodeLoss]:
+        return self._queue.node_losses.take_losses()
 
     def list_unreachable_nodes(self) -> list[str]:
         return self._dispatcher.list_unreachable_nodes()

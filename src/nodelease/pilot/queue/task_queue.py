@@ -18,6 +18,7 @@ from nodelease.pilot.queue.entries import (
     TaskStatus,
 )
 from nodelease.pilot.queue.keys import KeyBatch, KeyIndex, create_item
+from nodelease.pilot.queue.node_losses import NodeLosses
 from nodelease.pilot.queue.pages import NoPages, PageCache, PagedList, PageSource
 from nodelease.pilot.queue.ready import Job, ReadyIndex, TaskGroup
 from nodelease.pilot.queue.recent_publications import RecentPublications
@@ -94,6 +95,7 @@ class TaskQueue:
         self.array_durations: dict[range, DurationModel] = {}
         self.is_cleanup_requested = False  # The next snapshot deletes what purges have left unused.
         self.next_id = 1
+        self.node_losses = NodeLosses()
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
@@ -213,6 +215,7 @@ class TaskQueue:
                 self.sessions[record.node, record.epoch] = record
             case SessionClosed():
                 del self.sessions[record.node, record.epoch]
+                self.node_losses.close_session(record.node, record.epoch)
                 self.unlocated_task_ids.update(record.unlocated_task_ids)
             case Submitted():
                 raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
@@ -325,6 +328,7 @@ class TaskQueue:
         spec = task.entry.spec
         task.history += (AttemptRecord(task.placement[0] if task.placement else "", outcome),)
         self._record_duration(task.entry, outcome)
+        self.node_losses.record_attempt(task.entry, task.history[-1])
         phase: TaskState
         if outcome.kind == "exited" and outcome.exit_code == 0:
             phase = "succeeded"

@@ -10,11 +10,13 @@ from msgspec import Meta
 
 from nodelease.api.endpoints import Index, Wait
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
-from nodelease.protocol.history import NodeHistory, UsageReport
+from nodelease.protocol.history import NodeHistory, NodeReturn, UsageReport
 from nodelease.protocol.resources import Event
 from nodelease.scheduler.api.call import Call
+from nodelease.scheduler.events.history import GRANT_KINDS
 from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.ledger import EVENTS_TOPIC
+from nodelease.scheduler.pacing import iterate_paced
 
 DEFAULT_EVENT_COUNT = 100
 MAX_EVENT_COUNT = 20_000  # A higher `limit` is lowered to it.
@@ -82,6 +84,22 @@ class HistoryRoutes:
         """The node's recent ownerships, or the last that started by `at` and the next."""
         async with self._lock_event_log(call) as event_log:
             return await event_log.get_node_history(name, at)
+
+    async def list_returns(self, call: Call) -> list[NodeReturn]:
+        """Who got each node of the request next, and when. Empty once its grant's event is archived."""
+        owner, view = call.get_run(is_read=True).owner, call.view
+        returns: list[NodeReturn] = []
+        held_names: set[str] = set()
+        async with self._lock_event_log(call):
+            async for event in iterate_paced(list(call.scheduler.ledger.events)):
+                if event.kind not in GRANT_KINDS:
+                    continue
+                if event.owner == owner:
+                    held_names.update(event.nodes)
+                elif held_names and (names := [name for name in event.nodes if name in held_names]):
+                    held_names.difference_update(names)
+                    returns.append(NodeReturn(event.owner or "", names, view.build_event(event).time))
+        return returns
 
     async def get_usage(
         self, call: Call, since: UnixTime | None = None, until: UnixTime | None = None

@@ -36,9 +36,12 @@ from nodelease.protocol.resources import (
 )
 from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.call import Call
+from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.history_routes import HistoryRoutes
+from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
+from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.pool import build_pool_state
 from nodelease.scheduler.run_history import find_user_run
 from nodelease.scheduler.runs import validate_extension
@@ -60,15 +63,17 @@ RunT = TypeVar("RunT", resources.UrgentRequest, resources.Job)
 
 
 class SchedulerRoutes:
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
+    def __init__(self, replica: Replica, health: Health) -> None:
+        self._replica, self._health = replica, health
         self._admission = AdmissionQueue()
 
     def list_routes(self) -> list[web.AbstractRouteDef]:
-        history = HistoryRoutes()
+        history, overview = HistoryRoutes(), OverviewRoutes(self._health)
         table: list[tuple[str, str, Role, Operation]] = [
-            ("GET", "status", "viewer", _get_status),
+            ("GET", "status", "viewer", overview.get_status),
+            ("GET", "overview", "viewer", overview.get_overview),
             ("GET", "nodes", "viewer", _list_nodes),
+            ("GET", "nodes/{name}", "viewer", _get_node),
             ("POST", "nodes/drain", "admin", _drain_nodes),
             ("POST", "nodes/resume", "admin", _resume_nodes),
             ("POST", "nodes/remove", "admin", _remove_nodes),
@@ -90,6 +95,7 @@ class SchedulerRoutes:
             ("GET", "urgent", "viewer", _list_urgent),
             ("GET", "urgent/{id}", "viewer", _get_urgent),
             ("GET", "urgent/{id}/logs", "viewer", _read_run_log),
+            ("GET", "urgent/{id}/returns", "viewer", history.list_returns),
             ("POST", "jobs", "user", _submit_job),
             ("POST", "jobs/{id}/cancel", "user", _cancel_job),
             ("GET", "jobs", "viewer", _list_jobs),
@@ -156,12 +162,18 @@ class SchedulerRoutes:
         raise web.HTTPTemporaryRedirect(f"{pilot.endpoint}{request.raw_path}")
 
 
-async def _get_status(call: Call) -> resources.Status:
-    return call.view.build_status(call.replica.name)
+async def _get_node(call: Call, name: str) -> resources.Node:
+    if (node := call.view.find_node(name)) is None:
+        raise NotFoundError(f"node {name!r} is not in the cluster")
+    return node
 
 
-async def _list_nodes(call: Call) -> list[resources.Node]:
-    return call.view.list_nodes()
+async def _list_nodes(call: Call, state: resources.NodeState | None = None) -> list[resources.Node]:
+    view = call.view
+    if state is None:
+        return view.list_nodes()
+    rows = iterate_paced(view.iterate_node_rows())
+    return [node async for row in rows if row[1] == state and (node := view.find_node(row[0]))]
 
 
 async def _drain_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:

@@ -16,7 +16,7 @@ from nodelease.scheduler.records import OWNERSHIP_END_KINDS
 
 UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
-_GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
+GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
 _AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
 _MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
 
@@ -78,7 +78,7 @@ class History:
             return
         owner, user = event.owner or "", event.user or UNKNOWN_USER
         reason = f"{event.kind}: {event.detail}" if event.detail else event.kind
-        if event.kind in _GRANT_KINDS:
+        if event.kind in GRANT_KINDS:
             self._end_ownerships(event.nodes, None)  # Release 0.1.0 did not record every end.
             self.ownerships |= dict.fromkeys(
                 event.nodes, Ownership(owner, user, event.epoch, self.time, reason)

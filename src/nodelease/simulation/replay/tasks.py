@@ -5,7 +5,7 @@ import random
 from collections.abc import Callable
 
 from nodelease.allocation.workload import Progress
-from nodelease.protocol.allocation import NodeCost, NodeGrant
+from nodelease.protocol.allocation import NodeCost, NodeGrant, NodeLoss
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
 
@@ -95,6 +95,9 @@ class BacklogWorkload:
 
     def take_changed_nodes(self) -> set[str]:
         return set(self.nodes)
+
+    def take_losses(self) -> list[NodeLoss]:
+        return []
 
     def list_unreachable_nodes(self) -> list[str]:
         return []

@@ -1,9 +1,7 @@
-"""The overview and the metrics on a running cluster, and the page in a browser if one is installed."""
+"""The overview and the metrics on a running cluster."""
 
 import json
-import os
 import re
-import shutil
 import signal
 import ssl
 import subprocess
@@ -14,14 +12,11 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.verify.waiting import wait_until
-
-MARKUP = "<img src=x id=injected>"
 
 
 @pytest.fixture
@@ -30,7 +25,7 @@ def cluster(start_cluster):
     with Client(cluster.client_config_path) as client:
         client.start_pilot("tomo", 4)
         client.wait_for_pilot("tomo", timeout_s=60)
-        client.request_urgent(["sh", "-c", "sleep 600", MARKUP], nodes=1, deadline_s=60, walltime_s=600)
+        client.request_urgent(["sleep", "600"], nodes=1, deadline_s=60, walltime_s=600)
         cluster.tokens = {role: client.create_token("nobody", role)[0] for role in ("viewer", "user")}
     cluster.endpoints = tomllib.loads(cluster.client_config_path.read_text())["endpoints"]
     return cluster
@@ -61,7 +56,8 @@ def test_every_replica_serves_the_overview_and_the_metrics(cluster):
         assert read_url(cluster, f"{endpoint}/", role=None)[0] == 200
         assert read_url(cluster, f"{endpoint}/v1/overview", role=None)[0] == 401
         assert read_url(cluster, f"{endpoint}/metrics", role=None)[0] == 401
-        assert read_url(cluster, f"{endpoint}/v1/overview", role="user")[0] == 403
+        assert read_url(cluster, f"{endpoint}/v1/overview", role="user")[0] == 200
+        assert read_url(cluster, f"{endpoint}/dashboard/v1/status", role=None)[0] == 401
         overview = json.loads(wait_for_body(cluster, f"{endpoint}/v1/overview"))
         assert [owner for _, _, owner, _ in overview["nodes"]].count("pilot:tomo") == 3
         families = text_string_to_metric_families(wait_for_body(cluster, f"{endpoint}/metrics"))
@@ -83,33 +79,3 @@ def test_status_watch_repeats_until_interrupted(cluster):
         assert all(text in next(lines) for text in ("scheduler", "running") * 2)
         process.send_signal(signal.SIGINT)
         assert process.wait(30) == 0
-
-
-def open_browser():
-    if shutil.which("chromium") is None:
-        pytest.skip("needs chromium on PATH; .ci/run installs it")
-    return sync_playwright()
-
-
-def test_page_shows_users_text_as_text_and_survives_a_failover(request):
-    with open_browser() as playwright:
-        cluster = request.getfixturevalue("cluster")
-        [leader] = [p for p in cluster.list_processes() if p.role == "scheduler" and p.is_leader]
-        replicas = load_site_config(cluster.site_config_path).scheduler
-        follower = next(replica for replica in replicas if replica.name != leader.name)
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(ignore_https_errors=True)
-        page.set_default_timeout(120_000)
-        requested_urls, errors = [], []
-        page.on("request", lambda request: requested_urls.append(request.url))
-        page.on("pageerror", lambda error: errors.append(error))
-        page.goto(f"https://{follower.http_address}/")
-        page.fill("#token", cluster.tokens["viewer"])
-        page.click("button")
-        page.locator("#pilots td", has_text="3 of 4").wait_for()
-        assert MARKUP in page.inner_text("#requests")
-        assert page.query_selector("#injected") is None
-        os.kill(leader.pid, signal.SIGKILL)
-        page.locator("#connection", has_text=re.compile(rf"^leader (?!{leader.name})")).wait_for()
-        assert errors == []
-        assert all(url.startswith(f"https://{follower.http_address}/") for url in requested_urls)

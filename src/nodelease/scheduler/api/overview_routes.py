@@ -1,0 +1,103 @@
+"""The status, and the overview of the dashboard, which is built between the leader's other work."""
+
+import asyncio
+import heapq
+import math
+from collections.abc import Iterable
+from typing import Any
+
+from msgspec.structs import replace
+
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.resources import NodeState, Overview, Status
+from nodelease.scheduler.api.call import Call
+from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.pacing import iterate_paced
+
+# Viewers share an overview for its lifetime, so their number does not load the leader.
+OVERVIEW_LIFETIME_S = 1.0
+NODE_ROWS_PER_S = 20_000  # The rows of a larger cluster live longer, so their cost is bounded too.
+MAX_OPEN_RUN_COUNT = 500  # Of each kind.
+ENDED_COUNT = 20  # Of pilots, of requests and of jobs.
+OPEN_STATE_ORDER = {"starting": 0, "running": 0, "queued": 1}
+
+
+class OverviewRoutes:
+    def __init__(self, health: Health) -> None:
+        self._health = health
+        self._lock = asyncio.Lock()
+        self._overviews: dict[str | None, tuple[Overview, float]] = {}  # By user, with the time of expiry.
+        self._node_rows: list[tuple[str, NodeState, str | None, bool]] = []
+        self._node_rows_expiry_s = -math.inf
+
+    async def get_status(self, call: Call) -> Status:
+        status = call.view.build_status(call.replica.name)
+        status.warnings += self._health.list_warnings()
+        return status
+
+    async def get_overview(self, call: Call, with_nodes: bool = True) -> Overview:
+        """What the dashboard shows. It is at most a second old; `nodes` a second for each 20,000 of them."""
+        user = None if call.sees_all_users else call.principal.user
+        async with self._lock:
+            now_s = read_clock_s()
+            self._overviews = {key: entry for key, entry in self._overviews.items() if entry[1] > now_s}
+            if user not in self._overviews:
+                overview = await _build_overview(call, await self.get_status(call))
+                self._overviews[user] = (overview, now_s + OVERVIEW_LIFETIME_S)
+            if with_nodes and now_s >= self._node_rows_expiry_s:
+                self._node_rows = [row async for row in iterate_paced(call.view.iterate_node_rows())]
+                lifetime_s = max(OVERVIEW_LIFETIME_S, len(self._node_rows) / NODE_ROWS_PER_S)
+                self._node_rows_expiry_s = now_s + lifetime_s
+            nodes = self._node_rows if with_nodes else []
+            return replace(self._overviews[user][0], nodes=nodes, principal=call.principal)
+
+
+async def _build_overview(call: Call, status: Status) -> Overview:
+    """It pauses for other work, so its parts may be some milliseconds apart."""
+    view, ledger = call.view, call.scheduler.ledger
+
+    async def build_runs(runs: list[Run]) -> list[Any]:
+        return [replace(view.build_run(run, with_ranks=False), nodes=[]) async for run in iterate_paced(runs)]
+
+    pilots = _select_pilots(pilot for pilot in ledger.pilots.values() if call.is_visible(pilot.record.user))
+    runs = [
+        run async for run in iterate_paced(list(ledger.runs.values())) if call.is_visible(run.record.user)
+    ]
+    requests, omitted_request_count = _select_runs([run for run in runs if run.record.urgent])
+    jobs, omitted_job_count = _select_runs([run for run in runs if not run.record.urgent])
+    return Overview(
+        status,
+        [],
+        [replace(view.build_pilot(pilot), nodes=[]) async for pilot in iterate_paced(pilots)],
+        await build_runs(requests),
+        await build_runs(jobs),
+        view.list_loans(),
+        omitted_request_count,
+        omitted_job_count,
+        [reservation for reservation in view.list_reservations() if call.is_visible(reservation.user)],
+        view.count_owned_nodes(),
+        [f"https://{replica.http_address}" for replica in call.replica.config.scheduler],
+    )
+
+
+def _select_pilots(pilots: Iterable[Pilot]) -> list[Pilot]:
+    """Return every pilot that has unfinished work, by name, and then the last that ended."""
+    open_pilots: list[Pilot] = []
+    finished_pilots: list[Pilot] = []
+    for pilot in pilots:
+        is_open = pilot.record.state != "ended" or pilot.record.task_counts.get("queued")
+        (open_pilots if is_open else finished_pilots).append(pilot)
+    return [
+        *sorted(open_pilots, key=lambda pilot: pilot.name),
+        *heapq.nlargest(ENDED_COUNT, finished_pilots, key=lambda pilot: pilot.record.end_time_s or 0.0),
+    ]
+
+
+def _select_runs(runs: list[Run]) -> tuple[list[Run], int]:
+    """Return the runs that hold nodes, the queued ones and the last that ended, and the omitted count."""
+    open_runs = [run for run in runs if run.record.state in OPEN_STATE_ORDER]
+    open_runs.sort(key=lambda run: OPEN_STATE_ORDER[run.record.state])
+    ended_runs = (run for run in runs if run.record.state not in OPEN_STATE_ORDER)
+    last_runs = heapq.nlargest(ENDED_COUNT, ended_runs, key=lambda run: run.record.end_time_s or 0.0)
+    return open_runs[:MAX_OPEN_RUN_COUNT] + last_runs, max(0, len(open_runs) - MAX_OPEN_RUN_COUNT)

@@ -1,0 +1,101 @@
+// Nodes, events, usage and the search.
+
+import { readResource } from "./api.js";
+import { createFields, createLink, createNodeLink, createNote, createOwnerLink, createPath } from "./components.js";
+import { createProse, createSection, createState, createTable, renderResource } from "./components.js";
+import { formatAssignments, formatCount, formatDueTime, formatHostList, formatTime } from "./format.js";
+
+const NODE_MAX_AGE_MS = 1000;
+const LIST_MAX_AGE_MS = 5000;
+const USAGE_MAX_AGE_MS = 30_000;
+const EVENT_COUNT = 200;
+const SEARCHED_KINDS = { nodes: "Node", pilots: "Pilot", urgent: "Urgent request", jobs: "Batch job" };
+
+export function renderNodeList({ query }) {
+  const state = query.get("state") ?? "quarantined";
+  const path = `nodes?${new URLSearchParams({ state })}`;
+  return createSection(`Nodes that are ${state}`, renderResource(path, LIST_MAX_AGE_MS, (nodes) =>
+    createTable("nodes", nodes, {
+      "Name": (node) => createNodeLink(node.name),
+      "Owner": (node) => createOwnerLink(node.owner),
+      "Reason": (node) => createProse(node.reason),
+    })));
+}
+
+export function renderNodePage({ segments: [, name] }) {
+  const path = createPath("nodes", name);
+  const eventsPath = `events?${new URLSearchParams({ node: name, limit: EVENT_COUNT })}`;
+  return renderResource(path, NODE_MAX_AGE_MS, (node) => [
+    createSection(`Node ${node.name}`, createFields({
+      "State": createState(node.state),
+      "Reason": node.reason,
+      "Owner": createOwnerLink(node.owner),
+      "Loan returns": formatDueTime(node.return_time),
+      "Epoch": node.epoch,
+      "Slots": node.slots,
+      "GPUs": node.gpus,
+      "Memory": node.memory_mb > 0 && `${formatCount(node.memory_mb)} MB`,
+      "Labels": formatAssignments(node.labels),
+      "Agent version": node.version,
+    })),
+    createSection("Owners", renderResource(`${path}/history`, LIST_MAX_AGE_MS, createOwnershipTable)),
+    createSection("Events", renderResource(eventsPath, LIST_MAX_AGE_MS, createEventTable)),
+  ]);
+}
+
+function createOwnershipTable({ ownerships }) {
+  return createTable("ownerships", [...ownerships].reverse(), {
+    "From": (ownership) => formatTime(ownership.start_time),
+    "Owner": (ownership) => createOwnerLink(ownership.owner),
+    "User": (ownership) => ownership.user,
+    "Why it started": (ownership) => ownership.start_reason.replaceAll("_", " "),
+    "Until": (ownership) => formatTime(ownership.end_time),
+    "Why it ended": (ownership) => createProse(ownership.end_reason),
+  });
+}
+
+export function renderEventList() {
+  return createSection("Events", renderResource(`events?limit=${EVENT_COUNT}`, LIST_MAX_AGE_MS, createEventTable));
+}
+
+function createEventTable(events) {
+  return createTable("events", [...events].reverse(), {
+    "Number": (event) => event.sequence,
+    "Time": (event) => formatTime(event.time),
+    "Event": (event) => createState(event.kind),
+    "Owner": (event) => createOwnerLink(event.owner),
+    "Nodes": ({ nodes }) => (nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes))),
+    "Detail": (event) => createProse(event.detail),
+  });
+}
+
+export function renderUsagePage() {
+  const formatHours = (durationS) => (durationS / 3600).toFixed(2);
+  return createSection("Usage", renderResource("usage", USAGE_MAX_AGE_MS, (report) => [
+    createTable("usage", report.allocations, {
+      "User": (usage) => usage.user,
+      "Allocation": (usage) => (usage.pilot ? createOwnerLink(`pilot:${usage.pilot}`) : usage.kind),
+      "Node-hours": (usage) => formatHours(usage.node_s),
+      "Completed slot-hours": (usage) => formatHours(usage.completed_slot_s),
+      "Lost slot-hours": (usage) => formatHours(usage.killed_slot_s),
+    }),
+    createNote(`From ${formatTime(report.start_time)} to ${formatTime(report.end_time)}.`),
+  ]));
+}
+
+export function renderSearchPage({ query }) {
+  const name = query.get("name") ?? "";
+  const results = Object.entries(SEARCHED_KINDS).map(([kind, label]) => {
+    const path = createPath(kind, name);
+    return { label, path, ...readResource(path, Infinity) };
+  });
+  const matches = results.filter(({ value }) => value);
+  const failures = results.filter(({ error }) => error && error.status !== 404);
+  const isAbsent = results.every(({ error }) => error?.status === 404);
+  return createSection(
+    `Search for ${name}`,
+    matches.map(({ label, path, value }) => createNote(createLink(`${label} ${name}`, path), `: ${value.state}`)),
+    failures.map(({ label, error }) => createNote(`${label}: ${error.message}`)),
+    isAbsent && createNote("No node, pilot, urgent request or batch job has this name."),
+  );
+}

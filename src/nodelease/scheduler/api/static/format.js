@@ -1,0 +1,68 @@
+// Values as people read them. Every time is Unix time in seconds, and a missing value gives null.
+
+const DURATION_UNITS = [["d", 86400], ["h", 3600], ["m", 60], ["s", 1]];
+const MAX_HOST_LIST_RANGE_COUNT = 200;
+
+const dateFormat = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" };
+const formatThisYear = new Intl.DateTimeFormat(undefined, dateFormat).format;
+const formatOtherYear = new Intl.DateTimeFormat(undefined, { ...dateFormat, year: "numeric" }).format;
+
+export const formatCount = (count) => Math.round(count ?? 0).toLocaleString();
+export const sumValues = (values) => values.reduce((sum, value) => sum + (value ?? 0), 0);
+export const truncateText = (text, length) => (text.length > length ? `${text.slice(0, length)}…` : text);
+
+export function formatTime(time) {
+  if (time == null) return null;
+  const date = new Date(time * 1000);
+  return date.getFullYear() === new Date().getFullYear() ? formatThisYear(date) : formatOtherYear(date);
+}
+
+/** Adds how far ahead a future time is. */
+export function formatDueTime(time) {
+  const remainingS = Math.round(time - Date.now() / 1000);
+  return remainingS > 0 ? `${formatTime(time)} (in ${formatDuration(remainingS)})` : formatTime(time);
+}
+
+/** Returns the two largest units, as the command line accepts them. */
+export function formatDuration(durationS) {
+  if (durationS == null) return null;
+  if (durationS < 60) return `${Number(durationS.toFixed(2))}s`;
+  let remainingS = Math.round(durationS);
+  const index = DURATION_UNITS.findIndex(([, unitS]) => remainingS >= unitS);
+  let text = "";
+  for (const [unit, unitS] of DURATION_UNITS.slice(index, index + 2)) {
+    if (remainingS >= unitS) text += `${Math.floor(remainingS / unitS)}${unit}`;
+    remainingS %= unitS;
+  }
+  return text;
+}
+
+export function formatAssignments(assignments) {
+  return Object.entries(assignments ?? {}).map(([key, value]) => `${key}=${value}`).join(", ");
+}
+
+export function formatCounts(counts) {
+  const entries = Object.entries(counts).filter(([, count]) => count);
+  return entries.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ");
+}
+
+/** Returns an argument vector as a shell would take it. */
+export function formatCommand(argv) {
+  const quote = (text) => (/^[\w@%+=:,./-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+  return argv.map(quote).join(" ");
+}
+
+/** Folds consecutive names into ranges such as `node[001-300]`. */
+export function formatHostList(names) {
+  const ranges = [];
+  for (const name of [...names].sort()) {
+    const [, prefix, digits] = name.match(/^(.*?)(\d*)$/);
+    const range = ranges.at(-1);
+    const isNext = range?.prefix === prefix && range.last.length === digits.length && digits - range.last === 1;
+    if (isNext) range.last = digits;
+    else ranges.push({ prefix, first: digits, last: digits });
+  }
+  const texts = ranges.map(({ prefix, first, last }) => prefix + (first === last ? first : `[${first}-${last}]`));
+  const omittedCount = texts.splice(MAX_HOST_LIST_RANGE_COUNT).length;
+  return texts.join(",") + (omittedCount ? ` and ${formatCount(omittedCount)} more ranges` : "");
+}
