@@ -16,7 +16,11 @@ pause etcd, and the fault tests depend on that. With exec, two things need anoth
   Moving the leadership between the two other members resets that record, and the old disk then catches up
   through Raft. The cost is one leadership transfer for each restart.
 - *Promotion of a learner* happens after etcd has started. The gate runs the learner as a child, promotes it,
-  kills it and passes the gate again, so no second process outlives the exec.
+  kills it and becomes etcd, so no second process outlives the exec. Until 0.3.1 it passed the gate again in between. If
+  another member died in that instant, the gate waited for it, and the store had no quorum in 8 of 9 tries. The second
+  pass proved nothing: the process had held the directory's lock since the copy began, so the disk could not be old.
+  Without it, 9 of 9 tries kept the quorum. The gate waits until the learner itself reports its promotion, because a
+  member that restarts as a learner cannot campaign.
 
 **Log positions over the peer address.** While a member waits, its peer port is free. Serving the position there
 needs no third port, and the bind proves that the member's etcd is down. A running etcd does not report its last
@@ -35,9 +39,3 @@ others join was rejected: the store would acknowledge writes on one disk in the 
 The first version removed whichever member the configuration did not list. A replaced machine that returned with
 its old configuration would have removed its own successor. Removal now requires an empty disk and a member that
 does not respond.
-
-## Not covered
-
-The log reader does not verify etcd's CRCs, so a torn tail can overstate a position by entries that were never
-synchronized. That matters only if another member has an old disk at the same start. No power loss was tested,
-and no etcd other than 3.4.16.

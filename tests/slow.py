@@ -10,6 +10,8 @@ SLOW_PREFIXES = (
     "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[borrower_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",
+    "tests/store/test_default_upgrade.py",
+    "tests/store/test_integrity.py::test_corrupt_member_is_removed_and_copies_the_store_again[first_check]",
     "tests/store/test_start_gate.py::test_acknowledged_commits_survive_faults_under_load",
 )
 EXEMPT_PREFIXES = (

@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from aetcd import rpc
 
 from nodelease.store.gate import find_refusal_reason
 from nodelease.store.member import START_DELAY_S
@@ -146,6 +147,25 @@ async def test_empty_disk_joins_with_a_new_id_despite_new_cluster(store):
     await assert_key_count(store, 10)
     store.kill_members("b")
     await write_keys(store, 10, 20)  # Requires the vote of a.
+
+
+async def test_failure_of_a_second_member_just_after_a_rejoin_leaves_a_quorum(store):
+    await write_keys(store, 0, 10)
+    store.kill_members("a")
+    store.erase_disk("a")
+    store.start_members("a")
+    await store.wait_for_log("a", "copying the store")
+    async with store.create_client("b") as client:
+
+        async def is_promoted():
+            members = (await client.call("cluster", "MemberList", rpc.MemberListRequest())).members
+            return len(members) == 3 and not any(member.isLearner for member in members)
+
+        await wait_until(is_promoted)
+    store.kill_members("c")
+    await store.wait_for_members("a", "b")
+    await write_keys(store, 10, 20)
+    assert await count_keys(store) == 20
 
 
 async def test_member_is_replaced_on_another_address(store):

@@ -8,7 +8,7 @@ import typer
 
 from nodelease.cli.common import SiteConfigOption, print_fields, print_result, print_table
 from nodelease.config import load_site_config
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.store.backup import Backup, create_backup, restore_backup
 from nodelease.store.client import StoreClient
 from nodelease.store.credentials import find_certificate_name
@@ -40,12 +40,14 @@ def run_store(
 
 @app.command("status")
 def show_status(config_path: SiteConfigOption) -> None:
-    """Show the state of each member. The exit code is 4 if the store has no quorum."""
+    """Show the state of each member. The exit code is 4 without a quorum, and 1 if a member has an error."""
     config = load_site_config(config_path)
-    status = asyncio.run(get_store_status(config, find_certificate_name(config)))
+    status = asyncio.run(get_store_status(config, find_certificate_name(config), compares_hashes=True))
     print_result(status, lambda: _print_status(status))
     if not status.has_quorum:
         raise typer.Exit(UnavailableError.exit_code)
+    if any(member.errors for member in status.members):
+        raise typer.Exit(NodeleaseError.exit_code)
 
 
 @app.command("backup")

@@ -164,7 +164,7 @@ def _check_restore_program() -> Finding:
 
 def _check_store(config: SiteConfig) -> Iterator[Finding]:
     try:
-        status = asyncio.run(get_store_status(config, find_certificate_name(config)))
+        status = asyncio.run(get_store_status(config, find_certificate_name(config), compares_hashes=True))
     except NodeleaseError as error:
         yield Finding("store", "error", str(error))
         return
@@ -179,7 +179,7 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
             yield Finding(check, "error", f"{detail}; this version {problem}")
         elif is_outdated(member.version):
             yield Finding(
-                check, "warning", f"{detail}; outdated, so upgrade to 3.5.28 or later (docs/store.md)"
+                check, "warning", f"{detail}; outdated, so upgrade to 3.5.37 or later (docs/store.md)"
             )
         else:
             yield Finding(check, "ok" if member.state in ("leader", "follower") else "warning", detail)

@@ -19,6 +19,7 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError, Unavail
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
+from nodelease.store.integrity import list_differing_members
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.process import (
     create_etcd_command,
@@ -48,7 +49,12 @@ class Backup(Struct, frozen=True):
 async def create_backup(client: StoreClient, path: Path) -> Backup:
     """Write an etcd snapshot that contains every write acknowledged before this call."""
     await client.get_entry(GENERATION_KEY)  # Waits for a quorum, and prefers a member that responds.
-    channel = client.preferred_channel
+    channel, differing_channels = client.preferred_channel, await list_differing_members(client)
+    if len(differing_channels) > 1:
+        names = [differing.member.name for differing in differing_channels]
+        raise UnavailableError(f"the databases of the members {names} differ, and no majority agrees")
+    if channel in differing_channels:
+        channel = next(other for other in client.channels if other not in differing_channels)
     try:
         # A linearizable read returns only after this member has applied all acknowledged writes.
         response = await channel.kv.Range(rpc.RangeRequest(key=GENERATION_KEY), timeout=CALL_TIMEOUT_S)

@@ -6,7 +6,7 @@ import logging
 import math
 import os
 import uuid
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any, NoReturn
 
 import grpc
@@ -81,6 +81,7 @@ class StoreClient:
         self._usage_lock = asyncio.Lock()
         self._usage_fraction, self._usage_read_at_s = 0.0, float("-inf")
         self._preferred_index = 0
+        self._confirming_index = 0  # Of the member that last confirmed a page.
         self._log_reads_until_s = -math.inf
         self._is_single_member = len(config.store) == 1
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
@@ -102,25 +103,65 @@ class StoreClient:
             await member_channel.channel.close()
 
     async def get(self, key: str) -> bytes | None:
-        entry = await self.get_entry(key.encode())
-        return None if entry is None else bytes(entry.value)
+        """Return a value on which two members agree."""
+        return (await self._read_range(key.encode(), b"")).get(key)
 
     async def get_entry(self, key: bytes, timeout_s: float = CALL_TIMEOUT_S) -> Any | None:
         """Return the KeyValue message of `key`, which includes its `mod_revision`."""
         return get_first_entry(await self.call("kv", "Range", rpc.RangeRequest(key=key), timeout_s))
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        """Return all keys that start with `prefix`, sorted, as of one revision."""
+        """Return all keys that start with `prefix`, sorted, as of one revision. Two members agree on them."""
         start = prefix.encode()
         # UTF-8 contains no byte 0xff, so the increment cannot overflow.
         end = start[:-1] + bytes([start[-1] + 1]) if start else b"\0"
-        request = rpc.RangeRequest(key=start or b"\0", range_end=end, limit=32)
-        values: dict[str, bytes] = {}
+        return await self._read_range(start or b"\0", end)
+
+    async def _read_range(self, start: bytes, end: bytes) -> dict[str, bytes]:
+        """etcd has no checksum on its database, so a second member confirms each page meanwhile."""
+        for _ in self.channels:
+            entries: list[Any] = []
+            confirmations: list[asyncio.Task[bool]] = []
+            try:
+                async for request, page in self._iterate_pages(start, end):
+                    entries += page.kvs
+                    if len(self.channels) > 1:
+                        confirmation = self._confirm_page(
+                            request, page, self._preferred_index, not confirmations
+                        )
+                        confirmations.append(asyncio.create_task(confirmation))
+                if all(await asyncio.gather(*confirmations)):
+                    return {entry.key.decode(): entry.value for entry in entries}
+            finally:
+                for task in confirmations:
+                    task.cancel()
+            self._preferred_index = self._confirming_index
+        raise UnavailableError(f"no two members of the store agree on the keys from {start!r}")
+
+    async def _confirm_page(self, request: Any, page: Any, source_index: int, is_first: bool) -> bool:
+        """Return whether another member has the same page. The first is requested from all at once."""
+        indexes = [index for index in self._list_indexes(self._confirming_index) if index != source_index]
+        copy_request = rpc.RangeRequest(serializable=True, revision=page.header.revision)
+        copy_request.MergeFrom(request)
+        while indexes:
+            index, copy = await self._call_members(
+                indexes, "kv", "Range", copy_request, CALL_TIMEOUT_S, 2 * HEDGE_DELAY_S, is_parallel=is_first
+            )
+            self._confirming_index = index
+            if (copy.more, copy.kvs) == (page.more, page.kvs):
+                return True
+            names = [self.channels[member_index].member.name for member_index in (source_index, index)]
+            _logger.error("store members %s and %s differ in the keys from %r", *names, request.key)
+            indexes.remove(index)
+        return False
+
+    async def _iterate_pages(self, start: bytes, end: bytes) -> AsyncIterator[tuple[Any, Any]]:
+        request = rpc.RangeRequest(key=start, range_end=end, limit=32)
         while True:
-            page = await self.call("kv", "Range", request, hedge_delay_s=2 * HEDGE_DELAY_S)
-            values.update((entry.key.decode(), entry.value) for entry in page.kvs)
+            page = await self.call("kv", "Range", request, hedge_delay_s=HEDGE_DELAY_S * (2 if end else 1))
+            yield request, page
             if not page.more:
-                return values
+                return
             fitting_key_count = request.limit * PAGE_BYTES // page.ByteSize()
             request = rpc.RangeRequest(
                 key=page.kvs[-1].key + b"\0",
@@ -183,24 +224,55 @@ class StoreClient:
         Earlier attempts stay in flight while later ones start, so a frozen member costs one hedge delay,
         and a store that is merely slow still makes progress.
         """
+        indexes = self._list_indexes(self._preferred_index)
+        minimum_revision = self.revision
+        self._preferred_index, response = await self._call_members(
+            indexes, service, method, request, timeout_s, hedge_delay_s
+        )
+        if method in ("Range", "Txn"):
+            self._check_revision(response.header.revision, minimum_revision)
+        return response
+
+    def _list_indexes(self, first_index: int) -> list[int]:
+        return [(first_index + offset) % len(self.channels) for offset in range(len(self.channels))]
+
+    async def _call_members(
+        self,
+        indexes: list[int],
+        service: str,
+        method: str,
+        request: Any,
+        timeout_s: float | None,
+        hedge_delay_s: float,
+        *,
+        is_parallel: bool = False,
+    ) -> tuple[int, Any]:
+        """Return the first response and its member's index. With `is_parallel`, all are called at once."""
         loop = asyncio.get_running_loop()
         deadline_s = math.inf if timeout_s is None else loop.time() + timeout_s
-        minimum_revision = self.revision
+        is_linearizable = method == "Txn" or (method == "Range" and not request.serializable)
         attempts: dict[asyncio.Task[Any], int] = {}
-        index = self._preferred_index
+        attempt_count = 0
         next_attempt_at_s = loop.time()
         last_error = "no response"
         try:
             while (now_s := loop.time()) < deadline_s:
                 if now_s >= next_attempt_at_s:
+                    index = indexes[attempt_count % len(indexes)]
                     stub_method = getattr(getattr(self.channels[index], service), method)
-                    if method == "Range" and (attempts or now_s < self._log_reads_until_s):
+                    if (
+                        is_linearizable
+                        and method == "Range"
+                        and (attempts or now_s < self._log_reads_until_s)
+                    ):
                         stub_method = functools.partial(self._read_through_log, index, bool(attempts))
-                    elif method in ("Range", "Txn"):
+                    elif is_linearizable:
                         stub_method = functools.partial(self._call_with_checks, index, stub_method)
                     attempt = _send_request(stub_method, request, ATTEMPT_TIMEOUT_FACTOR * hedge_delay_s)
                     attempts[asyncio.create_task(attempt)] = index
-                    index = (index + 1) % len(self.channels)
+                    attempt_count += 1
+                    if is_parallel and attempt_count < len(indexes):
+                        continue
                     next_attempt_at_s = now_s + hedge_delay_s
                 delay_s = min(next_attempt_at_s, deadline_s) - now_s
                 if not attempts:
@@ -210,10 +282,7 @@ class StoreClient:
                 for task in done:
                     member_index, result = attempts.pop(task), task.result()
                     if not isinstance(result, grpc.RpcError):
-                        self._preferred_index = member_index
-                        if method in ("Range", "Txn"):
-                            self._check_revision(result.header.revision, minimum_revision)
-                        return result
+                        return member_index, result
                     _raise_if_permanent(method, result)
                     last_error = f"{self.channels[member_index].member.name}: {result.details()}"
                     if result.code() != grpc.StatusCode.DEADLINE_EXCEEDED:

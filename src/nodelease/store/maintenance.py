@@ -1,7 +1,8 @@
-"""Compaction of the store's history, defragmentation, and recovery from a full quota."""
+"""Compaction of the store's history, defragmentation, recovery from a full quota, and the check of hashes."""
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections import deque
 
@@ -11,9 +12,11 @@ from aetcd import rpc
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import CompactedError, MemberChannel, StoreClient
+from nodelease.store.integrity import remove_corrupt_member
 
 MAINTENANCE_INTERVAL_S = 5.0
 RETAINED_INTERVAL_COUNT = 12  # A paged read must complete within this many intervals.
+FULL_HASH_INTERVAL_COUNT = 12  # Between comparisons of hashes that the members must first compute.
 HIGH_USAGE_FRACTION = 0.5  # Above it, only the history of one interval is retained.
 DEFRAGMENT_TIMEOUT_S = 300.0
 MIN_DEFRAGMENT_FREE_BYTES = 256 << 20
@@ -30,23 +33,32 @@ def get_backend_quota_bytes(config: SiteConfig) -> int:
 
 
 async def run_maintenance(client: StoreClient, config: SiteConfig) -> None:
-    """Compact the history, shrink the members' files and clear space alarms until cancelled."""
+    """Compact the history, shrink files, clear space alarms and remove a corrupt member until cancelled."""
     revisions: deque[int] = deque(maxlen=RETAINED_INTERVAL_COUNT)
-    while True:
+    compacted_revision = 0
+    for tick in itertools.count():
         revisions.append(client.revision)
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)
         try:
             await clear_space_alarms(client)
+            if compacted_revision and await _are_compactions_hashed(client):
+                await remove_corrupt_member(client, compacted_revision)
+            elif tick % FULL_HASH_INTERVAL_COUNT == 0:
+                await remove_corrupt_member(client)
             usage_fraction = await client.get_usage_fraction()
-            if usage_fraction > HIGH_USAGE_FRACTION:
-                await compact_history(client, revisions[-1])
-            elif len(revisions) == RETAINED_INTERVAL_COUNT:
-                await compact_history(client, revisions[0])
+            if usage_fraction > HIGH_USAGE_FRACTION or len(revisions) == RETAINED_INTERVAL_COUNT:
+                compacted_revision = revisions[-1 if usage_fraction > HIGH_USAGE_FRACTION else 0]
+                await compact_history(client, compacted_revision)
             await shrink_one_member(client)
             if usage_fraction > 1:
                 _logger.warning("the store exceeds store_quota_mb=%d", config.store_quota_mb)
         except UnavailableError as error:
             _logger.warning("store maintenance failed: %s", error)
+
+
+async def _are_compactions_hashed(client: StoreClient) -> bool:
+    status = await client.call("maintenance", "Status", rpc.StatusRequest())
+    return not status.version.startswith("3.4.")
 
 
 async def compact_history(client: StoreClient, revision: int, *, is_physical: bool = False) -> None:

@@ -16,6 +16,7 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError, Unavail
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
+from nodelease.store.lost_renames import redo_lost_rename
 from nodelease.store.process import (
     create_etcd_command,
     create_etcd_environment,
@@ -88,6 +89,7 @@ class StartGate:
         disk = read_disk_state(self._data_directory)
         if not disk.is_empty:
             check_data_version(self._version, self._data_directory)
+            redo_lost_rename(self._data_directory)
         if not peers:
             if disk.is_empty and not self._is_new_cluster:
                 raise InvalidInputError(
@@ -102,8 +104,9 @@ class StartGate:
                 try:
                     async with publish_disk_state(self._member, self._credentials, disk):
                         leader = await self._wait_for_peers(client, disk)
-                    if leader is None or await self._prepare_rejoin(client, leader, disk):
-                        return self._create_command()
+                    if leader is not None:
+                        await self._prepare_rejoin(client, leader, disk)
+                    return self._create_command()
                 except grpc.RpcError as error:
                     self._log_refusal_reason(f"the other members rejected a request: {error.details()}")
                     await asyncio.sleep(POLL_INTERVAL_S)
@@ -172,8 +175,8 @@ class StartGate:
         path.unlink()
         return position == repr(disk.position)
 
-    async def _prepare_rejoin(self, client: StoreClient, leader: MemberChannel, disk: DiskState) -> bool:
-        """Return whether etcd may start on `disk`. If not, take one step toward a valid membership."""
+    async def _prepare_rejoin(self, client: StoreClient, leader: MemberChannel, disk: DiskState) -> None:
+        """Return when etcd may start on the data directory, which a new membership replaces if it must."""
         response = await leader.cluster.MemberList(rpc.MemberListRequest(), timeout=CALL_TIMEOUT_S)
         for channel in client.channels:
             if (status := await channel.get_status()) is not None:
@@ -186,13 +189,14 @@ class StartGate:
             )
         if entry is not None and disk.member_id == entry.ID and not entry.isLearner:
             await _transfer_leadership(client, leader)
-            return True
+            return
         if entry is None:
             entry = await self._find_retired_entry(response.members, disk)
         if entry is not None:
             await leader.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=entry.ID), timeout=CALL_TIMEOUT_S)
+        # This process has held the lock of the directory since the copy began, so the copy cannot be old.
+        # A second pass through the gate would block if another member failed meanwhile.
         await self._join_as_learner(client, leader)
-        return False
 
     def _find_own_entry(self, entries: Any) -> Any | None:
         return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)
@@ -236,14 +240,11 @@ class StartGate:
             async with StoreClient(self._config, self._member.name, [self._member]) as own_client:
                 while process.poll() is None:
                     await asyncio.sleep(POLL_INTERVAL_S)
-                    if await own_client.channels[0].get_status() is None:
+                    if (status := await own_client.channels[0].get_status()) is None:
                         continue
+                    if not status.isLearner:
+                        return
                     try:
-                        members = (
-                            await client.call("cluster", "MemberList", rpc.MemberListRequest())
-                        ).members
-                        if (entry := self._find_own_entry(members)) is not None and not entry.isLearner:
-                            return
                         await client.call("cluster", "MemberPromote", promotion, timeout_s=POLL_INTERVAL_S)
                     except UnavailableError as error:
                         _logger.debug("the learner is not promoted yet: %s", error)

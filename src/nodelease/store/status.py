@@ -10,11 +10,13 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState
+from nodelease.store.integrity import list_differing_members
 from nodelease.store.survey import survey_members
 from nodelease.store.wal import DiskState
 from nodelease.store.writer import GENERATION_KEY, decode_generation
 
 QUORUM_TIMEOUT_S = 2.0
+HASH_ERROR = "no majority of the members has the hash of its database"
 
 
 class MemberStatus(Struct, frozen=True):
@@ -36,14 +38,17 @@ class StoreStatus(Struct, frozen=True):
     members: list[MemberStatus]
 
 
-async def get_store_status(config: SiteConfig, name: str) -> StoreStatus:
-    """`name` selects the client certificate."""
+async def get_store_status(config: SiteConfig, name: str, *, compares_hashes: bool = False) -> StoreStatus:
+    """`name` selects the client certificate. With `compares_hashes`, each member reads its whole database."""
     async with StoreClient(config, name) as client:
         peer_states, generation, statuses = await asyncio.gather(
             survey_members(client, find_credentials(config, name)),
             _get_generation(client),
             asyncio.gather(*(channel.get_status() for channel in client.channels)),
         )
+        for channel in await list_differing_members(client) if compares_hashes else ():
+            if (status := statuses[client.channels.index(channel)]) is not None:
+                status.errors.append(HASH_ERROR)
     members = [
         _describe_member(
             member.name, member.address, peer_states[member.name], status, generation is not None

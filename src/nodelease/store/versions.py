@@ -37,7 +37,7 @@ def read_etcd_version() -> str:
         raise InvalidInputError(f"`{path} --version` prints no version: {process.stderr.strip()[-200:]!r}")
     if problem := find_version_problem(match[1]):
         raise InvalidInputError(
-            f"{path} has version={match[1]}, which {problem}; set {ETCD_VARIABLE} to etcd 3.5.28 or later"
+            f"{path} has version={match[1]}, which {problem}; set {ETCD_VARIABLE} to etcd 3.5.37 or later"
         )
     return match[1]
 

@@ -1,10 +1,10 @@
 """Reading the identity and the last log position of a stopped member from etcd's write-ahead log."""
 
-import functools
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import google_crc32c
 from google.protobuf.empty_pb2 import Empty  # type: ignore[import-untyped]
 from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
 from google.protobuf.unknown_fields import UnknownFieldSet  # type: ignore[import-untyped]
@@ -12,7 +12,6 @@ from msgspec import Struct
 
 _METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
 _SECTOR_BYTES = 512
-_CRC32C_POLYNOMIAL = 0x82F63B78
 
 
 class DiskState(Struct, frozen=True):
@@ -60,7 +59,7 @@ def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
                 return
             crc, data = record.get(2, 0), record.get(3, b"")
             # etcd discards such a record as torn. Any other wrong checksum keeps it from starting.
-            if data and _has_empty_sector(frame, offset) and _update_crc32c(previous_crc, data) != crc:
+            if data and _has_empty_sector(frame, offset) and google_crc32c.extend(previous_crc, data) != crc:
                 return
             previous_crc = crc
             yield record.get(1, 0), fields
@@ -69,23 +68,6 @@ def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
 def _has_empty_sector(frame: bytes, offset: int) -> bool:
     starts = range(-(offset % _SECTOR_BYTES), len(frame), _SECTOR_BYTES)
     return not all(frame[max(start, 0) : start + _SECTOR_BYTES].strip(b"\0") for start in starts)
-
-
-def _update_crc32c(crc: int, data: bytes) -> int:
-    """Return the checksum of all records so far. The standard library has no CRC-32C."""
-    table = _create_crc32c_table()
-    crc ^= 0xFFFFFFFF
-    for byte in data:
-        crc = table[(crc ^ byte) & 0xFF] ^ crc >> 8
-    return crc ^ 0xFFFFFFFF
-
-
-@functools.cache
-def _create_crc32c_table() -> list[int]:
-    table = list(range(256))
-    for _ in range(8):
-        table = [value >> 1 ^ _CRC32C_POLYNOMIAL * (value & 1) for value in table]
-    return table
 
 
 def _decode_fields(message: bytes) -> dict[int, Any]:

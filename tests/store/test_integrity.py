@@ -1,0 +1,78 @@
+"""One changed byte in the database of one member."""
+
+import asyncio
+import json
+
+import pytest
+from aetcd import rpc
+
+from nodelease.store import maintenance
+from nodelease.store.backup import create_backup
+from nodelease.store.status import HASH_ERROR
+from nodelease.store.writer import acquire_writer
+from tests.store.harness import WAIT_TIMEOUT_S, wait_until
+
+COMMAND, CHANGED_COMMAND = b"rm -r /data/run-17", b"rm -r /data/run-18"
+VALUES = {f"ledger/{index:03}": b"other" for index in range(100)} | {"ledger/job": COMMAND}
+
+
+async def start_corrupt_member(store, name):
+    async with store.create_client() as client:
+        await (await acquire_writer(client, "guard", 1)).commit(VALUES)
+    path = store.directory / name / "member/snap/db"
+
+    async def is_flushed():
+        return COMMAND in path.read_bytes()
+
+    await wait_until(is_flushed)
+    async with store.create_client(name) as client:
+        await client.call("maintenance", "Hash", rpc.HashRequest())  # It commits the pending batch.
+    store.kill_members(name)
+    path.write_bytes(path.read_bytes().replace(COMMAND, CHANGED_COMMAND))
+    store.start_members(name)
+    await store.wait_for_members()
+    async with store.create_client(name) as client:
+        assert await client.get("ledger/job") == CHANGED_COMMAND
+
+
+async def test_corrupt_member_is_outvoted_and_reported(store, tmp_path):
+    assert store.run_command("status", "--config", store.config_path).returncode == 0
+    await start_corrupt_member(store, "a")
+    for names in ("abc", "bac", "bca"):
+        async with store.create_client(*names) as client:
+            assert await client.get_prefix("ledger/") == VALUES
+        async with store.create_client(*names) as client:
+            assert await client.get("ledger/job") == COMMAND
+    async with store.create_client() as client:
+        await create_backup(client, tmp_path / "backup.db")
+    assert CHANGED_COMMAND not in (tmp_path / "backup.db").read_bytes()
+    result = store.run_command("status", "--config", store.config_path)
+    assert result.returncode == 1
+    assert [member["errors"] for member in json.loads(result.stdout)["members"]] == [[HASH_ERROR], [], []]
+
+
+@pytest.mark.parametrize("is_raft_leader", [False, True], ids=["first_check", "leader_after_a_compaction"])
+async def test_corrupt_member_is_removed_and_copies_the_store_again(store, monkeypatch, is_raft_leader):
+    monkeypatch.setattr(maintenance, "MAINTENANCE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(maintenance, "RETAINED_INTERVAL_COUNT", 2 if is_raft_leader else 10_000)
+    await start_corrupt_member(store, "a")
+    async with store.create_client() as client:
+        if is_raft_leader:
+            leader_channel = client.channels[store.names.index(await store.wait_for_members())]
+            target_id = (await client.channels[0].get_status(WAIT_TIMEOUT_S)).header.member_id
+            await leader_channel.maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=target_id))
+        writer = await acquire_writer(client, "guard", 2)
+        task = asyncio.create_task(maintenance.run_maintenance(client, store.config))
+
+        async def has_exited():
+            await writer.commit({})
+            return store.processes["a"].poll() is not None
+
+        await wait_until(has_exited)
+        store.start_members("a")
+        await store.wait_for_members()
+        assert not task.done()
+        task.cancel()
+    async with store.create_client("a") as client:
+        assert await client.get_prefix("ledger/") == VALUES
+    assert len(list((store.directory / "a").glob("replaced-*"))) == 1
