@@ -20,7 +20,7 @@ that it does not depend on which objects are shared. The `Scheduler` is run agai
 | Search | Size | CPU on a loaded machine |
 | --- | --- | --- |
 | Fence: epochs, leases, loans | 670, 8,381 and 8,225 states, to the fixed point | 1, 6 and 7 s |
-| Cluster time, 5 events | Over 100,000 states | 26 s |
+| Cluster time, 5 events | 129,717 states | 18 to 26 s |
 | Reclaim, 1 and 2 faults | 81 and about 3,450 executions | 0.3 and 7 s |
 | Loan, 1 and 2 faults | 155 and about 12,800 executions | 1 s, and about a minute |
 

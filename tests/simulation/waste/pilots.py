@@ -4,6 +4,7 @@ import random
 from collections.abc import Mapping
 from functools import partial
 
+from nodelease.config import SiteConfig
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.dispatch.dispatcher import Dispatcher, Send
 from nodelease.pilot.queue.submissions import append_tasks
@@ -27,6 +28,7 @@ class SimulatedPilot:
         index: int,
         node_count: int,
         scenario: Scenario,
+        config: SiteConfig,
         loop: EventLoop,
         nodes: Mapping[str, SimulatedNode],
     ) -> None:
@@ -34,15 +36,15 @@ class SimulatedPilot:
         self._index, self._scenario, self._loop, self._nodes = index, scenario, loop, nodes
         self._slot_count = node_count * scenario.slots
         self._generator = random.Random(f"{scenario.seed}/{self.name}")
-        self._timeouts = loop.scheduler.ledger.timeouts
+        self._timeouts = config.timeouts
         self._process = PilotProcess(self.name, 1)
-        self._core = PilotCore(self._process.incarnation, self._timeouts, loop.scheduler.ledger.policy)
+        self._core = PilotCore(self._process.incarnation, self._timeouts, config.policy)
         self._submitted_count = 0
         self._is_advance_scheduled = False
         spec = PilotSpec(
             name=self.name, nodes=node_count, walltime_s=DISABLED_TIMEOUT_S, notice_s=scenario.notice_s
         )
-        loop.scheduler.submit_pilot(spec, USER, bytes(16), loop.now_s)
+        loop.scheduler.submit_pilot(spec, USER, bytes(16), loop.now_s, is_admin=True)
         hello = PilotHello(self.name, self._process.incarnation, "simulation")
         loop.scheduler.handle_pilot_message(self._process, hello, loop.now_s)
         loop.call_at(self._generator.random(), self._handle_tick)

@@ -13,7 +13,6 @@ from nodelease.protocol.node import SchedulerToAgent
 from nodelease.protocol.resources import Principal, UrgentEstimate, UrgentSpec
 from nodelease.protocol.service_host import ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
-from nodelease.scheduler.ledger import PeerRole
 from nodelease.simulation.replay.agents import BOOT_ID
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER
@@ -60,13 +59,15 @@ class _Simulation:
         self._loop = loop = EventLoop(self._scheduler)
         self._observations = Observations()
         self._nodes = {
-            name: SimulatedNode(name, scenario.slots, loop, self._observations)
+            name: SimulatedNode(name, scenario.slots, config.timeouts, loop, self._observations)
             for name in (f"node{number:04d}" for number in range(1, scenario.node_count + 1))
         }
         self._scheduler.handle_service_message("service1", ServiceHello(BOOT_ID), 0.0)
         self._scheduler.handle_service_message("service1", ServiceReport([], []), 0.0)
         sizes = compute_pilot_sizes(scenario.node_count, scenario.pilot_count)
-        pilots = (SimulatedPilot(i, size, scenario, loop, self._nodes) for i, size in enumerate(sizes))
+        pilots = (
+            SimulatedPilot(i, size, scenario, config, loop, self._nodes) for i, size in enumerate(sizes)
+        )
         self._pilots = {pilot.name: pilot for pilot in pilots}
 
     def run_to_end(self) -> Result:
@@ -121,7 +122,7 @@ class _Simulation:
     def _run_for(self, duration_s: float) -> None:
         self._loop.run_events(self._deliver_message, self._loop.now_s + duration_s)
 
-    def _deliver_message(self, role: PeerRole, name: str, message: Message) -> None:
+    def _deliver_message(self, role: str, name: str, message: Message) -> None:
         if role == "agent":
             self._nodes[name].handle_scheduler_message(cast(SchedulerToAgent, message))
         elif role == "pilot":
