@@ -2,6 +2,7 @@
 
 unstated_delay: a planned start moves later, or is missed, without a `replanned` event that has a cause.
 needless_delay: it does so although nothing has happened that the scheduler could not predict.
+false_plan:     a loan or a command holds one of a job's reserved nodes beyond the job's planned start.
 starvation:     an entry never starts, although the cluster becomes empty and healthy.
 """
 
@@ -48,6 +49,18 @@ class PlannedStartCheck(Check):
         for entry in state.queue:
             if (start_s := entry.resource.planned_start_time) is not None:
                 self._check_start(entry, start_s)
+                self._check_reserved_nodes(entry, start_s)
+
+    def _check_reserved_nodes(self, entry, start_s):
+        for node in map(self.state.nodes.get, getattr(entry.resource, "reserved_nodes", ())):
+            is_late = (
+                node.is_usable and node.is_firmly_held and node.agent.grant.end_by_s > start_s + TOLERANCE_S
+            )
+            if is_late and not self.is_after_failover():
+                detail = (
+                    f"{node.agent.owner} holds {node.name} beyond the start of {entry.owner}, {start_s:.3f}"
+                )
+                self.state.report_violation("false_plan", detail)
 
     def _check_start(self, entry, start_s):
         state = self.state
