@@ -126,6 +126,8 @@ class Policy(Section, frozen=True, kw_only=True):
     min_loan_s: Seconds = 3.0
     urgent_estimate_s: Seconds = 60.0  # Loans assume this run time of a young urgent command.
     history_record_count: Annotated[int, Meta(ge=1)] = 2_000  # Ended requests and jobs that are kept.
+    run_log_retention_s: Duration = 90 * 86_400.0  # After a run's end. With 0, no log is deleted.
+    pilot_retention_s: Duration = 0.0  # Of an ended pilot with its results. With 0, until it is deleted.
     history_event_count: Annotated[int, Meta(ge=1)] = 10_000
 
     def get_headroom(self, node_count: int) -> int:

@@ -113,7 +113,7 @@ def test_failure_names_the_commands_that_show_its_cause(client, run_text, capfd)
         assert run_command([*submission, "--wait", "--", "./missing"]) == 1
         return re.findall(r"`nodelease (.*?)`", capfd.readouterr().err)
 
-    [log_command] = run_hints(*REQUEST, "--walltime=1m", "--nodes=1")
+    [log_command] = run_hints(*REQUEST, "--walltime=1m", "--nodes=1", "--no-program-check", "--quiet")
     assert "cannot start the command" in run_text(*log_command.split())
     list_command, log_command = run_hints("task", "submit", "--pilot=tomo")
     task_id = run_text(*list_command.split()).splitlines()[-1].split()[0]

@@ -45,6 +45,7 @@ from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
 from nodelease.agent.ownership import MAX_DEFERRAL_S
+from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutcomeKind, OutputChunk, PilotToAgent, ReadOutput
@@ -82,6 +83,7 @@ class AgentService:
         self._witness, self._departure = witness, departure
         boot_id = uuid.uuid4().hex
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
+        self._program_queries = ProgramQueries(self.link.send)
         self.pilot_handler = Handler(
             PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
         )
@@ -160,6 +162,9 @@ class AgentService:
         await departure.wait_until_due(lambda: self._fence.state == "clean")
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
+        if isinstance(message, Probe) and message.program_query is not None:
+            self._program_queries.start_lookup(message.program_query)
+            return
         if self._departure is not None and isinstance(message, Revoke):
             self._departure.handle_revoke(message)
         self._receive_pending_outcomes()

@@ -1,6 +1,7 @@
 """What the client commands share: the connection, and options that become API fields."""
 
 import re
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -21,8 +22,9 @@ _OPTIONS_BY_FIELD = {
         *("nodes", "min_nodes", "max_nodes", "walltime_s", "deadline_s", "grace_s", "start_after_s"),
         *("priority", "pilot", "key", "estimate_s", "time_limit_s", "retries", "slots", "memory_mb", "gpus"),
         *("array", "after", "rank", "attempt", "timeout_s", "notice_s", "reason"),
+        *("ranks_per_node", "restarts", "kill_on_failure", "same_label", "duration_s"),
     )
-} | {"labels": "--label", "signal_number": "--signal"}
+} | {"labels": "--label", "signal_number": "--signal", "is_once": "--once", "start_time": "--start"}
 _FIELD_PATTERN = re.compile(rf"(?<![\w.'\"/-])({'|'.join(_OPTIONS_BY_FIELD)})(?==)")
 
 
@@ -83,3 +85,12 @@ def parse_duration_option(option: str, value: str) -> float: ...
 def parse_duration_option(option: str, value: str | None) -> float | None: ...
 def parse_duration_option(option: str, value: str | None) -> float | None:
     return None if value is None else parse_duration(option, value)
+
+
+def parse_signal_option(text: str) -> int:
+    if text.isdecimal():
+        return int(text)
+    try:
+        return signal.Signals["SIG" + text.strip().upper().removeprefix("SIG")].value
+    except KeyError:
+        raise InvalidInputError(f"--signal={text!r} is not a signal; write TERM, SIGUSR1 or 10") from None

@@ -18,18 +18,33 @@ from nodelease.cli.connection import (
     parse_duration_option,
 )
 from nodelease.cli.display import format_nodes, format_time
+from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
     AllRanksOption,
     IdArgument,
     IdOption,
+    KillOnFailureOption,
+    NodeGpusOption,
+    NodeMemoryOption,
+    NoticeOption,
+    OnceOption,
+    QuietOption,
     RankOption,
+    RanksPerNodeOption,
+    RestartOption,
+    RestartsOption,
+    SameLabelOption,
+    SignalOption,
     WalltimeOption,
+    parse_run_options,
     print_run_details,
     print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
 )
+from nodelease.client.client import Client
+from nodelease.client.runs import RunOptions, select_run_id
 
 app = typer.Typer()
 
@@ -42,27 +57,49 @@ def submit_job(
     priority: PriorityOption = 0,
     job_id: IdOption = None,
     label: LabelOption = None,
+    gpus: NodeGpusOption = None,
+    memory_mb: NodeMemoryOption = None,
+    same_label: SameLabelOption = None,
+    ranks_per_node: RanksPerNodeOption = 1,
+    is_once: OnceOption = False,
+    kill_on_failure: KillOnFailureOption = False,
+    restarts: RestartsOption = 0,
+    signal_name: SignalOption = None,
+    notice: NoticeOption = None,
     environment: EnvironmentOption = None,
     export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
-    wait: Annotated[bool, typer.Option("--wait", help="Then wait like `job wait`.")] = False,
+    wait: Annotated[bool, typer.Option("--wait", help="Print the output, and wait for the end.")] = False,
+    quiet: QuietOption = False,
     config: ConfigOption = None,
 ) -> None:
     """Queue a job that runs a command once on each of its nodes."""
-    with open_client(config) as client:
+    options = parse_run_options(label, signal_name, notice) | RunOptions(
+        priority=priority,
+        gpus=gpus,
+        memory_mb=memory_mb,
+        same_label=same_label,
+        ranks_per_node=ranks_per_node,
+        is_once=is_once,
+        kill_on_failure=kill_on_failure,
+        restarts=restarts,
+    )
+    job_id = select_run_id("job", job_id)
+    with open_client(config) as client, report_interruption(config, "job", job_id, Client.get_job):
         job = client.submit_job(
             command,
             nodes=nodes,
             walltime_s=parse_duration_option("--walltime", walltime),
-            priority=priority,
             id=job_id,
-            labels=parse_assignments("--label", label),
             working_directory=working_directory,
             environment=parse_assignments("--env", environment),
             export=export,
+            **options,
         )
         if wait:
-            report_ended_run(client.wait_for_job(job.id))
+            monitor = RunMonitor(None if quiet else OutputReader(client.read_job_log_chunks, job_id))
+            job = client.wait_for_job(job_id, on_progress=monitor.update)
+            report_ended_run(job, has_printed_output=monitor.has_printed_output)
             return
     print_run_state(job)
 
@@ -96,8 +133,10 @@ def show_job(job_id: IdArgument, config: ConfigOption = None) -> None:
 @app.command("wait")
 def wait_for_job(job_id: IdArgument, timeout: TimeoutOption = None, config: ConfigOption = None) -> None:
     """Wait until a job has ended. The exit code is 0 only if every rank succeeded."""
-    with open_client(config) as client:
-        report_ended_run(client.wait_for_job(job_id, timeout_s=parse_duration_option("--timeout", timeout)))
+    timeout_s = parse_duration_option("--timeout", timeout)
+    with open_client(config) as client, report_interruption(config, "job", job_id, Client.get_job):
+        run = client.wait_for_job(job_id, timeout_s=timeout_s, on_progress=RunMonitor(None).update)
+    report_ended_run(run)
 
 
 @app.command("cancel")
@@ -113,14 +152,17 @@ def print_logs(
     rank: RankOption = None,
     all_ranks: AllRanksOption = False,
     follow: FollowOption = False,
+    restart: RestartOption = None,
     config: ConfigOption = None,
 ) -> None:
     """Print the output of one rank, or of all."""
     with open_client(config) as client:
         print_run_logs(
-            lambda: client.get_job(job_id),
-            lambda rank, offset: client.read_job_logs(job_id, rank=rank, offset=offset),
+            job_id,
+            client.get_job,
+            client.read_job_log_chunks,
             rank,
+            restart,
             all_ranks=all_ranks,
             follow=follow,
         )

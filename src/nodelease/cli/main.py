@@ -19,6 +19,7 @@ NOUNS = {
     "task": "Submit tasks to a pilot, and read their results.",
     "urgent": "Take nodes by a deadline, and run a command on them.",
     "job": "Queue batch jobs.",
+    "reservation": "Guarantee a user nodes for urgent requests during a period.",
     "node": "List, drain and resume nodes.",
     "loan": "List the nodes that are lent to pilots.",
     "status": "Show the state of the cluster.",

@@ -1,7 +1,6 @@
 """`nodelease pilot`."""
 
 import shlex
-import signal
 from typing import Annotated
 
 import typer
@@ -24,6 +23,7 @@ from nodelease.cli.connection import (
     create_node_count_option,
     open_client,
     parse_duration_option,
+    parse_signal_option,
 )
 from nodelease.cli.display import (
     format_assignments,
@@ -95,7 +95,7 @@ def start_pilot(
             walltime_s=parse_duration_option("--walltime", walltime),
             priority=priority,
             labels=parse_assignments("--label", label),
-            signal_number=_parse_signal(signal_name),
+            signal_number=parse_signal_option(signal_name),
             notice_s=parse_duration_option("--notice", notice),
             signal_target=signal_target,
         )
@@ -180,6 +180,17 @@ def stop_pilot(
     _print_summary(pilot)
 
 
+@app.command("delete")
+def delete_pilot(
+    name: NameArgument,
+    force: Annotated[bool, typer.Option("--force", help="Even if it has unfinished tasks.")] = False,
+    config: ConfigOption = None,
+) -> None:
+    """Delete an ended pilot for good, with its tasks, their results and their output."""
+    with open_client(config) as client:
+        print_result(client.delete_pilot(name, force=force), f"pilot {name} is deleted")
+
+
 def _parse_worker_command(text: str) -> list[str]:
     try:
         argv = shlex.split(text)
@@ -190,15 +201,6 @@ def _parse_worker_command(text: str) -> list[str]:
     if not argv or not argv[0]:
         raise InvalidInputError(f"--worker-command={text!r} names no program")
     return argv
-
-
-def _parse_signal(text: str) -> int:
-    if text.isdecimal():
-        return int(text)
-    try:
-        return signal.Signals["SIG" + text.strip().upper().removeprefix("SIG")].value
-    except KeyError:
-        raise InvalidInputError(f"--signal={text!r} is not a signal; write TERM, SIGUSR1 or 10") from None
 
 
 def _print_summary(pilot: Pilot) -> None:

@@ -4,22 +4,21 @@ import shlex
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
 from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import print_fields, print_hint, print_result, print_table
-from nodelease.cli.connection import create_duration_option
+from nodelease.cli.common import parse_assignments, print_fields, print_hint, print_result, print_table
+from nodelease.cli.connection import create_duration_option, parse_duration_option, parse_signal_option
 from nodelease.cli.display import (
     FOLLOW_INTERVAL_S,
     format_duration,
     format_nodes,
     format_time,
     print_chunks,
-    read_chunks,
 )
-from nodelease.client.runs import ENDED_STATES
+from nodelease.cli.run_output import ChunkReader, OutputReader
+from nodelease.client.runs import RunOptions, has_ended
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.resources import Job, Run
 
@@ -32,6 +31,50 @@ RankOption = Annotated[
     int | None, typer.Option(min=0, metavar="N", help="The rank whose output is printed. Default: 0.")
 ]
 AllRanksOption = Annotated[bool, typer.Option("--all", help="Print every rank's lines, after its number.")]
+RestartOption = Annotated[
+    int | None,
+    typer.Option(min=0, metavar="N", help="The output of this restart, or 0. Default: the latest."),
+]
+NodeGpusOption = Annotated[
+    int | None, typer.Option("--gpus", min=0, metavar="N", help="Only nodes with at least this many GPUs.")
+]
+NodeMemoryOption = Annotated[
+    int | None, typer.Option("--memory-mb", min=0, metavar="N", help="Only nodes with at least this memory.")
+]
+SameLabelOption = Annotated[
+    str | None, typer.Option(metavar="KEY", help="All nodes have one value of this label, such as one rack.")
+]
+RanksPerNodeOption = Annotated[
+    int, typer.Option(min=1, metavar="K", help="Processes on each node. An MPI program forms one world.")
+]
+OnceOption = Annotated[
+    bool, typer.Option("--once", help="COMMAND runs on the first node only, and starts steps on the others.")
+]
+KillOnFailureOption = Annotated[
+    bool, typer.Option("--kill-on-failure", help="End all ranks when one fails, as in an MPI world.")
+]
+RestartsOption = Annotated[
+    int, typer.Option(min=0, metavar="N", help="If a node is lost, start again on N occasions at most.")
+]
+SignalOption = Annotated[
+    str | None, typer.Option("--signal", metavar="SIGNAL", help="The signal of --notice. Default: TERM.")
+]
+NoticeOption = Annotated[
+    str | None, create_duration_option("Send --signal this long before the end of the walltime.")
+]
+QuietOption = Annotated[bool, typer.Option("--quiet", help="With --wait: do not print the command's output.")]
+
+
+def parse_run_options(labels: list[str] | None, signal_name: str | None, notice: str | None) -> RunOptions:
+    if signal_name is not None and notice is None:
+        raise InvalidInputError(
+            f"--signal={signal_name} needs --notice, its time before the end of the walltime"
+        )
+    return RunOptions(
+        labels=parse_assignments("--label", labels),
+        signal_number=None if signal_name is None else parse_signal_option(signal_name),
+        notice_s=parse_duration_option("--notice", notice),
+    )
 
 
 def print_runs(runs: Iterable[Run]) -> None:
@@ -62,6 +105,8 @@ def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
             "command": shlex.join(run.argv),
             "requested nodes": run.requested_node_count,
             "nodes": format_nodes(run.nodes),
+            "ranks per node": run.ranks_per_node if run.ranks_per_node > 1 else None,
+            "restarts": run.restart_count or None,
             "walltime": format_duration(run.walltime_s),
             "submitted": format_time(run.submit_time),
             "start": format_time(run.start_time),
@@ -82,54 +127,45 @@ def print_run_state(run: Run) -> None:
 
 
 def print_run_logs(
-    get_run: Callable[[], Run],
-    read_chunk: Callable[[int, int], bytes],
+    run_id: str,
+    get_run: Callable[[str], Run],
+    read_log_chunks: ChunkReader,
     rank: int | None,
+    restart: int | None,
     *,
     all_ranks: bool,
     follow: bool,
 ) -> None:
-    """`read_chunk` takes a rank and an offset."""
     if all_ranks and rank is not None:
         raise InvalidInputError(f"--rank={rank} and --all exclude each other; remove one")
-    while follow and get_run().state in ("queued", "starting"):  # It has no ranks yet.
-        time.sleep(FOLLOW_INTERVAL_S)
+    if follow and restart is not None:
+        raise InvalidInputError(f"--restart={restart} and --follow exclude each other; remove one")
+    reader = OutputReader(
+        read_log_chunks,
+        run_id,
+        rank=None if all_ranks else rank or 0,
+        always_prefixes=all_ranks,
+        is_rank_ordered=not follow,
+    )
 
-    def is_finished() -> bool:
-        return not follow or get_run().state in ENDED_STATES
+    def read_output() -> Iterator[bytes]:
+        while True:
+            run = get_run(run_id)  # Before the reads, so that the last bytes are not missed.
+            is_final = not follow or has_ended(run)
+            if restart is not None:
+                run.restart_count = restart
+            if run.nodes or is_final:
+                yield from reader.read_output(run, is_final=is_final)
+            if is_final:
+                return
+            time.sleep(FOLLOW_INTERVAL_S)
 
-    if all_ranks:
-        print_chunks(_read_all_ranks(len(get_run().nodes), read_chunk, is_finished))
-    else:
-        print_chunks(read_chunks(partial(read_chunk, rank or 0), is_finished))
-
-
-def _read_all_ranks(
-    rank_count: int, read_chunk: Callable[[int, int], bytes], is_finished: Callable[[], bool]
-) -> Iterator[bytes]:
-    """Yield whole lines, each after its rank."""
-    offsets, partial_lines = [0] * rank_count, [bytearray() for _ in range(rank_count)]
-    while True:
-        was_finished = is_finished()  # Before the reads, so that the last bytes are not missed.
-        for rank, partial_line in enumerate(partial_lines):
-            while chunk := read_chunk(rank, offsets[rank]):
-                offsets[rank] += len(chunk)
-                *lines, remainder = chunk.split(b"\n")
-                if lines:
-                    lines[0] = bytes(partial_line) + lines[0]
-                    partial_line.clear()
-                    yield b"".join(b"%d: %b\n" % (rank, line) for line in lines)
-                partial_line += remainder
-            if was_finished and partial_line:
-                yield b"%d: %b\n" % (rank, bytes(partial_line))
-        if was_finished:
-            return
-        time.sleep(FOLLOW_INTERVAL_S)
+    print_chunks(read_output())
 
 
-def report_ended_run(run: Run) -> None:
+def report_ended_run(run: Run, *, has_printed_output: bool = False) -> None:
     print_run_state(run)
-    if run.state == "failed" and run.ranks:
+    if run.state == "failed" and run.ranks and not has_printed_output:
         noun = "job" if isinstance(run, Job) else "urgent"
         print_hint(f"`nodelease {noun} logs {run.id} --all` shows the output")
     if run.state != "succeeded":
@@ -139,6 +175,8 @@ def report_ended_run(run: Run) -> None:
 def _describe_ranks(run: Run) -> str:
     nodes_by_outcome = defaultdict(list)
     for rank in run.ranks:
+        if run.is_once and rank.rank and rank.state == "killed":  # The node had no rank of its own.
+            continue
         outcome = f"exit code {rank.exit_code}" if rank.state == "exited" else rank.state
         if rank.output_error:
             outcome += f" with incomplete output ({rank.output_error})"

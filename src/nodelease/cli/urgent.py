@@ -11,6 +11,7 @@ from nodelease.cli.connection import (
     EnvironmentOption,
     ExportOption,
     FollowOption,
+    PriorityOption,
     TimeoutOption,
     create_command_argument,
     create_duration_option,
@@ -24,20 +25,35 @@ from nodelease.cli.display import (
     format_nodes,
     format_time,
 )
+from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
     AllRanksOption,
     IdArgument,
     IdOption,
+    KillOnFailureOption,
+    NodeGpusOption,
+    NodeMemoryOption,
+    NoticeOption,
+    OnceOption,
+    QuietOption,
     RankOption,
+    RanksPerNodeOption,
+    RestartOption,
+    RestartsOption,
+    SameLabelOption,
+    SignalOption,
     WalltimeOption,
+    parse_run_options,
     print_run_details,
     print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
 )
+from nodelease.client.client import Client
+from nodelease.client.runs import RunOptions, select_run_id
 from nodelease.protocol.errors import InvalidInputError, RefusedError, UnavailableError
-from nodelease.protocol.resources import UrgentEstimate, UrgentRequest
+from nodelease.protocol.resources import OPEN_RANK_STATES, UrgentEstimate, UrgentRequest
 
 app = typer.Typer()
 
@@ -55,18 +71,45 @@ def request_nodes(
     min_nodes: Annotated[int | None, create_node_count_option("Accept this many nodes or more.")] = None,
     request_id: IdOption = None,
     start_after: Annotated[str | None, create_duration_option("Advance notice: start no earlier.")] = None,
+    is_immediate: Annotated[
+        bool, typer.Option("--immediate", help="Refuse at once if it fits only when running work ends early.")
+    ] = False,
+    priority: PriorityOption = 0,
     label: LabelOption = None,
+    gpus: NodeGpusOption = None,
+    memory_mb: NodeMemoryOption = None,
+    same_label: SameLabelOption = None,
+    ranks_per_node: RanksPerNodeOption = 1,
+    is_once: OnceOption = False,
+    kill_on_failure: KillOnFailureOption = False,
+    restarts: RestartsOption = 0,
+    signal_name: SignalOption = None,
+    notice: NoticeOption = None,
     environment: EnvironmentOption = None,
     export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
     is_batch_script: Annotated[
         bool, typer.Option("--batch-script", help="COMMAND is a Slurm script, whose job gets the nodes.")
     ] = False,
+    skips_program_check: Annotated[
+        bool, typer.Option("--no-program-check", help="Accept a program that does not exist yet.")
+    ] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what it would get and cost.")] = False,
-    wait: Annotated[bool, typer.Option("--wait", help="If granted, then wait like `urgent wait`.")] = False,
+    wait: Annotated[bool, typer.Option("--wait", help="Print the output, and wait for the end.")] = False,
+    quiet: QuietOption = False,
     config: ConfigOption = None,
 ) -> None:
     """Start a command on N nodes by a deadline. Exit codes: 0 granted, 3 refused, 4 unavailable."""
+    options = parse_run_options(label, signal_name, notice) | RunOptions(
+        priority=priority,
+        gpus=gpus,
+        memory_mb=memory_mb,
+        same_label=same_label,
+        ranks_per_node=ranks_per_node,
+        is_once=is_once,
+        kill_on_failure=kill_on_failure,
+        restarts=restarts,
+    )
     demand: dict[str, Any] = {
         "nodes": nodes,
         "deadline_s": parse_duration_option("--deadline", deadline),
@@ -74,26 +117,30 @@ def request_nodes(
         "grace_s": parse_duration_option("--grace", grace),
         "min_nodes": min_nodes,
         "start_after_s": parse_duration_option("--start-after", start_after),
-        "labels": parse_assignments("--label", label),
+        "working_directory": working_directory,
+        "environment": parse_assignments("--env", environment),
+        "export": export,
         "is_batch_script": is_batch_script,
+        "is_immediate": is_immediate,
+        "check_program": not skips_program_check,
+        **options,
     }
     if not command and not dry_run:
         raise InvalidInputError("COMMAND is missing; write the program and its arguments after --")
-    with open_client(config) as client:
-        if dry_run:
-            _report_estimate(client.estimate_urgent(**demand))
-            return
-        answer = client.request_urgent(
-            command or (),
-            id=request_id,
-            working_directory=working_directory,
-            environment=parse_assignments("--env", environment),
-            export=export,
-            **demand,
-        )
+    if dry_run:
+        with open_client(config) as client:
+            _report_estimate(client.estimate_urgent(command, **demand))
+        return
+    request_id = select_run_id("urgent", request_id)
+    with open_client(config) as client, report_interruption(config, "urgent", request_id, Client.get_urgent):
+        monitor = RunMonitor(None if quiet else OutputReader(client.read_urgent_log_chunks, request_id))
+        on_progress = monitor.update if wait or sys.stderr.isatty() else None
+        answer = client.request_urgent(command or (), id=request_id, on_progress=on_progress, **demand)
         if wait and answer.status == "granted":
             print(_describe_answer(answer), file=sys.stderr)
-            report_ended_run(client.wait_for_urgent(answer.id))
+            request = client.wait_for_urgent(request_id, on_progress=monitor.update)
+            request.is_replay = answer.is_replay
+            report_ended_run(request, has_printed_output=monitor.has_printed_output)
             return
     print_result(answer, lambda: print(_describe_answer(answer)))
     if answer.status != "granted":
@@ -134,10 +181,10 @@ def wait_for_request(
     request_id: IdArgument, timeout: TimeoutOption = None, config: ConfigOption = None
 ) -> None:
     """Wait until the command has ended. The exit code is 0 only if every rank succeeded."""
-    with open_client(config) as client:
-        report_ended_run(
-            client.wait_for_urgent(request_id, timeout_s=parse_duration_option("--timeout", timeout))
-        )
+    timeout_s = parse_duration_option("--timeout", timeout)
+    with open_client(config) as client, report_interruption(config, "urgent", request_id, Client.get_urgent):
+        run = client.wait_for_urgent(request_id, timeout_s=timeout_s, on_progress=RunMonitor(None).update)
+    report_ended_run(run)
 
 
 @app.command("release")
@@ -156,7 +203,10 @@ def extend_request(
     """Give a running command a longer walltime."""
     with open_client(config) as client:
         request = client.extend_urgent(request_id, parse_duration_option("--walltime", walltime))
-    print_result(request, f"{request.id}: the walltime is {format_duration(request.walltime_s)}")
+    text = f"{request.id}: the walltime is {format_duration(request.walltime_s)}"
+    if names := [rank.node for rank in request.ranks if rank.state not in OPEN_RANK_STATES]:
+        text += f"; the command no longer runs on {format_nodes(names)}"
+    print_result(request, text)
 
 
 @app.command("logs")
@@ -165,20 +215,32 @@ def print_logs(
     rank: RankOption = None,
     all_ranks: AllRanksOption = False,
     follow: FollowOption = False,
+    restart: RestartOption = None,
     config: ConfigOption = None,
 ) -> None:
     """Print the output of one rank, or of all."""
     with open_client(config) as client:
         print_run_logs(
-            lambda: client.get_urgent(request_id),
-            lambda rank, offset: client.read_urgent_logs(request_id, rank=rank, offset=offset),
+            request_id,
+            client.get_urgent,
+            client.read_urgent_log_chunks,
             rank,
+            restart,
             all_ranks=all_ranks,
             follow=follow,
         )
 
 
 def _describe_answer(answer: UrgentRequest) -> str:
+    if not answer.is_replay:
+        return _describe_status(answer)
+    return (
+        f"{_describe_status(answer)}\nThis is the answer to the request of {format_time(answer.submit_time)} "
+        f"with this id (state: {answer.state}). To request nodes again, use a new --id."
+    )
+
+
+def _describe_status(answer: UrgentRequest) -> str:
     if answer.status == "granted":
         recipient = f" to batch job {answer.batch_job_id}" if answer.batch_job_id else ""
         return f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"

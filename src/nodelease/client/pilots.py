@@ -89,6 +89,11 @@ class PilotMethods:
         """Begin to stop the pilot. Its unfinished tasks stay queued under its name."""
         return await self._session.request("POST", f"{_format_path(name)}/stop", Pilot, is_ordered=True)
 
+    async def delete_pilot(self, name: str, *, force: bool = False) -> Pilot:
+        """Delete an ended pilot for good, with its results and output. `force` includes unfinished tasks."""
+        path, query = f"{_format_path(name)}/delete", {"force": "true" if force else None}
+        return await self._session.request("POST", path, Pilot, query=query, is_ordered=True)
+
     async def _wait_for_pilot_state(
         self,
         name: str,

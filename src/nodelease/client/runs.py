@@ -2,13 +2,14 @@
 
 import os
 import time
-from collections.abc import Mapping, Sequence
-from typing import Literal, TypeVar
+from collections.abc import Callable, Mapping, Sequence
+from typing import Literal, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
 
 from nodelease.client.inheritance import Export
+from nodelease.client.program_check import start_program_lookup
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
 from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
@@ -21,6 +22,8 @@ from nodelease.protocol.resources import (
     Extension,
     Job,
     JobSpec,
+    LogChunk,
+    LogOffsets,
     Run,
     UrgentEstimate,
     UrgentRequest,
@@ -38,6 +41,22 @@ RunT = TypeVar("RunT", bound=Run)
 Collection = Literal["urgent", "jobs"]
 
 
+class RunOptions(TypedDict, total=False):
+    """The options of both urgent requests and jobs, which `RunSpec` describes. None selects the default."""
+
+    priority: int | None
+    labels: Mapping[str, str] | None
+    gpus: int | None
+    memory_mb: int | None
+    same_label: str | None
+    ranks_per_node: int | None
+    is_once: bool
+    kill_on_failure: bool
+    restarts: int | None
+    signal_number: int | None
+    notice_s: DurationLike | None
+
+
 class RunMethods:
     _session: Session
 
@@ -52,22 +71,27 @@ class RunMethods:
         min_nodes: int | None = None,
         id: str | None = None,
         start_after_s: DurationLike | None = None,
-        labels: Mapping[str, str] | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
         export: Export = "ALL",
         is_batch_script: bool = False,
+        is_immediate: bool = False,
+        check_program: bool = True,
+        on_progress: Callable[[UrgentRequest], object] | None = None,
+        **options: Unpack[RunOptions],
     ) -> UrgentRequest:
         """Take `nodes` nodes and start `command` on each. Returns by the deadline.
 
         With `is_batch_script`, `command` is a Slurm script and its arguments, and one job gets the nodes.
+        With `check_program`, a program that this machine and the nodes lack is an `InvalidInputError`.
+        `on_progress` gets the request while it is pending, and must return quickly.
 
         The result's `status` is "granted", "refused" or "unavailable". The last means that the outcome is
         unknown; `get_urgent` tells it later.
         """
         spec = create_spec(
             UrgentSpec,
-            id=_select_id("urgent", id),
+            id=select_run_id("urgent", id),
             nodes=nodes,
             deadline_s=deadline_s,
             walltime_s=walltime_s,
@@ -75,17 +99,19 @@ class RunMethods:
             grace_s=grace_s,
             min_nodes=min_nodes,
             start_after_s=start_after_s,
-            labels=labels,
             is_batch_script=is_batch_script,
+            is_immediate=is_immediate,
+            **options,
         )
         submit_time = time.time()
         try:
-            return await self._send_urgent(spec)
+            return await self._send_urgent(spec, check_program, on_progress)
         except UnavailableError as error:
             return _create_unavailable_answer(spec, submit_time, str(error))
 
     async def estimate_urgent(
         self,
+        command: Sequence[str] | None = None,
         *,
         nodes: int,
         deadline_s: DurationLike,
@@ -93,24 +119,33 @@ class RunMethods:
         grace_s: DurationLike | None = None,
         min_nodes: int | None = None,
         start_after_s: DurationLike | None = None,
-        labels: Mapping[str, str] | None = None,
+        working_directory: PathLike | None = None,
+        environment: Mapping[str, str] | None = None,
+        export: Export = "ALL",
         is_batch_script: bool = False,
+        is_immediate: bool = False,
+        check_program: bool = True,
+        **options: Unpack[RunOptions],
     ) -> UrgentEstimate:
-        """Return what `request_urgent` would get and cost now. Nothing changes."""
+        """Return what `request_urgent` would get and cost now, or raise its error. Nothing changes."""
         spec = create_spec(
             UrgentSpec,
-            id=_select_id("estimate", None),
+            id=select_run_id("estimate", None),
             nodes=nodes,
             deadline_s=deadline_s,
             walltime_s=walltime_s,
-            command={"argv": ["true"]},
+            command=create_command(command, working_directory, environment, export)
+            if command
+            else {"argv": ["true"]},
             grace_s=grace_s,
             min_nodes=min_nodes,
             start_after_s=start_after_s,
-            labels=labels,
             is_batch_script=is_batch_script,
+            is_immediate=is_immediate,
+            **options,
         )
-        return await self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec)
+        query = {"check_program": None if command and check_program else "false"}
+        return await self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec, query=query)
 
     async def get_urgent(self, id: str) -> UrgentRequest:
         return await self._session.request("GET", _format_path("urgent", id), UrgentRequest)
@@ -118,9 +153,15 @@ class RunMethods:
     async def list_urgent(self) -> list[UrgentRequest]:
         return await self._session.request("GET", "/v1/urgent", list[UrgentRequest])
 
-    async def wait_for_urgent(self, id: str, *, timeout_s: DurationLike | None = None) -> UrgentRequest:
+    async def wait_for_urgent(
+        self,
+        id: str,
+        *,
+        timeout_s: DurationLike | None = None,
+        on_progress: Callable[[UrgentRequest], object] | None = None,
+    ) -> UrgentRequest:
         """Wait until the request is refused or its command has ended on every node."""
-        return await self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s)
+        return await self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s, on_progress)
 
     async def release_urgent(self, id: str) -> UrgentRequest:
         """Kill the command, and give the nodes back. Returns when each rank is proven ended or is lost."""
@@ -142,9 +183,17 @@ class RunMethods:
             is_ordered=True,
         )
 
-    async def read_urgent_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+    async def read_urgent_logs(
+        self, id: str, *, rank: int = 0, offset: int = 0, restart: int | None = None
+    ) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return await self._read_run_logs(_format_path("urgent", id), rank, offset)
+        return await self._read_run_logs(_format_path("urgent", id), rank, offset, restart)
+
+    async def read_urgent_log_chunks(
+        self, id: str, offsets: Mapping[int, int], *, restart: int | None = None
+    ) -> dict[int, bytes]:
+        """Return the next chunks of up to 512 ranks, from their `offsets`. The result is empty at the end."""
+        return await self._read_log_chunks(_format_path("urgent", id), offsets, restart)
 
     async def submit_job(
         self,
@@ -152,22 +201,20 @@ class RunMethods:
         *,
         nodes: int,
         walltime_s: DurationLike,
-        priority: int = 0,
         id: str | None = None,
-        labels: Mapping[str, str] | None = None,
         working_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
         export: Export = "ALL",
+        **options: Unpack[RunOptions],
     ) -> Job:
         """Queue a batch job that runs `command` once on each of its nodes."""
         spec = create_spec(
             JobSpec,
-            id=_select_id("job", id),
+            id=select_run_id("job", id),
             nodes=nodes,
             walltime_s=walltime_s,
             command=create_command(command, working_directory, environment, export),
-            priority=priority,
-            labels=labels,
+            **options,
         )
         return await self._session.request("POST", "/v1/jobs", Job, spec, is_ordered=True)
 
@@ -177,19 +224,36 @@ class RunMethods:
     async def list_jobs(self) -> list[Job]:
         return await self._session.request("GET", "/v1/jobs", list[Job])
 
-    async def wait_for_job(self, id: str, *, timeout_s: DurationLike | None = None) -> Job:
-        return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s)
+    async def wait_for_job(
+        self,
+        id: str,
+        *,
+        timeout_s: DurationLike | None = None,
+        on_progress: Callable[[Job], object] | None = None,
+    ) -> Job:
+        return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s, on_progress)
 
     async def cancel_job(self, id: str) -> Job:
         """Remove a queued job, or kill a running one. Returns when each rank is proven ended or is lost."""
         return await self._stop_run(_format_path("jobs", id), "cancel", Job)
 
-    async def read_job_logs(self, id: str, *, rank: int = 0, offset: int = 0) -> bytes:
+    async def read_job_logs(
+        self, id: str, *, rank: int = 0, offset: int = 0, restart: int | None = None
+    ) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return await self._read_run_logs(_format_path("jobs", id), rank, offset)
+        return await self._read_run_logs(_format_path("jobs", id), rank, offset, restart)
 
-    async def _send_urgent(self, spec: UrgentSpec) -> UrgentRequest:
+    async def read_job_log_chunks(
+        self, id: str, offsets: Mapping[int, int], *, restart: int | None = None
+    ) -> dict[int, bytes]:
+        """Return the next chunks of up to 512 ranks, from their `offsets`. The result is empty at the end."""
+        return await self._read_log_chunks(_format_path("jobs", id), offsets, restart)
+
+    async def _send_urgent(
+        self, spec: UrgentSpec, check_program: bool, on_progress: Callable[[UrgentRequest], object] | None
+    ) -> UrgentRequest:
         sent_at_s = read_clock_s()
+        is_found = start_program_lookup(spec.command) if check_program else None
         deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
         reading = await self._session.request(
             "GET",
@@ -208,12 +272,17 @@ class RunMethods:
                 "/v1/urgent",
                 UrgentRequest,
                 spec,
-                query={"clock_id": reading.clock_id},
+                query={
+                    "clock_id": reading.clock_id,
+                    "check_program": None if is_found and not is_found.is_set() else "false",
+                },
                 wait_s=URGENT_LONG_POLL_S,
                 deadline_s=deadline_s,
             )
             if answer.status != "pending":
                 return answer
+            if on_progress is not None:
+                on_progress(answer)
             await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
 
     async def _stop_run(self, path: str, action: str, run_type: type[RunT]) -> RunT:
@@ -221,7 +290,13 @@ class RunMethods:
         is_stopping = any(rank.state in OPEN_RANK_STATES for rank in run.ranks)
         return await self._wait_for_run(path, run_type, None) if is_stopping else run
 
-    async def _wait_for_run(self, path: str, run_type: type[RunT], timeout_s: DurationLike | None) -> RunT:
+    async def _wait_for_run(
+        self,
+        path: str,
+        run_type: type[RunT],
+        timeout_s: DurationLike | None,
+        on_progress: Callable[[RunT], object] | None = None,
+    ) -> RunT:
         async def is_done(run: RunT) -> bool:
             return has_ended(run)
 
@@ -233,12 +308,19 @@ class RunMethods:
             is_done,
             lambda run: f"{run.id} is {run.state}",
             timeout_s,
+            on_progress,
         )
 
-    async def _read_run_logs(self, path: str, rank: int, offset: int) -> bytes:
-        return await self._session.request(
-            "GET", f"{path}/logs", bytes, query={"rank": rank, "offset": offset}
-        )
+    async def _read_run_logs(self, path: str, rank: int, offset: int, restart: int | None) -> bytes:
+        query = {"rank": rank, "offset": offset, "restart": restart}
+        return await self._session.request("GET", f"{path}/logs", bytes, query=query)
+
+    async def _read_log_chunks(
+        self, path: str, offsets: Mapping[int, int], restart: int | None
+    ) -> dict[int, bytes]:
+        body = create_spec(LogOffsets, offsets=list(offsets.items()), restart=restart)
+        chunks = await self._session.request("POST", f"{path}/logs", list[LogChunk], body)
+        return {chunk.rank: chunk.data for chunk in chunks}
 
 
 def has_ended(run: Run) -> bool:
@@ -252,7 +334,7 @@ def _format_path(collection: Collection, id: str) -> str:
     return f"/v1/{collection}/{validate_name('id', run_id)}{separator}{quote(user, safe='')}"
 
 
-def _select_id(prefix: str, id: str | None) -> str:
+def select_run_id(prefix: str, id: str | None) -> str:
     return f"{prefix}-{os.urandom(6).hex()}" if id is None else validate_name("id", id)
 
 

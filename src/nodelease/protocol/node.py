@@ -167,8 +167,25 @@ class RenewNode(Message):
     lease_until_s: float
 
 
+class ProgramQuery(Part, frozen=True):
+    """Whether `user` could start `program` on the node."""
+
+    id: int
+    user: str
+    program: str
+    working_directory: str
+    search_path: str | None  # The command's PATH, if it has one.
+
+
 class Probe(Message):
-    """Requests a `NodeReport`."""
+    """Requests a `NodeReport` or, with `program_query`, a `ProgramAnswer`."""
+
+    program_query: ProgramQuery | None = None
+
+
+class ProgramAnswer(Message):
+    query_id: int
+    error: str  # Why the program cannot start; empty if it can.
 
 
 AgentToScheduler = AgentHello | NodeReport

@@ -12,11 +12,13 @@ DEFAULT_SIGNAL_NUMBER = 15
 MAX_NODE_COUNT = 1_000_000
 MAX_RANKS_PER_NODE = 1024
 MAX_RESTART_COUNT = 100
+MAX_LOG_RANK_COUNT = 512  # In one call.
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveDuration = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Priority = Annotated[int, Meta(ge=-1_000_000, le=1_000_000)]  # Higher starts first.
 ResourceCount = Annotated[int, Meta(ge=0, le=2**31)]
+LogIndex = Annotated[int, Meta(ge=0, le=2**62)]
 LabelKey = Annotated[str, Meta(min_length=1, max_length=64)]
 
 Role = Literal["viewer", "user", "urgent", "admin"]
@@ -131,6 +133,17 @@ class NodeSelection(Spec, frozen=True, kw_only=True):
     nodes: list[str]
     grace_s: Duration | None = None  # For a drain: the most time that a pilot's tasks get.
     reason: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class LogOffsets(Spec, frozen=True, kw_only=True):
+    # (rank, offset) pairs. The response is bounded, and serves them in order.
+    offsets: Annotated[list[tuple[LogIndex, LogIndex]], Meta(max_length=MAX_LOG_RANK_COUNT)]
+    restart: LogIndex | None = None  # 0 for the first start. Default: the latest.
+
+
+class LogChunk(Struct):
+    rank: int
+    data: bytes
 
 
 class ClockReading(Struct):

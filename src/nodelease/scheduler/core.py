@@ -29,6 +29,7 @@ from nodelease.scheduler import (
     node_faults,
     nodes,
     offers,
+    pilot_deletion,
     pilots,
     pool,
     run_ends,
@@ -218,7 +219,7 @@ class Scheduler:
         return pilot if incarnation and incarnation.number == process.incarnation else None
 
     def get_pilot(self, name: str) -> Pilot:
-        if name not in self.ledger.pilots:
+        if name not in self.ledger.pilots or self.ledger.pilots[name].record.is_deleted:
             raise NotFoundError(f"pilot {name!r} does not exist")
         return self.ledger.pilots[name]
 
@@ -271,10 +272,17 @@ class Scheduler:
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
     def submit_pilot(
-        self, spec: PilotSpec, user: str, secret: bytes, now_s: float, *, is_admin: bool = False
+        self,
+        spec: PilotSpec,
+        user: str,
+        secret: bytes,
+        now_s: float,
+        *,
+        is_admin: bool = False,
+        call_id: str = "",
     ) -> Pilot:
         """`secret` is 16 to 64 random bytes."""
-        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret)
+        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret, call_id)
 
     def open_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.open_pilot(self._set_time(now_s), pilot)
@@ -288,6 +296,9 @@ class Scheduler:
         ledger = self._set_time(now_s)
         self._close_claim(pilot.owner)
         pilots.stop_pilot(ledger, pilot, "stopped by a user")
+
+    def delete_pilot(self, pilot: Pilot, now_s: float, *, force: bool = False) -> None:
+        pilot_deletion.delete_pilot(self._set_time(now_s), pilot, force=force)
 
     def create_reservation(self, spec: ReservationSpec, unix_offset_s: float, now_s: float) -> Reservation:
         """`unix_offset_s` is Unix time minus cluster time. Raise `RefusedError` if it cannot be kept."""

@@ -11,6 +11,7 @@ from nodelease.scheduler.records import Incarnation
 
 STARTUP_LEASE_COUNT = 6  # A running process has this many lease durations for its first renewal.
 MIN_RESTART_INTERVAL_S = 1.0
+DELETION_TOPIC = "deletions"  # Changes when the data of a deleted pilot may have lost its last writer.
 
 
 def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
@@ -27,7 +28,9 @@ def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
     suspect_hosts = {predecessor.service_host for predecessor in record.predecessors}
     host = min(hosts, key=lambda host: (host.name in suspect_hosts, loads[host.name], host.name))
     # Like an epoch, the number is never issued twice, also after a backup is restored.
-    record.incarnation_number = max(record.incarnation_number, ledger.generation_base) + 1
+    record.incarnation_number = (
+        max(record.incarnation_number, ledger.generation_base, ledger.counters.deleted_incarnation) + 1
+    )
     record.incarnation = Incarnation(record.incarnation_number, host.name, host.boot_id, ledger.now_s)
     ledger.changed_service_hosts[host.name] = None
     for node in pilot.nodes.values():
@@ -115,6 +118,8 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
         if predecessors != record.predecessors:
             record.predecessors = predecessors
             ledger.mark_pilot(pilot)
+            if record.is_deleted:
+                ledger.changed_topics[DELETION_TOPIC] = None
 
 
 def build_run_pilots(ledger: Ledger, host: ServiceHost) -> RunPilots:

@@ -249,10 +249,6 @@ class Ledger:
         is_inherited = run.record.submit_time_s < self.elected_time_s
         return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
 
-    def get_output_path(self, run: Run, rank: int) -> str:
-        directory_name = f"{run.owner.replace(':', '-')}-{run.record.sequence}"
-        return f"{self.config.output_directory}/runs/{directory_name}/{rank}.log"
-
     def mark_node(self, node: Node) -> None:
         """Store the node's record, and tell its agent and its pilot."""
         self.changed_records[node.record] = None

@@ -15,7 +15,7 @@ from nodelease.protocol.allocation import (
     Release,
     Renew,
 )
-from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import PilotResize, PilotSpec
@@ -27,7 +27,10 @@ from nodelease.scheduler.submissions import validate_node_count
 from nodelease.scheduler.victims import compute_kill_time, select_victims
 
 ACTIVE_STATES = ("queued", "starting", "running")
-MIN_OPEN_DURATION_S = 30.0  # An ended pilot's process stays at least this long after a client asks for it.
+MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this long after a client asks for it.
+MAX_PREPARED_QUEUE_LENGTH = 8  # In a queue this short a pilot may start soon, so its process starts at once.
+MAX_USER_IDLE_PROCESS_COUNT = 100  # Of pilots that are queued or have ended. Each takes about 35 MiB.
+KEPT_START_CALL_COUNT = 8
 
 
 def _validate_spec(ledger: Ledger, spec: PilotSpec) -> None:
@@ -42,13 +45,20 @@ def _validate_spec(ledger: Ledger, spec: PilotSpec) -> None:
     validate_node_count(ledger, spec.nodes, spec.labels)
 
 
-def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes) -> Pilot:
-    """Queue a pilot. One that has ended keeps its task queue; `secret` is used only by a new one."""
-    _validate_spec(ledger, spec)
+def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call_id: str = "") -> Pilot:
+    """Queue a pilot. One that has ended keeps its task queue; `secret` is used only by a new one.
+
+    A retry has the same `call_id`, and returns the pilot as it is, even if it has ended meanwhile.
+    """
     pilot = ledger.pilots.get(spec.name)
+    if pilot is not None and pilot.record.is_deleted:
+        raise UnavailableError(f"name={spec.name!r} belongs to a pilot that is being deleted; try again")
+    if pilot is not None and pilot.record.user == user and call_id in pilot.record.start_call_ids:
+        return pilot
+    _validate_spec(ledger, spec)
     if pilot is None:
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
-        pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued"))
+        pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))
         ledger.pilots[pilot.name] = ledger.owners[pilot.owner] = pilot
     elif pilot.record.user != user:
         raise ConflictError(f"name={spec.name!r} belongs to another user's pilot; use another name")
@@ -58,7 +68,9 @@ def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes) -> P
                 f"name={spec.name!r} is already {pilot.record.state} with other parameters; "
                 "resize or stop that pilot, or use another name"
             )
+        _record_start_call(ledger, pilot, call_id)
         return pilot
+    _record_start_call(ledger, pilot, call_id)
     record = pilot.record
     if record.state != "stopping":  # No attempt runs under an earlier lease.
         record.lease_timeouts = ledger.timeouts.lease_timeouts
@@ -67,12 +79,36 @@ def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes) -> P
     ledger.waiting[pilot.owner] = pilot
     ledger.mark_pilot(pilot)
     ledger.record_event("submitted", pilot.owner, detail=f"nodes={spec.nodes}")
-    open_pilot(ledger, pilot)
+    if len(ledger.waiting) <= MAX_PREPARED_QUEUE_LENGTH and _has_idle_process_quota(ledger, user):
+        _require_process(ledger, pilot)
     return pilot
 
 
+def _record_start_call(ledger: Ledger, pilot: Pilot, call_id: str) -> None:
+    if call_id:
+        pilot.record.start_call_ids = [*pilot.record.start_call_ids, call_id][-KEPT_START_CALL_COUNT:]
+        ledger.save(pilot.record)
+
+
+def _has_idle_process_quota(ledger: Ledger, user: str) -> bool:
+    records = (pilot.record for pilot in ledger.pilots.values())
+    process_count = sum(
+        r.needs_process and r.user == user and r.state in ("queued", "ended") for r in records
+    )
+    return process_count < MAX_USER_IDLE_PROCESS_COUNT
+
+
 def open_pilot(ledger: Ledger, pilot: Pilot) -> None:
-    """Make sure that a process serves the pilot's task queue."""
+    """Make sure that a process serves the pilot's task queue, for a client."""
+    if not pilot.record.needs_process and not _has_idle_process_quota(ledger, pilot.record.user):
+        raise UnavailableError(
+            f"user {pilot.record.user!r} has {MAX_USER_IDLE_PROCESS_COUNT=} processes of queued or ended "
+            "pilots; each exits about a minute after its last call, so try again then"
+        )
+    _require_process(ledger, pilot)
+
+
+def _require_process(ledger: Ledger, pilot: Pilot) -> None:
     pilot.opened_time_s = ledger.now_s
     if not pilot.record.needs_process:
         pilot.record.needs_process = True
@@ -108,6 +144,7 @@ def start_pilot(ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int) -> 
     record = pilot.record
     record.state, record.start_time_s = "running", ledger.now_s
     record.end_time_s = ledger.now_s + record.spec.walltime_s
+    _require_process(ledger, pilot)
     for node in nodes:
         ledger.grant_node(node, pilot, epoch, record.end_time_s)
     ledger.mark_pilot(pilot)
@@ -128,7 +165,8 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     record = pilot.record
     if record.state not in ACTIVE_STATES:
         return
-    record.state, record.reason, record.end_time_s = "stopping", reason, ledger.now_s
+    record.state = "stopping" if record.needs_process else "ended"  # Without a process it has no attempt.
+    record.reason, record.end_time_s = reason, ledger.now_s
     nodes = list(pilot.nodes.values())
     for node in nodes:
         ledger.fence_node(node, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
@@ -221,9 +259,9 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         record.state = "ended"
         ledger.mark_pilot(pilot)
     is_unused = renew.is_idle and ledger.now_s - pilot.opened_time_s >= MIN_OPEN_DURATION_S
-    if record.state == "ended" and renew.is_settled and is_unused:
-        record.needs_process = False
-        end_incarnation(ledger, pilot, "the pilot has ended", is_dead=False)
+    if record.state in ("queued", "ended") and renew.is_settled and is_unused:
+        record.needs_process, record.closed_time_s = False, ledger.now_s
+        end_incarnation(ledger, pilot, f"the pilot is {record.state}, and no client calls it", is_dead=False)
 
 
 def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> None:

@@ -32,6 +32,7 @@ class StoredRecord(Struct, tag=True, omit_defaults=True, eq=False):
 class CounterRecord(StoredRecord):
     epoch: int = 0  # The highest epoch that was issued.
     sequence: int = 0  # Orders submissions, offers and events.
+    deleted_incarnation: int = 0  # The highest of any deleted pilot, whose name can be used again.
 
     @property
     def key(self) -> str:
@@ -100,6 +101,9 @@ class PilotRecord(StoredRecord):
     task_counts: dict[str, int] = {}
     killed_slot_s: float = 0.0
     completed_slot_s: float = 0.0
+    start_call_ids: list[str] = []  # Of the latest calls that have queued it. A retry of one starts nothing.
+    closed_time_s: float = 0.0  # When its process was last ended for lack of use.
+    is_deleted: bool = False  # Its data is being deleted, and then this record is.
 
     @property
     def key(self) -> str:

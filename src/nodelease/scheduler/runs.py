@@ -81,6 +81,14 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
     supervise_run(ledger, run)
 
 
+def get_output_path(ledger: Ledger, run: Run, index: int, restart: int | None = None) -> str:
+    """Each restart has new files, because a lost node may still write. The default is the latest one."""
+    restart = run.record.restart_count if restart is None else restart
+    directory_name = f"{run.owner.replace(':', '-')}-{run.record.sequence}"
+    file_name = f"{index}.restart{restart}.log" if restart else f"{index}.log"
+    return f"{ledger.config.output_directory}/runs/{directory_name}/{file_name}"
+
+
 def derive_run_secret(run: Run) -> bytes:
     """Return the key with which the nodes and the user of `run` start steps. Each restart has a new one."""
     if not run.record.secret:
@@ -108,7 +116,7 @@ def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
     grant.rank_command = RankCommand(
         spec.command,
         convert_time(get_last_start_time(ledger, run)),
-        ledger.get_output_path(run, index),
+        get_output_path(ledger, run, index),
         index,
         len(record.nodes),
         run.node_list,

@@ -186,6 +186,9 @@ class StoreClient:
     async def delete(self, key: str) -> None:
         await self._write(create_delete(key.encode()))
 
+    async def delete_prefix(self, prefix: str) -> None:
+        await self._write(create_delete(prefix.encode(), prefix.encode() + b"\xff"))  # UTF-8 has no 0xff.
+
     async def get_usage_fraction(self, max_age_s: float = 0.0) -> float:
         """Return the size of the data and its uncompacted history, divided by `store_quota_mb`."""
         oldest_s = read_clock_s() - max_age_s

@@ -3,18 +3,16 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 from typing import TypeVar, cast
 
 from aiohttp import web
 from msgspec.structs import replace
 
+from nodelease.api.authentication import require_user
 from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
-from nodelease.output_files import format_loss_notice, read_output_file
 from nodelease.protocol import resources
 from nodelease.protocol.errors import (
     InvalidInputError,
-    NodeleaseError,
     NotFoundError,
     RefusedError,
     UnavailableError,
@@ -24,7 +22,6 @@ from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
 from nodelease.protocol.resources import (
-    OPEN_RANK_STATES,
     ClockReading,
     Extension,
     JobSpec,
@@ -34,11 +31,14 @@ from nodelease.protocol.resources import (
     Role,
     UrgentSpec,
 )
+from nodelease.scheduler.api import reservation_routes
 from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
+from nodelease.scheduler.api.program_check import require_program
+from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pacing import iterate_paced
@@ -53,7 +53,6 @@ from nodelease.scheduler.submissions import check_urgent_quota
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
-MAX_LOG_CHUNK_BYTES = 2**20
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
 
@@ -87,6 +86,7 @@ class SchedulerRoutes:
             ("GET", "pilots/{name}", "viewer", _get_pilot),
             ("POST", "pilots/{name}/resize", "user", _resize_pilot),
             ("POST", "pilots/{name}/stop", "user", _stop_pilot),
+            ("POST", "pilots/{name}/delete", "user", _delete_pilot),
             ("POST", "pilots/{name}/open", "viewer", _open_pilot),
             ("POST", "urgent", "urgent", _request_urgent),
             ("POST", "urgent/estimate", "urgent", _estimate_urgent),
@@ -94,13 +94,18 @@ class SchedulerRoutes:
             ("POST", "urgent/{id}/extend", "urgent", _extend_urgent),
             ("GET", "urgent", "viewer", _list_urgent),
             ("GET", "urgent/{id}", "viewer", _get_urgent),
-            ("GET", "urgent/{id}/logs", "viewer", _read_run_log),
             ("GET", "urgent/{id}/returns", "viewer", history.list_returns),
+            ("GET", "urgent/{id}/logs", "viewer", read_run_log),
+            ("POST", "urgent/{id}/logs", "viewer", read_run_logs),
             ("POST", "jobs", "user", _submit_job),
             ("POST", "jobs/{id}/cancel", "user", _cancel_job),
             ("GET", "jobs", "viewer", _list_jobs),
             ("GET", "jobs/{id}", "viewer", _get_job),
-            ("GET", "jobs/{id}/logs", "viewer", _read_run_log),
+            ("GET", "jobs/{id}/logs", "viewer", read_run_log),
+            ("POST", "jobs/{id}/logs", "viewer", read_run_logs),
+            ("POST", "reservations", "admin", reservation_routes.create_reservation),
+            ("GET", "reservations", "viewer", reservation_routes.list_reservations),
+            ("POST", "reservations/{name}/delete", "admin", reservation_routes.delete_reservation),
         ]
         return [
             *(
@@ -201,7 +206,11 @@ async def _list_loans(call: Call) -> list[resources.Loan]:
 
 async def _list_pilots(call: Call) -> list[resources.Pilot]:
     view, pilots = call.view, sorted(call.scheduler.ledger.pilots.items())
-    return [view.build_pilot(pilot) for _, pilot in pilots if call.is_visible(pilot.record.user)]
+    return [
+        view.build_pilot(pilot)
+        for _, pilot in pilots
+        if call.is_visible(pilot.record.user) and not pilot.record.is_deleted
+    ]
 
 
 def _require_queue_space(call: Call) -> None:
@@ -232,6 +241,7 @@ async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
         secrets.token_bytes(32),
         call.now_s,
         is_admin=call.principal.role == "admin",
+        call_id=call.request.query.get("call_id", ""),
     )
     return call.view.build_pilot(pilot)
 
@@ -252,6 +262,15 @@ async def _stop_pilot(call: Call) -> resources.Pilot:
     return call.view.build_pilot(pilot)
 
 
+async def _delete_pilot(call: Call, force: bool = False) -> resources.Pilot:
+    pilot = call.scheduler.ledger.pilots.get(call.request.match_info["name"])
+    if pilot is not None and pilot.record.is_deleted:  # A retry.
+        require_user(call.principal, pilot.record.user)
+    else:
+        call.scheduler.delete_pilot(pilot := call.get_pilot(), call.now_s, force=force)
+    return call.view.build_pilot(pilot)
+
+
 async def _wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
     pilot = call.get_pilot()
     call.scheduler.open_pilot(pilot, call.now_s)
@@ -268,10 +287,16 @@ async def _open_pilot(call: Call) -> resources.Pilot:
 
 
 async def _request_urgent(
-    call: Call, body: UrgentSpec, wait: Wait = MAX_WAIT_S, clock_id: Index | None = None
+    call: Call,
+    body: UrgentSpec,
+    wait: Wait = MAX_WAIT_S,
+    clock_id: Index | None = None,
+    check_program: bool = True,
 ) -> resources.UrgentRequest:
     if body.sent_cluster_time_s is None:
         body = replace(body, sent_cluster_time_s=call.now_s)
+    if check_program:
+        await require_program(call, body)
     # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
     await call.leader.wait_for_commit()
     _admit_run(call, body)
@@ -292,8 +317,12 @@ async def _request_urgent(
     return answer
 
 
-async def _estimate_urgent(call: Call, body: UrgentSpec) -> resources.UrgentEstimate:
+async def _estimate_urgent(
+    call: Call, body: UrgentSpec, check_program: bool = True
+) -> resources.UrgentEstimate:
     validate_labels(body.labels)
+    if check_program:
+        await require_program(call, body)
     check_urgent_quota(call.scheduler.ledger, body, call.principal)
     return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
 
@@ -367,22 +396,3 @@ async def _extend_urgent(
     await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
     validate_extension(run)
     return _build_run(call, run, resources.UrgentRequest)
-
-
-async def _read_run_log(call: Call, rank: Index = 0, offset: Index = 0) -> bytes:
-    run = call.get_run()
-    if rank >= len(run.record.nodes):
-        raise NotFoundError(f"{rank=} does not exist: {run.owner} has {len(run.record.nodes)} ranks")
-    path = Path(call.scheduler.ledger.get_output_path(run, rank))
-    rank_state = None if run.transfer else run.record.rank_states[rank]
-    # The file of an open rank can still grow, which would move the notice.
-    notice = (
-        b"" if rank_state in OPEN_RANK_STATES else format_loss_notice(run.record.output_errors.get(rank, ""))
-    )
-    try:
-        return await asyncio.to_thread(read_output_file, path, offset, MAX_LOG_CHUNK_BYTES, notice)
-    except OSError as error:
-        is_missing = isinstance(error, FileNotFoundError | NotADirectoryError)
-        if is_missing and (notice or rank_state != "exited"):
-            return notice[offset:]
-        raise NodeleaseError(f"cannot read the output file {path}: {error.strerror}") from None

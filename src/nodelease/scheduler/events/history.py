@@ -92,6 +92,8 @@ class History:
             self._note_reclaim(event.nodes[:1], None)
         elif event.work is not None:
             self.apply_work(owner, user, event.work)
+            if event.kind == "deleted":  # The totals of the next pilot of this name start at 0.
+                self.work.pop(owner, None)
 
     def apply_work(self, owner: str, user: str, work: Work) -> None:
         """A new leader may know smaller totals than its predecessor has recorded; they are ignored."""

@@ -2,12 +2,13 @@
 
 import itertools
 from collections import OrderedDict
+from collections.abc import Callable
 
 import msgspec
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant
+from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, ProgramAnswer
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.cluster_time import ClusterClock
@@ -35,6 +36,7 @@ PeerKey = tuple[str, str]  # (role, name)
 class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
+        self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self._announced_times_s: OrderedDict[Connection, float] = OrderedDict()  # The oldest first.
         self._leader: LeaderDriver | None = None
         self._hellos: dict[Connection, Hello] = {}
@@ -43,7 +45,9 @@ class Peers:
         self._unsent_grants: list[tuple[Connection, Grant, int]] = []  # With the size of the command.
         callbacks = (lambda _: None, self._handle_message, self._handle_close)
         self._handlers = {
-            "agent": Handler(AgentToScheduler, *callbacks, AGENT_READ_BUDGET, MAX_AGENT_FRAME_BYTES),
+            "agent": Handler(
+                AgentToScheduler | ProgramAnswer, *callbacks, AGENT_READ_BUDGET, MAX_AGENT_FRAME_BYTES
+            ),
             "service": Handler(
                 ServiceToScheduler | PilotToScheduler,
                 *callbacks,
@@ -54,6 +58,11 @@ class Peers:
 
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
+
+    def send_to_agent(self, name: str, message: Message) -> None:
+        """Send a message that changes no state, and so waits for no commit."""
+        if connection := self._connections.get(("agent", name)):
+            connection.send(message)
 
     def set_leader(self, leader: LeaderDriver | None) -> None:
         self._leader, self._unannounced, self._unsent_grants = leader, {}, []
@@ -139,6 +148,9 @@ class Peers:
             self._dispatch_message(connection, message, message)
         elif hello is None or isinstance(message, Hello):
             connection.close()
+        elif isinstance(message, ProgramAnswer):
+            if handle_answer := self.program_answer_handlers.get(message.query_id):
+                handle_answer(connection.peer.name, message)
         elif connection not in self._unannounced:  # Otherwise the agent reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 

@@ -7,6 +7,7 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import PartitionedError
 from nodelease.scheduler.service.leader import Leader
@@ -80,4 +81,6 @@ class Replica:
         async with asyncio.TaskGroup() as group:
             group.create_task(run_maintenance(self.store_client, self.config))
             group.create_task(self.event_log.run(leader.codec.decode_values))
+            group.create_task(delete_pilot_data(leader, self.store_client, self.config))
+            group.create_task(apply_retention(leader, self.config))
             await leader.run(self.peers.deliver)

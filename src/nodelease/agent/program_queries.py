@@ -1,0 +1,64 @@
+"""Answers the leader's `ProgramQuery` in a child process, which has the user's rights and may hang."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from collections.abc import Callable
+
+from nodelease import linux
+from nodelease.agent.account import Account
+from nodelease.agent.forking import fork_detached_child
+from nodelease.program_lookup import explain_missing_program
+from nodelease.protocol.node import ProgramAnswer, ProgramQuery
+
+MAX_CHILD_COUNT = 4
+LOOKUP_TIMEOUT_S = 2
+MAX_ANSWER_BYTES = 1024  # One atomic write to a pipe.
+_FOUND = b"\0"
+
+
+class ProgramQueries:
+    def __init__(self, send_answer: Callable[[ProgramAnswer], None]) -> None:
+        self._send_answer = send_answer
+        self._child_count = 0
+
+    def start_lookup(self, query: ProgramQuery) -> None:
+        """Send no answer if the lookup is inconclusive. The leader does not depend on one."""
+        if self._child_count >= MAX_CHILD_COUNT:
+            return
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            reader, writer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+            stack.callback(os.close, reader)
+            try:
+                pid = fork_detached_child(b"nl-lookup", writer, lambda: _write_answer(query, writer))
+            finally:
+                os.close(writer)
+            pidfd = linux.open_pidfd(pid)
+            stack.pop_all()
+            self._child_count += 1
+            asyncio.get_running_loop().add_reader(pidfd, self._finish_lookup, query, pid, pidfd, reader)
+
+    def _finish_lookup(self, query: ProgramQuery, pid: int, pidfd: int, reader: int) -> None:
+        asyncio.get_running_loop().remove_reader(pidfd)
+        self._child_count -= 1
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(pid, 0)
+        with contextlib.suppress(BlockingIOError):
+            if data := os.read(reader, MAX_ANSWER_BYTES):
+                self._send_answer(ProgramAnswer(query.id, data.strip(_FOUND).decode(errors="replace")))
+        os.close(pidfd)
+        os.close(reader)
+
+
+def _write_answer(query: ProgramQuery, writer: int) -> None:
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(LOOKUP_TIMEOUT_S)
+    account = Account(query.user)
+    account.drop_privileges()
+    if account.error:
+        return
+    search_path = os.environ.get("PATH", os.defpath) if query.search_path is None else query.search_path
+    with contextlib.suppress(OSError, ValueError):
+        error = explain_missing_program(query.program, query.working_directory, search_path)
+        os.write(writer, error.encode(errors="replace")[:MAX_ANSWER_BYTES] if error else _FOUND)

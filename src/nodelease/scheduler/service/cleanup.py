@@ -1,0 +1,130 @@
+"""The leader's deletions outside the ledger: the queues of deleted pilots, and old logs of runs."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import re
+import shutil
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from pathlib import Path
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.incarnations import DELETION_TOPIC
+from nodelease.scheduler.pilot_deletion import delete_expired_pilots, list_deletable_pilots, remove_pilot
+from nodelease.scheduler.runs import get_output_path
+from nodelease.scheduler.service.leader import Leader
+from nodelease.store.client import StoreClient
+
+RETRY_INTERVAL_S = 1.0
+FILE_TIMEOUT_S = 10.0  # After it, the files of a deleted pilot no longer keep its name in use.
+EXPIRY_INTERVAL_S = 3600.0
+FIRST_EXPIRY_DELAY_S = 60.0  # A new leader has other work first.
+
+_logger = logging.getLogger(__name__)
+
+
+async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteConfig) -> None:
+    """Complete each deletion of a pilot. Every step can be repeated, also by the next leader."""
+    ledger = leader.scheduler.ledger
+    while True:
+        await leader.wait_until(
+            DELETION_TOPIC, lambda: bool(list_deletable_pilots(ledger)), EXPIRY_INTERVAL_S
+        )
+        for pilot in list_deletable_pilots(ledger):
+            await leader.wait_for_commit()  # The decision is durable before any data is gone.
+            try:
+                await client.delete_prefix(f"queues/{pilot.record.queue_id}/")
+            except UnavailableError as error:
+                _logger.warning("cannot delete the queue of %s yet: %s", pilot.owner, error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            deletion = _start_thread(partial(_delete_queue_files, config, pilot.record.queue_id))
+            await asyncio.wait([deletion], timeout=FILE_TIMEOUT_S)
+            remove_pilot(ledger, pilot)
+            leader.request_step()
+
+
+async def apply_retention(leader: Leader, config: SiteConfig) -> None:
+    ledger, deletion = leader.scheduler.ledger, None
+    await asyncio.sleep(min(FIRST_EXPIRY_DELAY_S, config.policy.run_log_retention_s or math.inf))
+    while True:
+        delete_expired_pilots(ledger)
+        leader.request_step()
+        retention_s = config.policy.run_log_retention_s
+        if retention_s and (deletion is None or deletion.done()):
+            # The logs of a run stay for the whole retention after its end, however early they were written.
+            kept_names = {
+                Path(get_output_path(ledger, run, 0)).parent.name
+                for run in ledger.runs.values()
+                if run.owner in ledger.open_runs
+                or (run.record.end_time_s or 0.0) > ledger.now_s - retention_s
+            }
+            directory = Path(config.output_directory, "runs")
+            deletion = _start_thread(
+                partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
+            )
+        await asyncio.sleep(min(EXPIRY_INTERVAL_S, retention_s or math.inf))
+
+
+def delete_old_logs(directory: Path, oldest_time: float, kept_names: set[str]) -> None:
+    """Delete the logs in each run's directory in which nothing was modified after `oldest_time`."""
+    with contextlib.suppress(FileNotFoundError):
+        for name in os.listdir(directory):
+            if name not in kept_names and re.fullmatch(r"(urgent|job)-.+-[0-9]+", name):
+                try:
+                    _delete_run_directory(directory / name, oldest_time)
+                except OSError as error:
+                    _logger.warning("cannot delete the old logs in %s: %s", directory / name, error)
+
+
+def _delete_run_directory(path: Path, oldest_time: float) -> None:
+    """The user may own `path`, so no link is followed, and files other than logs stay."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        if os.fstat(descriptor).st_mtime > oldest_time:
+            return
+        entries = list(os.scandir(descriptor))
+        if any(entry.stat(follow_symlinks=False).st_mtime > oldest_time for entry in entries):
+            return
+        log_names = [
+            entry.name for entry in entries if re.fullmatch(r"[0-9]+(\.restart[0-9]+)?\.log", entry.name)
+        ]
+        for name in log_names:
+            os.unlink(name, dir_fd=descriptor)
+    finally:
+        os.close(descriptor)
+    if len(log_names) == len(entries):
+        path.rmdir()
+
+
+def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
+    if config.archive_directory is not None:
+        pattern = re.compile(rf"{re.escape(queue_id)}\.(segment)?[0-9]+\.[0-9]+")
+        for name in filter(pattern.fullmatch, os.listdir(config.archive_directory)):
+            Path(config.archive_directory, name).unlink(missing_ok=True)
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(Path(config.output_directory, "tasks", queue_id))
+
+
+def _start_thread(function: Callable[[], None]) -> asyncio.Future[None]:
+    """A daemon thread, so that a hung file system delays neither other calls nor the process's exit."""
+    result: Future[None] = Future()
+    result.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            function()
+        except OSError as error:
+            _logger.warning("cannot delete files: %s", error)
+        finally:
+            result.set_result(None)
+
+    threading.Thread(target=run_function, name="nodelease-cleanup", daemon=True).start()
+    return asyncio.wrap_future(result)
