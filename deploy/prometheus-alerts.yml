@@ -21,6 +21,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The store is above half of its quota. Submissions are refused from 60%."}
+      - alert: NodeleaseStoreMemberDown
+        expr: max by (member) (nodelease_store_member_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Store member {{ $labels.member }} is down or cut off; see `nodelease store status`."}
+      - alert: NodeleaseCertificateExpires
+        expr: nodelease_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.certificate }} expires in {{ $value | humanizeDuration }}."}
+      - alert: NodeleaseUrgentTokenExpires
+        expr: (max by (user) (nodelease_urgent_token_expiry_timestamp_seconds) - time()) > 0 < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The last urgent token of {{ $labels.user }} expires in {{ $value | humanizeDuration }}."}
+      - alert: NodeleaseUrgentRefusals
+        expr: sum(increase(nodelease_urgent_refusals_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Urgent requests were refused; `nodelease urgent list` gives the reasons."}
       - alert: NodeleaseNoServiceHost
         expr: nodelease_service_hosts == 0
         for: 1m

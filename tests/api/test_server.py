@@ -1,10 +1,12 @@
 import asyncio
 import json
 import ssl
+import time
 import urllib.error
 import urllib.request
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -12,6 +14,7 @@ from nodelease import ForbiddenError, InvalidInputError, NotFoundError, Unauthen
 from nodelease.api import authentication, endpoints
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
+from nodelease.protocol.tokens import TokenRecord
 from tests.mock_api import ADMIN_TOKEN
 
 
@@ -45,7 +48,13 @@ def post(mock_api, tmp_path):
 
 
 def test_handler_gets_principal_body_and_query(post):
-    principal = {"user": "operator", "role": "admin", "urgent_node_quota": None, "has_default_quota": False}
+    principal = {
+        "user": "operator",
+        "role": "admin",
+        "urgent_node_quota": None,
+        "has_default_quota": False,
+        "expiry_time": None,
+    }
     assert post("/echo?wait=1.5", b'{"name": "a", "nodes": 3}') == (200, [principal, 3, 1.5])
 
 
@@ -103,7 +112,7 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
 
     user = mock_api.create_client(mock_api.start_server(web.get("/v1/nodes", list_nothing)), token=secret)
     assert user.list_nodes() == []
-    with pytest.raises(ForbiddenError, match="role='urgent'"):
+    with pytest.raises(ForbiddenError, match="has the role urgent"):
         user.create_token("alice", "admin")
 
     with pytest.raises(InvalidInputError, match="as root"):
@@ -118,6 +127,24 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
     assert admin.revoke_token(token.id) == admin.revoke_token(token.id) == token
     with pytest.raises(UnauthenticatedError):
         user.list_nodes()
+
+
+def test_token_expires_although_it_is_cached(mock_api, monkeypatch):
+    port = mock_api.start_server(web.get("/v1/nodes", list_nothing))
+    secret, token = mock_api.create_client(port).create_token("alice", lifetime_s="2d")
+    user = mock_api.create_client(port, token=secret)
+    monkeypatch.setattr(time, "time", lambda: token.create_time + 2 * 86400 - 1)
+    assert user.list_nodes() == []
+    monkeypatch.setattr(time, "time", lambda: token.create_time + 2 * 86400)
+    with pytest.raises(UnauthenticatedError, match="the token of alice expired on"):
+        user.list_nodes()
+
+
+def test_token_of_an_earlier_release_expires_a_year_after_its_creation():
+    record = b'{"version": 1, "token": {"id": "a", "user": "alice", "role": "user", %s}}' % (
+        b'"urgent_node_quota": null, "create_time": 1000'
+    )
+    assert msgspec.json.decode(record, type=TokenRecord).token.expiry_time == 1000 + 365 * 86400
 
 
 def test_only_owner_and_admin_reach_a_resource():

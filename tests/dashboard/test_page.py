@@ -140,7 +140,7 @@ def test_touch_reaches_the_last_of_100000_nodes_on_a_phone(browser, create_page)
     MockScheduler(page, {"tomo": 99_990, "zeolite": 10})
     sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
     label, node_map = page.locator("#map-selection"), page.locator("#map")
-    expect(label).to_have_text("Select a place to zoom in.")
+    expect(label).to_have_text("Select a region to zoom in.")
     assert page.evaluate("document.documentElement.scrollWidth") == PHONE["viewport"]["width"]
     for _ in range(3):  # The first cell of the last row.
         node_map.tap(position={"x": 0.5, "y": node_map.bounding_box()["height"] - 0.75})

@@ -1,16 +1,20 @@
+import contextlib
 import json
 import shutil
+import socketserver
 import ssl
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
 from nodelease.cli.main import run_command
 from nodelease.client.config import load_client_config
-from nodelease.config import load_site_config
+from nodelease.config import SchedulerReplica, StoreMember, load_site_config
 from nodelease.deployment import doctor
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tokens import hash_token
@@ -122,6 +126,59 @@ def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_
     shutil.rmtree(tls_directory / "agent")
     result = subprocess.run(command, capture_output=True, check=False)
     assert "output_directory" in {finding["check"] for finding in json.loads(result.stdout)}
+
+
+def test_doctor_names_a_wrong_address_in_a_certificate(site, tmp_path):
+    """The certificates are for the example's host names, and the configuration has 127.0.0.1."""
+    tls_directory = tmp_path / "tls"
+    for name in ("store1", "scheduler1"):
+        shutil.copytree(site / "bundles" / name, tls_directory, dirs_exist_ok=True)
+    with (
+        serve_tls(tls_directory / "store/store1.pem") as store,
+        serve_tls(tls_directory / "scheduler/scheduler1.pem") as scheduler,
+    ):
+        config = replace(
+            load_site_config(EXAMPLE_PATH),
+            tls_directory=str(tls_directory),
+            output_directory=str(tmp_path),
+            archive_directory=None,
+            store=[StoreMember(name="store1", address=store, peer_address="127.0.0.1:0")],
+            scheduler=[SchedulerReplica(name="scheduler1", address="127.0.0.1:0", http_address=scheduler)],
+        )
+        details = {finding.check: finding.detail for finding in doctor.check_machine(config)}
+    expected = f"it is valid for head1.example.org, not for the configured address {store}"
+    assert details["certificate store/store1.pem"].startswith(expected)
+    rejection = "its certificate is rejected: IP address mismatch, certificate is not valid for '127.0.0.1'"
+    assert f"{store}: {rejection}" in details["store store1"]
+    assert f"{scheduler}: {rejection}" in details["scheduler scheduler1"]
+
+
+@contextlib.contextmanager
+def serve_tls(certificate_path):
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(certificate_path)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                context.wrap_socket(self.request, server_side=True).close()
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def test_only_the_certificate_that_browsers_see_has_apples_limit(site):
+    def read_validity(path):
+        certificate = x509.load_pem_x509_certificate((site / "bundles" / path).read_bytes())
+        return certificate.not_valid_after_utc - certificate.not_valid_before_utc
+
+    assert 800 < read_validity("scheduler1/scheduler/scheduler1.pem").days < 825
+    assert read_validity("cn01/agent/cn01.pem").days > 3650
 
 
 @pytest.mark.parametrize(

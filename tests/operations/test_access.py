@@ -136,7 +136,7 @@ def test_roles_are_refused_what_they_do_not_include(site):
     for index, client in enumerate((site.viewer, site.bob, site.alice)):
         for role in list(calls)[index:]:
             for call in calls[role]:
-                with pytest.raises(ForbiddenError, match=f"needs role='{role}'"):
+                with pytest.raises(ForbiddenError, match=f"needs the role {role}"):
                     call(client)
 
 

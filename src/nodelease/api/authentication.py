@@ -50,6 +50,16 @@ class Authenticator:
         digest = hash_token(secret)
         if hmac.compare_digest(digest.encode(), self._admin_digest):
             return self._admin
+        principal = await self._find_principal(digest)
+        if principal.expiry_time is not None and time.time() >= principal.expiry_time:
+            date = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(principal.expiry_time))
+            raise UnauthenticatedError(
+                f"the token of {principal.user} expired on {date}; an administrator creates a new one with "
+                "`nodelease token create`"
+            )
+        return principal
+
+    async def _find_principal(self, digest: str) -> Principal:
         if digest not in self._cache:
             async with self._lookup_semaphore:
                 return await self._load_principal(digest)
@@ -77,6 +87,7 @@ class Authenticator:
             urgent_node_quota=spec.urgent_node_quota,
             create_time=time.time(),
             has_default_quota=spec.role == "urgent" and spec.urgent_node_quota is None,
+            lifetime_s=spec.lifetime_s,
         )
         # A delayed retry must not undo a revocation.
         value = msgspec.json.encode(TokenRecord(1, token))
@@ -105,7 +116,9 @@ class Authenticator:
             self._cache.pop(digest, None)
             raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
         token = record.token
-        principal = Principal(token.user, token.role, token.urgent_node_quota, token.has_default_quota)
+        principal = Principal(
+            token.user, token.role, token.urgent_node_quota, token.has_default_quota, token.expiry_time
+        )
         self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
         return principal
 
@@ -113,13 +126,13 @@ class Authenticator:
 def require_role(principal: Principal, role: Role) -> None:
     if _ROLE_ORDER.index(principal.role) < _ROLE_ORDER.index(role):
         raise ForbiddenError(
-            f"the token of user={principal.user!r} has role={principal.role!r}; this request needs {role=}"
+            f"the token of {principal.user} has the role {principal.role}; this request needs the role {role}"
         )
 
 
 def require_user(principal: Principal, user: str) -> None:
     if principal.role != "admin" and principal.user != user:
-        raise ForbiddenError(f"this resource belongs to {user=}, and the token to user={principal.user!r}")
+        raise ForbiddenError(f"this resource belongs to user {user}, and the token to user {principal.user}")
 
 
 def _decode_record(value: bytes) -> TokenRecord:

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from nodelease.cli.common import create_console, is_json_output, print_result
+from nodelease.protocol.resources import UrgentRequest
 
 FOLLOW_INTERVAL_S = 0.5
 
@@ -23,9 +24,9 @@ def format_duration(duration_s: float | None) -> str | None:
         return f"{round(duration_s, 3):g}s"
     minutes, seconds = divmod(round(duration_s), 60)
     hours, minutes = divmod(minutes, 60)
-    return "".join(
-        f"{count}{unit}" for count, unit in ((hours, "h"), (minutes, "m"), (seconds, "s")) if count
-    )
+    days, hours = divmod(hours, 24)
+    counts = {"d": days, "h": hours, "m": minutes, "s": seconds}
+    return "".join(f"{count}{unit}" for unit, count in counts.items() if count)
 
 
 def format_counts(counts: Mapping[Any, int]) -> str:
@@ -34,6 +35,14 @@ def format_counts(counts: Mapping[Any, int]) -> str:
 
 def format_assignments(assignments: Mapping[str, object]) -> str:
     return ", ".join(f"{key}={value}" for key, value in assignments.items())
+
+
+def format_loss(request: UrgentRequest) -> str:
+    """Return what the victims have measured, never the estimate."""
+    text = f"{sum(request.lost_slot_s.values()):.1f} slot-seconds"
+    if request.is_loss_complete:
+        return text
+    return f"at least {text}" if any(request.lost_slot_s.values()) else "not measured"
 
 
 def format_nodes(names: Sequence[str]) -> str:

@@ -13,7 +13,7 @@ import msgspec
 import typer
 
 from nodelease.cli.common import create_console, parse_assignments, print_result, print_table
-from nodelease.client.config import CONFIG_VARIABLE, get_default_state_directory
+from nodelease.client.config import CONFIG_VARIABLE, get_default_state_directory, load_client_config
 from nodelease.local.cluster import (
     DEFAULT_NODE_COUNT,
     DEFAULT_REPLICAS,
@@ -65,9 +65,14 @@ def start_cluster(
     text = f"The local cluster is ready: {topology.node_count} nodes with {topology.slots} slots each."
     if cluster.state_directory != get_default_state_directory().resolve() or os.environ.get(CONFIG_VARIABLE):
         text += f"\nTo use it: export {CONFIG_VARIABLE}={shlex.quote(str(cluster.client_config_path))}"
+    dashboard_url = load_client_config(cluster.client_config_path).endpoints[0]
+    text += (
+        f"\nIts dashboard is at {dashboard_url}; `nodelease dashboard` tells how to trust its certificate."
+    )
     summary = {
         "state_directory": cluster.state_directory,
         "client_config": cluster.client_config_path,
+        "dashboard_url": dashboard_url,
         "node_count": topology.node_count,
         "slots": topology.slots,
         "replicas": topology.replicas,

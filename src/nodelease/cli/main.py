@@ -10,6 +10,7 @@ import typer
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.resources import ErrorBody
+from nodelease.protocol.version import VERSION
 
 NOUNS = {
     "demo": "Run the main job on a temporary local cluster, and check the gate.",
@@ -23,6 +24,7 @@ NOUNS = {
     "node": "List, drain and resume nodes.",
     "loan": "List the nodes that are lent to pilots.",
     "status": "Show the state of the cluster.",
+    "dashboard": "Print the address of the dashboard, and open it in a browser.",
     "events": "Show the history of node ownership.",
     "usage": "Show the node-hours and the lost work of each user and pilot.",
     "token": "Create and revoke users' tokens.",
@@ -33,7 +35,7 @@ NOUNS = {
     "scheduler": "Run a scheduler replica.",
     "agent": "Run the agent of a node or of a service host.",
 }
-_NOUNS_WITHOUT_VERBS = {"doctor", "demo", "status", "events", "usage", "simulate"}
+_NOUNS_WITHOUT_VERBS = {"dashboard", "doctor", "demo", "status", "events", "usage", "simulate"}
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 
@@ -85,9 +87,7 @@ def _validate_encoding(arguments: list[str]) -> None:
 
 def _dispatch_command(arguments: list[str]) -> int:
     if arguments == ["--version"]:
-        from importlib.metadata import version
-
-        print_result({"version": version("nodelease")}, f"nodelease {version('nodelease')}")
+        print_result({"version": VERSION}, f"nodelease {VERSION}")
         return 0
     noun = arguments[0] if arguments else ""
     if noun in NOUNS:

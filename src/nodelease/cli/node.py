@@ -1,18 +1,34 @@
 """`nodelease node`."""
 
+from collections.abc import Callable
 from typing import Annotated
 
+import msgspec
 import typer
 
-from nodelease.cli.common import ConfigOption, print_result, print_table
+from nodelease.cli.common import ConfigOption, print_fields, print_result, print_table
 from nodelease.cli.connection import create_duration_option, open_client, parse_duration_option
 from nodelease.cli.display import format_assignments, format_nodes, format_time
 from nodelease.client.times import parse_time
 from nodelease.protocol.errors import NotFoundError
-from nodelease.protocol.history import NodeHistory
+from nodelease.protocol.history import NodeHistory, Ownership
 from nodelease.protocol.resources import Node, NodeState
 
 app = typer.Typer()
+
+SHOWN_OWNERSHIP_COUNT = 10
+_COLUMNS: dict[str, Callable[[Node], object]] = {
+    "state": lambda node: node.state,
+    "owner": lambda node: node.owner,
+    "epoch": lambda node: node.epoch,
+    "return": lambda node: format_time(node.return_time),
+    "slots": lambda node: node.slots,
+    "gpus": lambda node: node.gpus,
+    "memory": lambda node: f"{node.memory_mb}MB" if node.memory_mb else None,
+    "version": lambda node: node.version,
+    "labels": lambda node: format_assignments(node.labels),
+    "reason": lambda node: node.reason,
+}
 
 NodesArgument = Annotated[list[str], typer.Argument(metavar="NODES...", help="Host lists.")]
 
@@ -36,6 +52,22 @@ def list_nodes(
     if owner is not None:
         nodes = [node for node in nodes if node.owner and owner in (node.owner, node.owner.partition(":")[2])]
     _print_nodes(nodes)
+
+
+@app.command("show")
+def show_node(name: Annotated[str, typer.Argument(metavar="NODE")], config: ConfigOption = None) -> None:
+    """Show a node's state and why it is in it, its size, and its last owners."""
+    with open_client(config) as client:
+        node = client.get_node(name)
+        ownerships = client.get_node_history(name).ownerships[-SHOWN_OWNERSHIP_COUNT:]
+
+    def print_text() -> None:
+        print_fields({"name": node.name, **_describe_node(node)})
+        if ownerships:
+            print()
+            _print_ownerships(ownerships)
+
+    print_result({**msgspec.structs.asdict(node), "ownerships": ownerships}, print_text)
 
 
 @app.command("drain")
@@ -74,6 +106,10 @@ def show_history(
 
 def _print_history(history: NodeHistory) -> None:
     print(f"Owner of {history.node} at {format_time(history.time)}: {history.owner or 'none'}")
+    _print_ownerships(history.ownerships)
+
+
+def _print_ownerships(ownerships: list[Ownership]) -> None:
     rows = (
         (
             ownership.owner,
@@ -84,7 +120,7 @@ def _print_history(history: NodeHistory) -> None:
             format_time(ownership.end_time),
             ownership.end_reason,
         )
-        for ownership in history.ownerships
+        for ownership in ownerships
     )
     print_table(("OWNER", "USER", "EPOCH", "START", "START REASON", "END", "END REASON"), rows)
 
@@ -111,18 +147,10 @@ def _expand_host_lists(host_lists: list[str]) -> list[str]:
 
 
 def _print_nodes(nodes: list[Node]) -> None:
-    headers = ("NAME", "STATE", "OWNER", "EPOCH", "RETURN", "SLOTS", "LABELS", "REASON")
-    rows = (
-        (
-            node.name,
-            node.state,
-            node.owner,
-            node.epoch,
-            format_time(node.return_time),
-            node.slots,
-            format_assignments(node.labels),
-            node.reason,
-        )
-        for node in nodes
-    )
+    headers = ["NAME", *(name.upper() for name in _COLUMNS)]
+    rows = ((node.name, *_describe_node(node).values()) for node in nodes)
     print_result(nodes, lambda: print_table(headers, rows))
+
+
+def _describe_node(node: Node) -> dict[str, object]:
+    return {name: get_value(node) for name, get_value in _COLUMNS.items()}

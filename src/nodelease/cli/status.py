@@ -9,9 +9,9 @@ import typer
 
 from nodelease.cli.common import ConfigOption, is_json_output, print_fields, print_result, print_table
 from nodelease.cli.connection import open_client
-from nodelease.cli.display import format_counts, format_time
+from nodelease.cli.display import format_counts, format_loss, format_time
 from nodelease.client.client import Client
-from nodelease.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.resources import Overview, Status
 
 app = typer.Typer()
@@ -41,30 +41,25 @@ def show_status(
 
 
 def _print_frame(client: Client) -> None:
-    """A token that may not see every user's work gets only the status."""
-    overview = None
     try:
-        with contextlib.suppress(ForbiddenError):
-            overview = client.get_overview()
-        status = client.get_status() if overview is None else overview.status
+        overview = client.get_overview(with_nodes=False)
     except UnavailableError as error:
         print(f"not current: {error}")
         return
     print("\x1b[H\x1b[2J" if sys.stdout.isatty() else "")
-    _print_status(status)
-    if overview is not None:
-        _print_allocations(overview)
+    _print_status(overview.status)
+    _print_allocations(overview)
 
 
 def _print_allocations(overview: Overview) -> None:
     tables: dict[tuple[str, ...], list[tuple[object, ...]]] = {
-        ("URGENT", "USER", "STATE", "NODES", "LOST SLOT-S", "TIMELINE"): [
+        ("URGENT", "USER", "STATE", "NODES", "WORK LOST", "TIMELINE"): [
             (
                 request.id,
                 request.user,
                 request.state,
                 request.secured_node_count,
-                round(request.estimated_waste_slot_s),
+                format_loss(request),
                 ", ".join(f"{step} {time_s:.2f}s" for step, time_s in request.timeline.items()),
             )
             for request in overview.requests
@@ -73,8 +68,15 @@ def _print_allocations(overview: Overview) -> None:
             (loan.pilot, len(loan.nodes), format_time(loan.return_time), loan.waiting_owner)
             for loan in overview.loans
         ],
-        ("PILOT", "USER", "STATE", "NODES", "TASKS"): [
-            (pilot.name, pilot.user, pilot.state, pilot.node_count, format_counts(pilot.task_counts))
+        ("PILOT", "USER", "STATE", "NODES", "TASKS", "REASON"): [
+            (
+                pilot.name,
+                pilot.user,
+                pilot.state,
+                pilot.node_count,
+                format_counts(pilot.task_counts),
+                pilot.reason,
+            )
             for pilot in sorted(overview.pilots, key=lambda pilot: -pilot.node_count)
         ],
     }
@@ -87,6 +89,7 @@ def _print_allocations(overview: Overview) -> None:
 def _print_status(status: Status) -> None:
     fields: dict[str, object] = {
         "leader": f"{status.leader} (term {status.term})",
+        "version": status.version,
         "nodes": f"{status.node_count} ({format_counts(status.node_counts) or 'none registered'})",
         "available to urgent requests": (
             f"{status.urgent_available_node_count} (headroom {status.urgent_headroom_nodes})"
@@ -99,3 +102,5 @@ def _print_status(status: Status) -> None:
         "jobs": format_counts(status.job_counts) or "none",
     }
     print_fields(fields)
+    for warning in status.warnings:
+        print(f"warning: {warning}")

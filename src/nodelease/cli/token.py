@@ -1,12 +1,18 @@
 """`nodelease token`."""
 
+import time
 from typing import Annotated
 
 import msgspec
 import typer
 
 from nodelease.cli.common import ConfigOption, print_fields, print_result, print_table
-from nodelease.cli.connection import create_node_count_option, open_client
+from nodelease.cli.connection import (
+    create_duration_option,
+    create_node_count_option,
+    open_client,
+    parse_duration_option,
+)
 from nodelease.cli.display import format_time
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tokens import Token
@@ -26,13 +32,25 @@ def create_token(
             "The most nodes of the user's open urgent requests. Default: half of the cluster."
         ),
     ] = None,
+    lifetime: Annotated[
+        str | None, create_duration_option("It expires after this time. Default: 365d.")
+    ] = None,
     config: ConfigOption = None,
 ) -> None:
     """Create a token for a user's client.toml. Its secret is printed only here."""
     with open_client(config) as client:
-        secret, token = client.create_token(user, role, urgent_node_quota=urgent_node_quota)
+        secret, token = client.create_token(
+            user,
+            role,
+            urgent_node_quota=urgent_node_quota,
+            lifetime_s=parse_duration_option("--lifetime", lifetime),
+        )
     fields: dict[str, object] = {"id": token.id, "user": token.user, "role": token.role}
-    fields |= {"urgent quota": _describe_quota(token), "token": secret}
+    fields |= {
+        "urgent quota": _describe_quota(token),
+        "expires": format_time(token.expiry_time),
+        "token": secret,
+    }
     print_result({**msgspec.structs.asdict(token), "token": secret}, lambda: print_fields(fields))
 
 
@@ -42,10 +60,19 @@ def list_tokens(config: ConfigOption = None) -> None:
     with open_client(config) as client:
         tokens = client.list_tokens()
     rows = (
-        (token.id, token.user, token.role, _describe_quota(token), format_time(token.create_time))
+        (
+            token.id,
+            token.user,
+            token.role,
+            _describe_quota(token),
+            format_time(token.create_time),
+            _describe_expiry(token),
+        )
         for token in tokens
     )
-    print_result(tokens, lambda: print_table(("ID", "USER", "ROLE", "URGENT QUOTA", "CREATED"), rows))
+    print_result(
+        tokens, lambda: print_table(("ID", "USER", "ROLE", "URGENT QUOTA", "CREATED", "EXPIRES"), rows)
+    )
 
 
 @app.command("revoke")
@@ -54,6 +81,10 @@ def revoke_token(token_id: Annotated[str, typer.Argument(metavar="ID")], config:
     with open_client(config) as client:
         token = client.revoke_token(token_id)
     print_result(token, f"revoked token {token.id} of {token.user}")
+
+
+def _describe_expiry(token: Token) -> str:
+    return f"{format_time(token.expiry_time)}{' (expired)' if token.expiry_time <= time.time() else ''}"
 
 
 def _describe_quota(token: Token) -> int | str | None:

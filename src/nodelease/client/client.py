@@ -64,6 +64,7 @@ class Client:
 
     get_status = _create_method(Methods.get_status)
     get_overview = _create_method(Methods.get_overview)
+    get_node = _create_method(Methods.get_node)
     list_nodes = _create_method(Methods.list_nodes)
     drain_nodes = _create_method(Methods.drain_nodes)
     resume_nodes = _create_method(Methods.resume_nodes)

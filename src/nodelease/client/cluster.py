@@ -21,9 +21,18 @@ class ClusterMethods:
     async def get_status(self) -> Status:
         return await self._session.request("GET", "/v1/status", Status)
 
-    async def get_overview(self) -> Overview:
-        """Return what the dashboard shows. It needs the role `viewer` or `admin`."""
-        return await self._session.request("GET", "/v1/overview", Overview)
+    async def get_overview(self, *, with_nodes: bool = True) -> Overview:
+        """Return what the dashboard shows. The roles `user` and `urgent` get only their own work."""
+        return await self._session.request(
+            "GET",
+            "/v1/overview",
+            Overview,
+            query={"with_nodes": with_nodes},
+            response_timeout_s=REPLAY_TIMEOUT_S,
+        )
+
+    async def get_node(self, name: str) -> Node:
+        return await self._session.request("GET", f"/v1/nodes/{validate_name('node', name)}", Node)
 
     async def list_nodes(self) -> list[Node]:
         return await self._session.request("GET", "/v1/nodes", list[Node])
@@ -81,11 +90,17 @@ class ClusterMethods:
         )
 
     async def create_token(
-        self, user: str, role: Role = "user", *, urgent_node_quota: int | None = None
+        self,
+        user: str,
+        role: Role = "user",
+        *,
+        urgent_node_quota: int | None = None,
+        lifetime_s: DurationLike | None = None,
     ) -> tuple[str, Token]:
         """Return the secret for the user's client.toml and its record. Only its digest is stored.
 
         For the role `urgent`, `urgent_node_quota` defaults to half of the cluster, or the headroom if more.
+        The token expires after `lifetime_s`, by default 365 days.
         """
         secret = os.urandom(32).hex()
         spec = create_spec(
@@ -94,6 +109,7 @@ class ClusterMethods:
             user=validate_name("user", user),
             role=role,
             urgent_node_quota=urgent_node_quota,
+            lifetime_s=lifetime_s,
         )
         return secret, await self._session.request("POST", "/v1/tokens", Token, spec)
 

@@ -34,8 +34,8 @@ def get_default_state_directory() -> Path:
     return Path(state_home, "nodelease", "local")
 
 
-def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
-    """Read `path`, else the file in `NODELEASE_CONFIG`, else that of the default local cluster."""
+def find_client_config(path: str | os.PathLike[str] | None = None) -> Path:
+    """Return `path`, else the file in `NODELEASE_CONFIG`, else that of the default local cluster."""
     path = path or os.environ.get(CONFIG_VARIABLE)
     if not path:
         path = get_default_state_directory() / "client.toml"
@@ -44,4 +44,8 @@ def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConf
                 f"no cluster is configured: --config and {CONFIG_VARIABLE} are not set, and {path} does not "
                 "exist; set one of them, or run `nodelease local up`"
             )
-    return load_toml(Path(os.path.expanduser(path)), ClientConfig)
+    return Path(os.path.expanduser(path))
+
+
+def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
+    return load_toml(find_client_config(path), ClientConfig)

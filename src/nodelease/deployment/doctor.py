@@ -4,11 +4,12 @@ import asyncio
 import os
 import shutil
 import signal
+import socket
 import ssl
 import tempfile
 import time
 from collections.abc import Iterator
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Literal
@@ -24,16 +25,22 @@ from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.logins import LOGIN_DIRECTORY
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool
-from nodelease.certificates import STORE_ROLE
-from nodelease.config import BaseHook, SchedulerReplica, SiteConfig
+from nodelease.certificates import (
+    EXPIRY_WARNING_PERIOD,
+    STORE_ROLE,
+    get_authority_path,
+    get_hosts,
+    read_expiry,
+)
+from nodelease.config import BaseHook, SchedulerReplica, SiteConfig, StoreMember
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
-from nodelease.store.credentials import find_certificate_name
+from nodelease.store.credentials import find_certificate_name, find_credentials
 from nodelease.store.status import get_store_status
 from nodelease.store.versions import find_version_problem, is_outdated
 from nodelease.transport.tls import Identity
 
-EXPIRY_WARNING_PERIOD = timedelta(days=90)
 MAX_CLOCK_OFFSET_S = 5.0
 REQUEST_TIMEOUT_S = 3.0
 
@@ -49,7 +56,7 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     if not paths:
         return [Finding("certificates", "error", f"tls_directory={config.tls_directory} has no certificate")]
     roles = {path.parent.name for path in paths}
-    findings = [_check_certificate(path) for path in paths]
+    findings = [_check_certificate(config, path) for path in paths]
     if "agent" in roles:
         findings.append(asyncio.run(_check_containment()))  # It forks, so it precedes every thread.
         findings += map(_check_hook, (*config.hook, *config.health_hook))
@@ -66,9 +73,9 @@ def check_machine(config: SiteConfig) -> list[Finding]:
     return findings
 
 
-def _check_certificate(path: Path) -> Finding:
+def _check_certificate(config: SiteConfig, path: Path) -> Finding:
     check = f"certificate {path.parent.name}/{path.name}"
-    authority_path = path.parents[1] / ("store-ca.pem" if path.parent.name == STORE_ROLE else "ca.pem")
+    authority_path = get_authority_path(path)
     try:
         ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(path)  # Verifies that the key matches.
         certificate = x509.load_pem_x509_certificate(path.read_bytes())
@@ -78,15 +85,37 @@ def _check_certificate(path: Path) -> Finding:
             return Finding(check, "error", f"its issuer is not in {authority_path}")
         certificate.verify_directly_issued_by(issuers[0])
     except (OSError, ValueError, InvalidSignature) as error:
-        return Finding(check, "error", f"cannot verify it with {authority_path}: {error!r}")
+        return Finding(
+            check,
+            "error",
+            f"cannot verify it with {authority_path}: {str(error) or 'the signature is invalid'}",
+        )
     if (mode := path.stat().st_mode & 0o777) & 0o077:
         return Finding(check, "error", f"other accounts can access its key: {mode=:o}, expected 600")
+    if mismatch := _find_address_mismatch(
+        config, Identity(path.parent.name, path.stem), get_hosts(certificate)
+    ):
+        return Finding(check, "error", mismatch)
     now, starts_at = datetime.now(UTC), certificate.not_valid_before_utc
-    expires_at = min(certificate.not_valid_after_utc, issuers[0].not_valid_after_utc)
+    expires_at = read_expiry(path)
     validity = f"valid from {starts_at:%Y-%m-%d} until {expires_at:%Y-%m-%d}"
     if not starts_at <= now <= expires_at:
         return Finding(check, "error", f"{validity}, but this machine's date is {now:%Y-%m-%d}")
     return Finding(check, "warning" if expires_at - now < EXPIRY_WARNING_PERIOD else "ok", validity)
+
+
+def _find_address_mismatch(config: SiteConfig, identity: Identity, hosts: list[str]) -> str | None:
+    """Return why the certificate of a store member or a scheduler does not cover its configured addresses."""
+    addresses: dict[Identity, tuple[str, ...]]
+    addresses = {Identity(STORE_ROLE, m.name): (m.address, m.peer_address) for m in config.store}
+    addresses |= {Identity("scheduler", r.name): (r.http_address,) for r in config.scheduler}
+    for address in addresses.get(identity, ()):
+        if split_address(address)[0].lower() not in map(str.lower, hosts):
+            return (
+                f"it is valid for {', '.join(hosts) or 'no host'}, not for the configured address {address}; "
+                f"correct the address, or run `nodelease site enrol {identity.name} --role {identity.role}`"
+            )
+    return None
 
 
 def _check_directory(key: str, path: str) -> Finding:
@@ -147,11 +176,37 @@ async def _check_scheduler(config: SiteConfig, replica: SchedulerReplica) -> Fin
             # The header is rounded down to a second.
             offset_s = time.time() - parsedate_to_datetime(response.headers["Date"]).timestamp() - 0.5
     except (OSError, aiohttp.ClientError) as error:
-        return Finding(check, "error", f"{replica.http_address}: {str(error) or 'timeout'}")
+        return Finding(check, "error", f"{replica.http_address}: {_describe_connection_error(error)}")
     status: Literal["ok", "warning"] = "warning" if abs(offset_s) > MAX_CLOCK_OFFSET_S else "ok"
     return Finding(
         check, status, f"reachable; the local wall clock's offset from it is {round(offset_s):+d} s"
     )
+
+
+def _describe_connection_error(error: BaseException) -> str:
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        error = error.certificate_error
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is rejected: {error.verify_message}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        error = error.os_error
+    if isinstance(error, ConnectionError) and error.errno:
+        return os.strerror(error.errno)  # asyncio replaces the text with one that omits the cause.
+    return getattr(error, "strerror", None) or str(error) or "timed out"
+
+
+def _list_connection_errors(config: SiteConfig, member: StoreMember) -> Iterator[str]:
+    """Make a TLS handshake with each address of `member`, because gRPC does not tell why one has failed."""
+    credentials = find_credentials(config, find_certificate_name(config))
+    context = ssl.create_default_context(cafile=credentials.authority_path)
+    context.load_cert_chain(credentials.certificate_path)
+    for address in (member.address, member.peer_address):
+        host, port = split_address(address)
+        try:
+            with socket.create_connection((host, port), REQUEST_TIMEOUT_S) as connection:
+                context.wrap_socket(connection, server_hostname=host).close()
+        except OSError as error:
+            yield f"{address}: {_describe_connection_error(error)}"
 
 
 def _check_restore_program() -> Finding:
@@ -170,11 +225,11 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
         return
     if not status.has_quorum:
         yield Finding("store", "error", "no quorum")
-    for member in status.members:
+    for settings, member in zip(config.store, status.members, strict=True):
         check = f"store {member.name}"
         detail = ", ".join([member.state, f"etcd {member.version or 'version unknown'}", *member.errors])
         if member.version is None or member.errors:
-            yield Finding(check, "error", detail)
+            yield Finding(check, "error", "; ".join([detail, *_list_connection_errors(config, settings)]))
         elif problem := find_version_problem(member.version):
             yield Finding(check, "error", f"{detail}; this version {problem}")
         elif is_outdated(member.version):

@@ -41,6 +41,7 @@ class Principal(Struct, frozen=True):
     urgent_node_quota: int | None = None  # Over all of the user's open urgent requests.
     # The quota is half of the cluster, or the urgent headroom if that is more.
     has_default_quota: bool = False
+    expiry_time: float | None = None  # Of the token. That of the site configuration has none.
 
 
 class PilotSpec(Spec, frozen=True, kw_only=True):
@@ -317,7 +318,7 @@ class Overview(Struct):
     omitted_job_count: int = 0
     reservations: list[Reservation] = []
     owned_node_counts: dict[str, int] = {}  # By owner.
-    endpoints: list[str] = []  # Of the replicas.
+    endpoints: list[str] = []  # Of the replicas, the leader's first.
     principal: Principal | None = None  # The caller.
 
 

@@ -5,9 +5,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from nodelease.protocol.resources import NodeCount, Role, Spec
+from nodelease.protocol.resources import NodeCount, PositiveDuration, Role, Spec
 
 TOKEN_ID_LENGTH = 16  # A token's id is this prefix of its digest.
+DEFAULT_LIFETIME_S = 365 * 86400.0
+EXPIRY_WARNING_PERIOD_S = 14 * 86400.0
 
 
 class TokenSpec(Spec, frozen=True, kw_only=True):
@@ -15,6 +17,7 @@ class TokenSpec(Spec, frozen=True, kw_only=True):
     user: str
     role: Role
     urgent_node_quota: NodeCount | None = None
+    lifetime_s: PositiveDuration = DEFAULT_LIFETIME_S
 
 
 class Token(Struct, frozen=True, kw_only=True):
@@ -24,6 +27,11 @@ class Token(Struct, frozen=True, kw_only=True):
     urgent_node_quota: int | None
     create_time: float
     has_default_quota: bool = False  # See `Principal`. Before 0.3.0, a token without a quota had no limit.
+    lifetime_s: float = DEFAULT_LIFETIME_S  # A token from before 0.4.0 has the default.
+
+    @property
+    def expiry_time(self) -> float:
+        return self.create_time + self.lifetime_s
 
 
 class TokenRecord(Struct, frozen=True):

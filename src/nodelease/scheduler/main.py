@@ -47,7 +47,7 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         authenticator = Authenticator(config, client)
         dashboard = DashboardRoutes(replica, authenticator)
         stack.push_async_callback(dashboard.close)
-        health = Health(config, settings.name, client)
+        health = Health(config, settings.name, client, authenticator)
         metrics = Metrics(replica, health)
         api = SchedulerRoutes(replica, health)
         routes = api.list_routes() + dashboard.list_routes() + metrics.list_routes()

@@ -1,20 +1,29 @@
-"""What a replica knows beyond the ledger: the store's members, and the expiry of certificates."""
+"""What a replica knows beyond the ledger: the store's members, and when certificates and tokens expire."""
 
 import asyncio
+import contextlib
 import time
 from pathlib import Path
 
+from nodelease.api.authentication import Authenticator
 from nodelease.certificates import EXPIRY_WARNING_PERIOD, STORE_ROLE, read_expiry
 from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.resources import Principal
+from nodelease.protocol.tokens import EXPIRY_WARNING_PERIOD_S
 from nodelease.store.client import StoreClient
 
 PROBE_INTERVAL_S = 5.0
 PROBE_TIMEOUT_S = 3.0
+TOKEN_INTERVAL_S = 60.0
 
 
 class Health:
-    def __init__(self, config: SiteConfig, name: str, store_client: StoreClient) -> None:
-        self._store_client = store_client
+    def __init__(
+        self, config: SiteConfig, name: str, store_client: StoreClient, authenticator: Authenticator
+    ) -> None:
+        self._store_client, self._authenticator = store_client, authenticator
+        self.token_expiry_times: dict[str, float] = {}  # The latest of each user with the role `urgent`.
         self.store_members_up: dict[str, bool] = {}  # Empty until the first probe.
         # The replica keeps the certificates that it has started with, whatever replaces their files.
         self.certificate_expiry_times = {
@@ -23,6 +32,18 @@ class Health:
         }
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._probe_store_members())
+            group.create_task(self._track_tokens())
+
+    async def _track_tokens(self) -> None:
+        while True:
+            await asyncio.sleep(TOKEN_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                tokens = sorted(await self._authenticator.list_tokens(), key=lambda token: token.expiry_time)
+                self.token_expiry_times = {t.user: t.expiry_time for t in tokens if t.role == "urgent"}
+
+    async def _probe_store_members(self) -> None:
         channels = self._store_client.channels
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
@@ -32,7 +53,7 @@ class Health:
                 for channel, status in zip(channels, statuses, strict=True)
             }
 
-    def list_warnings(self) -> list[str]:
+    def list_warnings(self, principal: Principal) -> list[str]:
         warnings = [
             f"store member {name} is down or cut off; `nodelease store status` has the details"
             for name, is_up in self.store_members_up.items()
@@ -40,6 +61,15 @@ class Health:
         ]
         for name, expiry_time in self.certificate_expiry_times.items():
             if expiry_time < time.time() + EXPIRY_WARNING_PERIOD.total_seconds():
-                date = time.strftime("%Y-%m-%d", time.gmtime(expiry_time))
-                warnings.append(f"the certificate {name} expires on {date}; run `nodelease site rotate`")
+                date = _format_date(expiry_time)
+                warnings.append(
+                    f"the certificate {name} expires on {date}; renew it with `nodelease site enrol`"
+                )
+        if principal.expiry_time and principal.expiry_time < time.time() + EXPIRY_WARNING_PERIOD_S:
+            date = _format_date(principal.expiry_time)
+            warnings.append(f"your token expires on {date}; ask an administrator for a new one")
         return warnings
+
+
+def _format_date(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(unix_time))

@@ -106,6 +106,12 @@ class Metrics(Collector):
             "certificate",
             health.certificate_expiry_times,
         )
+        yield _create_gauges(
+            "urgent_token_expiry_timestamp_seconds",
+            "When the last of a user's tokens with the role urgent expires.",
+            "user",
+            health.token_expiry_times,
+        )
         if status is None or self._store_usage_fraction is None:
             return
         for name, description, value in (

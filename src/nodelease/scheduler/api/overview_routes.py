@@ -9,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.resources import NodeState, Overview, Status
+from nodelease.protocol.resources import NodeState, Overview, Principal, Status
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.entities import Pilot, Run
@@ -32,9 +32,10 @@ class OverviewRoutes:
         self._node_rows_expiry_s = -math.inf
 
     async def get_status(self, call: Call) -> Status:
-        status = call.view.build_status(call.replica.name)
-        status.warnings += self._health.list_warnings()
-        return status
+        return self._add_warnings(call.view.build_status(call.replica.name), call.principal)
+
+    def _add_warnings(self, status: Status, principal: Principal) -> Status:
+        return replace(status, warnings=[*status.warnings, *self._health.list_warnings(principal)])
 
     async def get_overview(self, call: Call, with_nodes: bool = True) -> Overview:
         """What the dashboard shows. It is at most a second old; `nodes` a second for each 20,000 of them."""
@@ -43,29 +44,35 @@ class OverviewRoutes:
             now_s = read_clock_s()
             self._overviews = {key: entry for key, entry in self._overviews.items() if entry[1] > now_s}
             if user not in self._overviews:
-                overview = await _build_overview(call, await self.get_status(call))
-                self._overviews[user] = (overview, now_s + OVERVIEW_LIFETIME_S)
+                self._overviews[user] = (await _build_overview(call), now_s + OVERVIEW_LIFETIME_S)
             if with_nodes and now_s >= self._node_rows_expiry_s:
                 self._node_rows = [row async for row in iterate_paced(call.view.iterate_node_rows())]
                 lifetime_s = max(OVERVIEW_LIFETIME_S, len(self._node_rows) / NODE_ROWS_PER_S)
                 self._node_rows_expiry_s = now_s + lifetime_s
-            nodes = self._node_rows if with_nodes else []
-            return replace(self._overviews[user][0], nodes=nodes, principal=call.principal)
+            overview = self._overviews[user][0]
+        return replace(
+            overview,
+            status=self._add_warnings(overview.status, call.principal),
+            nodes=self._node_rows if with_nodes else [],
+            principal=call.principal,
+        )
 
 
-async def _build_overview(call: Call, status: Status) -> Overview:
+async def _build_overview(call: Call) -> Overview:
     """It pauses for other work, so its parts may be some milliseconds apart."""
     view, ledger = call.view, call.scheduler.ledger
 
     async def build_runs(runs: list[Run]) -> list[Any]:
         return [replace(view.build_run(run, with_ranks=False), nodes=[]) async for run in iterate_paced(runs)]
 
+    status = view.build_status(call.replica.name)
     pilots = _select_pilots(pilot for pilot in ledger.pilots.values() if call.is_visible(pilot.record.user))
     runs = [
         run async for run in iterate_paced(list(ledger.runs.values())) if call.is_visible(run.record.user)
     ]
     requests, omitted_request_count = _select_runs([run for run in runs if run.record.urgent])
     jobs, omitted_job_count = _select_runs([run for run in runs if not run.record.urgent])
+    replicas = sorted(call.replica.config.scheduler, key=lambda replica: replica.name != call.replica.name)
     return Overview(
         status,
         [],
@@ -77,7 +84,7 @@ async def _build_overview(call: Call, status: Status) -> Overview:
         omitted_job_count,
         [reservation for reservation in view.list_reservations() if call.is_visible(reservation.user)],
         view.count_owned_nodes(),
-        [f"https://{replica.http_address}" for replica in call.replica.config.scheduler],
+        [f"https://{replica.http_address}" for replica in replicas],
     )
 
 

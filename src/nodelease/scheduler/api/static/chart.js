@@ -1,6 +1,7 @@
 // The sizes of the allocations over time. A period without an answer from the scheduler is a gap.
 
 import { getOwnerColor } from "./colors.js";
+import { createSwatch } from "./components.js";
 import { createElement, getElement, updateElement } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
@@ -57,9 +58,10 @@ export function drawChart(nodeCount) {
     createSeries(periods, getX, HEIGHT / Math.max(nodeCount, 1)),
     createGaps(periods, getX, now),
   );
+  const hasSum = periods.some(({ counts }) => counts.pilot);
   updateElement(
     getElement("chart"),
-    createAxis(`${formatCount(nodeCount)} nodes`, "hatched: no data"),
+    createAxis(`${formatCount(nodeCount)} nodes`, hasSum && [createSwatch(getOwnerColor("pilot")), SUM_LABELS.pilot]),
     svg,
     createAxis(formatTime(start), formatTime(start + durationS)),
   );

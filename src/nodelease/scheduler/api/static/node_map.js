@@ -10,7 +10,7 @@ const MAX_CELL_PX = 40;
 const MIN_SELECTABLE_CELL_PX = 14;
 const MIN_MARKER_PX = 4;
 const ZOOM_FACTOR = 16;
-const MARKED_STATES = ["quarantined", "drained"]; // One such node stays visible among 100,000.
+const MARKED_STATES = ["quarantined", "drained"]; // Like an urgent one, such a node is visible among 100,000.
 
 const canvas = getElement("map");
 let nodes = []; // Rows of [name, state, owner, isLoan].
@@ -42,6 +42,10 @@ function computeLayout(selectedIndex) {
   return { firstIndex, endIndex: firstIndex + count, cellPx, columnCount: Math.max(1, Math.floor(width / cellPx)) };
 }
 
+function getNodeColor([, state, owner]) {
+  return STATE_COLORS[state] ?? getOwnerColor(owner);
+}
+
 function getPosition(index) {
   const offset = index - layout.firstIndex;
   return [(offset % layout.columnCount) * layout.cellPx, Math.floor(offset / layout.columnCount) * layout.cellPx];
@@ -52,10 +56,11 @@ function drawMap() {
   const selectedIndex = getSelectedIndex();
   layout = computeLayout(selectedIndex);
   const { firstIndex, endIndex, cellPx, columnCount } = layout;
-  canvas.width = canvas.clientWidth * devicePixelRatio;
-  canvas.height = Math.max(1, Math.ceil((endIndex - firstIndex) / columnCount)) * cellPx * devicePixelRatio;
+  const scale = Math.ceil(devicePixelRatio); // A fraction would leave seams between the cells.
+  canvas.width = canvas.clientWidth * scale;
+  canvas.height = Math.max(1, Math.ceil((endIndex - firstIndex) / columnCount)) * cellPx * scale;
   const context = canvas.getContext("2d");
-  context.scale(devicePixelRatio, devicePixelRatio);
+  context.scale(scale, scale);
   drawCells(context);
   drawMarkers(context);
   if (selectedIndex >= 0) {
@@ -70,8 +75,7 @@ function drawCells(context) {
   const side = cellPx > 4 ? cellPx - 1 : cellPx;
   let previousColor = null; // Setting a colour costs more than filling a cell.
   for (let index = firstIndex; index < endIndex; index++) {
-    const [, state, owner] = nodes[index];
-    const color = STATE_COLORS[state] ?? getOwnerColor(owner);
+    const color = getNodeColor(nodes[index]);
     if (color !== previousColor) context.fillStyle = previousColor = color;
     context.fillRect(...getPosition(index), side, side);
   }
@@ -80,9 +84,9 @@ function drawCells(context) {
 function drawMarkers(context) {
   const { firstIndex, endIndex, cellPx } = layout;
   for (let index = firstIndex; index < endIndex; index++) {
-    const [, state, , isLoan] = nodes[index];
-    if (cellPx < MIN_MARKER_PX && MARKED_STATES.includes(state)) {
-      context.fillStyle = STATE_COLORS[state];
+    const [, state, owner, isLoan] = nodes[index];
+    if (cellPx < MIN_MARKER_PX && (MARKED_STATES.includes(state) || owner?.startsWith("urgent:"))) {
+      context.fillStyle = getNodeColor(nodes[index]);
       context.fillRect(...getPosition(index), MIN_MARKER_PX, MIN_MARKER_PX);
     } else if (isLoan) {
       const [x, y] = getPosition(index);
@@ -94,7 +98,7 @@ function drawMarkers(context) {
 
 function drawCaption(node) {
   const { firstIndex, endIndex } = layout;
-  let caption = canZoomIn() ? "Select a place to zoom in." : "Select a node.";
+  let caption = canZoomIn() ? "Select a region to zoom in." : "Select a node.";
   if (node) {
     const [name, state, owner, isLoan] = node;
     caption = [createNodeLink(name), ": ", createState(state), owner && ", ", createOwnerLink(owner)];

@@ -12,7 +12,7 @@ import { createPilotTable, isPilotSilent } from "./pilot_pages.js";
 import { createJobTable, createRequestTable, isRunOpen } from "./run_pages.js";
 
 const NODE_ROWS_PER_MS = 20; // The leader rebuilds the rows no faster.
-const MAX_LEGEND_OWNER_COUNT = 16;
+const MAX_LEGEND_OWNER_COUNT = 12;
 const ENDED_ROW_COUNT = 5;
 const MAX_OPEN_ROW_COUNT = 50;
 

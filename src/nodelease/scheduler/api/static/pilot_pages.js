@@ -38,7 +38,7 @@ export function createPilotTable(pilots, rowCount) {
   const columns = {
     "Name": (pilot) => createLink(pilot.name, createPath("pilots", pilot.name)),
     "State": createPilotState,
-    "Nodes": (pilot) => `${pilot.node_count} of ${pilot.spec.nodes}`,
+    "Nodes": (pilot) => `${formatCount(pilot.node_count)} of ${formatCount(pilot.spec.nodes)}`,
     "User": (pilot) => pilot.user,
     "Queued": (pilot) => formatCount(pilot.task_counts.queued),
     "Running": (pilot) => (isPilotSilent(pilot) ? "unknown" : formatCount(pilot.task_counts.running)),
