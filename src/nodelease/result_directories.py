@@ -15,10 +15,41 @@ from pathlib import Path
 from nodelease.files import sync_path
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
+from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
+
+
+def wrap_command(
+    command: tuple[str, ...], result_id: int | None = None, *, is_restored: bool = False
+) -> tuple[str, ...]:
+    """Return a command that creates the attempt's empty directory, and then executes `command`.
+
+    An existing result is another queue's, so the attempt fails: that result would be taken for its own. With
+    `is_restored` it is that of a success which the restore of a backup has undone, and it is moved away.
+    """
+    name = "$NODELEASE_TASK_ID" if result_id is None else result_id
+    path = f'"${{{STAGING_VARIABLE}%/*}}/{name}"'
+    if is_restored:
+        backup_path = f'"${STAGING_VARIABLE}/before-restore-{name}.$NODELEASE_EPOCH"'
+        action = f'mkdir -p "${STAGING_VARIABLE}" && mv {path} {backup_path} || exit 127'
+    else:
+        action = f'echo "nodelease: result_directory already has {name}; use another one" >&2; exit 127'
+    script = (
+        "export NODELEASE_RESULT_DIRECTORY="
+        f'"${{{STAGING_VARIABLE}:?}}/$NODELEASE_TASK_ID.$NODELEASE_ATTEMPT"; '
+        f"if test -e {path}; then {action}; fi; "
+        'rm -rf "$NODELEASE_RESULT_DIRECTORY" && mkdir -p "$NODELEASE_RESULT_DIRECTORY" && exec "$@"'
+    )
+    return ("/bin/sh", "-c", script, "nodelease", *command)
+
+
+def get_submitted_command(task: TaskSpec) -> tuple[str, ...]:
+    """Return the command without what `wrap_command` has put before it."""
+    is_wrapped = STAGING_VARIABLE in task.environment and task.command[3:4] == ("nodelease",)
+    return (task.command[4:] if is_wrapped else ()) or task.command
 
 
 def get_attempt_directory(task_command: Command) -> str:
@@ -47,13 +78,15 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
     return sorted({int(match[1]) for match in map(_ATTEMPT_PATTERN.fullmatch, names) if match})
 
 
-def publish_attempt(staging_directory: str, task_id: int, attempt: int) -> bool:
-    """Publish the recorded `attempt` and delete earlier ones.
+def publish_attempt(
+    staging_directory: str, task_id: int, attempt: int, original_id: int | None = None
+) -> bool:
+    """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
     Return False if it was published before, or if the task has removed its directory.
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
-    target_path = recorded_path.parent.parent / str(task_id)
+    target_path = recorded_path.parent.parent / str(original_id or task_id)
     try:
         is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:

@@ -43,7 +43,7 @@ class StaticWorkload:
     def take_losses(self):
         return []
 
-    def list_unreachable_nodes(self):
+    def list_unusable_nodes(self):
         return []
 
     def get_progress(self):

@@ -38,7 +38,12 @@ def test_task_file_is_read_as_saved(tmp_path, content):
         (b'{"command": ["true"], "retry": 1}', "unknown field 'retry'"),
         (b'{"command": ["true"], "estimate_s": "1:30"}', "ambiguous"),
         (b'{"command": ["true"], "array": "9-1"}', "array='9-1'"),
-        (b'{"command": ["true"]', "truncated"),
+        (b'{"command": ["true"]', "not valid JSON at character 21"),
+        (b'{"command": ["true"], "retries": 1, "retries": 5}', "'retries' has more than one value"),
+        (b'{"command": ["true"], "array": "1-10,000"}', "thousands separator"),
+        (b'{"command": ["true"], "slots": 1.5}', "slots=1.5"),
+        (b'{"command": ["true"], "retries": true}', "retries=True"),
+        (b'{"command": ["true"], "estimate_s": NaN}', "estimate_s=nan"),
         (b'{"command": ["\xe9"]}', "UTF-8"),
     ],
 )

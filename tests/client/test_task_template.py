@@ -25,7 +25,7 @@ INVALID_ROW_FILES = {
 @pytest.mark.parametrize("content", ROW_FILES.values(), ids=ROW_FILES)
 def test_rows_become_commands(tmp_path, content):
     (tmp_path / "scans.csv").write_bytes(content)
-    commands = [task.command for task in expand_rows(tmp_path / "scans.csv", ROW_TEMPLATE).values()]
+    commands = [task.command for _, task in expand_rows(tmp_path / "scans.csv", ROW_TEMPLATE)]
     assert commands == [("fit", "a b", "--energy=8.5"), ("fit", "{energy}", "--energy=9")]
 
 
@@ -33,16 +33,56 @@ def test_rows_become_commands(tmp_path, content):
 def test_bad_row_is_named(tmp_path, message, content):
     (tmp_path / "scans.csv").write_bytes(content)
     with pytest.raises(InvalidInputError, match=message):
-        expand_rows(tmp_path / "scans.csv", ROW_TEMPLATE)
+        list(expand_rows(tmp_path / "scans.csv", ROW_TEMPLATE))
 
 
 def test_lines_stay_text(tmp_path):
     path = tmp_path / "scans.txt"
     path.write_bytes(b"\xef\xbb\xbfa b \r\n\r\n$HOME \\1\r\n")
     tasks = expand_lines(path, TaskSpec(command=("fit", "{}.h5")))
-    assert {number: task.command[1] for number, task in tasks.items()} == {1: "a b.h5", 3: "$HOME \\1.h5"}
+    assert {number: task.command[1] for number, task in tasks} == {1: "a b.h5", 3: "$HOME \\1.h5"}
     with pytest.raises(InvalidInputError, match="would run as code"):
-        expand_lines(path, TaskSpec(command=("/bin/bash", "-ec", "fit {}")))
-    assert expand_lines(path, TaskSpec(command=("sh", "-c", "{}")))[3].command == ("sh", "-c", "$HOME \\1")
+        list(expand_lines(path, TaskSpec(command=("/bin/bash", "-ec", "fit {}"))))
+    assert dict(expand_lines(path, TaskSpec(command=("sh", "-c", "{}"))))[3].command == (
+        "sh",
+        "-c",
+        "$HOME \\1",
+    )
     with pytest.raises(InvalidInputError, match="no placeholder"):
-        expand_lines(path, TaskSpec(command=("fit",)))
+        list(expand_lines(path, TaskSpec(command=("fit",))))
+    with pytest.raises(InvalidInputError, match="not a placeholder"):
+        list(expand_lines(path, TaskSpec(command=("fit", "{}", "{.}.png"))))
+
+
+def expand_row(tmp_path, *arguments, **fields):
+    (tmp_path / "scans.csv").write_text("scan;Energy (keV);2theta;T, K\nquartz;12,4;30;77\n")
+    ((_, task),) = expand_rows(
+        tmp_path / "scans.csv", TaskSpec(command=("fit", "{scan}", *arguments), **fields)
+    )
+    return task
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected_argument"),
+    [
+        ("{Energy (keV)}/{ 2Theta }/{t, k}", "12,4/30/77"),
+        ('{"scan": "{scan}", "options": {"n": 1}}', '{"scan": "quartz", "options": {"n": 1}}'),
+        ("{print $1} x{2} {} ${HOME}", "{print $1} x{2} {} ${HOME}"),
+        ("{{scan}} {{next}}", "{scan} {next}"),
+    ],
+)
+def test_any_column_is_replaced_and_other_braces_stay(tmp_path, argument, expected_argument):
+    assert expand_row(tmp_path, argument).command[2] == expected_argument
+
+
+@pytest.mark.parametrize(
+    "argument", ["{Energy (eV)}", "{2thta}", "{T,K}", "{2theta:.1f}", "${scan}", "{λ/Å}"]
+)
+def test_misspelled_placeholder_is_refused(tmp_path, argument):
+    with pytest.raises(InvalidInputError, match="line 1"):
+        expand_row(tmp_path, argument)
+
+
+def test_name_environment_and_working_directory_have_placeholders(tmp_path):
+    task = expand_row(tmp_path, name="{scan}", environment={"ANGLE": "{2theta}"}, working_directory="/{scan}")
+    assert (task.name, task.environment, task.working_directory) == ("quartz", {"ANGLE": "30"}, "/quartz")

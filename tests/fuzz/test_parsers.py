@@ -60,7 +60,7 @@ FILE_PARSERS = {
     "site": (SITE_TEXT, load_site_config),
     "client": (CLIENT_TEXT, load_client_config),
     "task_file": (TASK_TEXT, read_task_file),
-    "rows": ('a;"b c"\n1;"2"\n', lambda path: expand_rows(path, TaskSpec(command=("echo", "{a}")))),
+    "rows": ('a;"b c"\n1;"2"\n', lambda path: list(expand_rows(path, TaskSpec(command=("echo", "{a}"))))),
     "trace": (TRACE_TEXT, read_trace),
 }
 

@@ -43,6 +43,12 @@ def test_dataframe(client):
     assert client.get_task_summary("peers").counts["succeeded"] > 1
 
 
+def test_function_that_raises_is_a_failed_task_and_uses_retries(client):
+    with Executor("peers", retries=1) as executor, pytest.raises(ZeroDivisionError):
+        dask.delayed(divmod)(1, 0).compute(scheduler=executor)
+    assert [(task.state, task.attempt_count) for task in client.list_tasks("peers")] == [("failed", 2)]
+
+
 def count_words():
     words = dask.bag.from_sequence([f"word{index % 20}" for index in range(400)], npartitions=8)
     return words.groupby(lambda word: word).starmap(lambda word, group: (word, len(group)))

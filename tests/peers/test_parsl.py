@@ -77,6 +77,24 @@ def test_reclaims_use_no_retry(client, reclaimer):
             square(1, parsl_resource_specification={"cores": 1}).result()
 
 
+def test_app_that_raises_is_a_failed_task_with_its_name_and_uses_retries(client, tmp_path):
+    @parsl.python_app
+    def raise_error():
+        raise KeyError("scan") from OSError("disk")
+
+    @parsl.bash_app
+    def fail_once(parsl_resource_specification=None):
+        return f"test -e {tmp_path}/tried || {{ touch {tmp_path}/tried; exit 3; }}"
+
+    with parsl.load(create_executor_config()):
+        error = raise_error().exception()
+        assert (type(error), type(error.__cause__)) == (KeyError, OSError)
+        assert fail_once(parsl_resource_specification={"retries": 1}).result() == 0
+    tasks = [(task.name, task.state, task.attempt_count) for task in client.list_tasks("peers")]
+    assert tasks == [("raise_error", "failed", 1), ("fail_once", "succeeded", 2)]
+    assert b"KeyError: 'scan'" in client.read_task_logs("peers", 1, stream="stderr")
+
+
 def test_reclaimed_managers_use_no_retry(client, reclaimer):
     command = reclaimer.create_step_command(is_task=False)
     with parsl.load(create_provider_config()), reclaimer.reclaim_repeatedly():

@@ -53,6 +53,18 @@ def test_failed_job_names_its_task(client, tmp_path):
     workflow = subprocess.run([*COMMAND, "never.txt"], capture_output=True, text=True)
     assert workflow.returncode == 1
     assert "nodelease task logs 1 --pilot peers" in workflow.stderr + workflow.stdout
+    assert [(task.name, task.state) for task in client.list_tasks("peers")] == [("fail", "failed")]
+
+
+def test_protected_output_of_a_killed_attempt_is_writable_for_the_next(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        'rule scan:\n    output: protected("a b.txt")\n    shell: "touch {output:q}"'
+    )
+    assert subprocess.run(COMMAND).returncode == 0
+    prefix = client.get_task("peers", 1).spec.command[2].partition("; ")[0]
+    assert not (tmp_path / "a b.txt").stat().st_mode & 0o200
+    subprocess.run(["env", "NODELEASE_ATTEMPT=2", "sh", "-c", prefix], check=True)
+    assert (tmp_path / "a b.txt").stat().st_mode & 0o200
 
 
 def test_interrupt_cancels_the_tasks(client, tmp_path):

@@ -23,6 +23,7 @@ from nodelease.protocol.tasks import TaskSelection, TaskSpec
 from tests.pilot.calls import submit_tasks
 
 STEP_S = 0.1
+NODE_ERROR_EXIT_CODE = 127
 TIMEOUTS = Timeouts(
     leader_timeout_s=0.25,
     heartbeat_interval_s=1,
@@ -45,6 +46,8 @@ class Node:
     def __init__(self, harness, name, description):
         self.harness, self.name, self.description = harness, name, description
         self.is_partitioned = False
+        self.is_broken = False  # Each command exits with 1 at once.
+        self.node_error = ""
         self.spool = {}
         self.processes = {}  # Attempt id to (start time, end time, exit code).
         self.boot_count = 0
@@ -70,6 +73,8 @@ class Node:
         for attempt_id in attempt_ids:
             started_at_s, _, exit_code = self.processes.pop(attempt_id)
             outcome = Outcome(attempt_id, self.epoch, kind, exit_code, self.harness.now_s - started_at_s)
+            if exit_code == NODE_ERROR_EXIT_CODE:
+                outcome = msgspec.structs.replace(outcome, node_error=self.node_error or "repaired")
             self.spool[attempt_id] = outcome
             outcomes.append(outcome)
             self.harness.completions[attempt_id.task_id] += kind == "exited"
@@ -85,6 +90,8 @@ class Node:
                 case effects.StartProcess():
                     self.harness.record_start(self.name, effect.attempt_id)
                     _, duration_s, exit_code = effect.command.argv
+                    if self.is_broken or self.node_error:
+                        duration_s, exit_code = 0, NODE_ERROR_EXIT_CODE if self.node_error else 1
                     now_s = self.harness.now_s
                     self.processes[effect.attempt_id] = (now_s, now_s + float(duration_s), int(exit_code))
                 case effects.KillAttempt() if effect.attempt_id in self.processes:
@@ -100,6 +107,7 @@ class Node:
 class Link:
     to_agent: deque = field(default_factory=deque)
     to_pilot: deque = field(default_factory=deque)
+    is_stalled: bool = False
 
 
 class Incarnation:
@@ -122,6 +130,7 @@ class Harness:
         self.unfenced_nodes = set()
         self.phase = "active"
         self.notice_s = 2.0
+        self.min_nodes = 0
         self.is_contended = False
         self.are_predecessors_dead = True
         self.is_store_available = self.is_scheduler_available = True
@@ -218,7 +227,7 @@ class Harness:
             self.phase,
             "queue",
             "u",
-            PilotSpec(name="p", nodes=len(self.nodes), notice_s=self.notice_s),
+            PilotSpec(name="p", nodes=len(self.nodes), min_nodes=self.min_nodes, notice_s=self.notice_s),
             list(self.grants.values()),
             self.offers,
             self.is_contended,
@@ -282,7 +291,7 @@ class Harness:
             if name in incarnation.dialed_nodes and name not in incarnation.links:
                 incarnation.links[name] = Link()
                 dispatcher.handle_connection(name, is_open=True)
-            if (link := incarnation.links.get(name)) is not None:
+            if (link := incarnation.links.get(name)) is not None and not link.is_stalled:
                 for _ in range(min(len(link.to_agent), get_delivery_count())):
                     node.apply(node.fence.handle_pilot_message(link, link.to_agent.popleft(), self.now_s))
                 for _ in range(min(len(link.to_pilot), get_delivery_count())):
@@ -291,6 +300,8 @@ class Harness:
         for effect in agent_effects:
             if not isinstance(effect, Send):
                 incarnation.dialed_nodes.add(effect.node)
+                if effect.is_stalled and incarnation.links.pop(effect.node, None):
+                    dispatcher.handle_connection(effect.node, is_open=False)
             elif effect.node in incarnation.links:
                 incarnation.links[effect.node].to_agent.append(effect.message)
         if incarnation is self.pilot and self.is_scheduler_available:
@@ -300,7 +311,9 @@ class Harness:
     def handle_pilot_message(self, message):
         self.scheduler_inbox.append(message)
         if isinstance(message, Renew):
-            self.pilot.core.negotiator.handle_message(LeaseRenewed(message.clock_s, self.now_s), self.now_s)
+            sizes = [(d.slots, d.memory_mb, d.gpus) for d in (n.description for n in self.nodes.values())]
+            renewal = LeaseRenewed(message.clock_s, self.now_s, sizes)
+            self.pilot.core.negotiator.handle_message(renewal, self.now_s)
         elif isinstance(message, Release):
             for name, epoch in message.nodes.items():
                 if name in self.grants and self.grants[name].epoch == epoch:

@@ -25,7 +25,7 @@ def add_urgent_task(harness):
 
 def drain_window(harness):
     for _ in range(EXTRA_SLOT_COUNT - 4):
-        harness.dispatcher.window.take_task(harness.dispatcher.window.list_candidates()[0][1])
+        harness.dispatcher.window.take_task(*harness.dispatcher.window.list_candidates()[0])
 
 
 CASES = {  # Test ID: (action, elapsed_s, is_due)

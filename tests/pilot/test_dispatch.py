@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS
+from nodelease.pilot.queue.attempt_limits import MAX_LOST_ATTEMPTS
 from nodelease.protocol.allocation import Accept, Offer, Propose, Release, Renew
 from nodelease.protocol.node import Holder
 from tests.pilot.calls import describe_task, explain_task

@@ -3,19 +3,28 @@
 import asyncio
 import errno
 import os
+import pwd
+import signal
+import subprocess
 
 import pytest
 
 from nodelease.agent.publisher import handle_request
+from nodelease.pilot import publisher_process
+from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.log.values import load_value, store_value
 from nodelease.pilot.publisher import LIST_NAME, Publisher
+from nodelease.pilot.publisher_process import PublisherProcess
+from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.records import Admitted, Ended, Placed, Purged
 from nodelease.pilot.queue.selections import purge_tasks
 from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.result_directories import STAGING_VARIABLE, wrap_command
+from tests.pilot.harness import Harness
 
 
 class MemoryStore(dict):
@@ -29,8 +38,8 @@ class MemoryStore(dict):
         pass
 
 
-class InProcessPublisher(Publisher):
-    async def _exchange_lines(self, request):
+class InProcessPublisher:
+    async def send_request(self, staging_directory, request):
         return handle_request(request)
 
 
@@ -56,7 +65,7 @@ def recovered_pilot(tmp_path, monkeypatch):
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
     append_success(queue, staging_directory)
     queue.take_records()
-    publisher = InProcessPublisher(store, store, queue, "user")
+    publisher = Publisher(store, store, queue, InProcessPublisher())
     asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
     with monkeypatch.context() as patch:
         patch.setattr(os, "listdir", fail_listing)
@@ -98,3 +107,58 @@ def test_purge_waits_for_the_commit_of_a_result_without_output_files(tmp_path):
 
     asyncio.run(purge_tasks(queue, TaskSelection(), commit_results))
     assert [type(batch[-1]) for batch in (*batches, queue.take_records())] == [Ended, Purged]
+
+
+def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_path, monkeypatch):
+    queue, store = TaskQueue(), MemoryStore()
+    process = PublisherProcess(pwd.getpwuid(os.getuid()).pw_name)
+    publisher = Publisher(store, store, queue, process)
+
+    async def publish_success(name):
+        append_success(queue, str(tmp_path / name / ".attempts-p"))
+        await publisher.write_batch(queue.take_records())
+
+    async def run():
+        await publish_success("a")
+        hung_process = process._process
+        hung_process.send_signal(signal.SIGSTOP)
+        try:
+            with monkeypatch.context() as patch:
+                patch.setattr(publisher_process, "REPLY_TIMEOUT_S", 0.1)
+                await publish_success("a")
+            for name in ("a", "b"):
+                await publish_success(name)
+            assert (list(queue.unpublished_attempts), os.path.isdir(tmp_path / "b/4")) == ([2, 3], True)
+            assert "has not answered" in queue.publication_error
+        finally:
+            hung_process.send_signal(signal.SIGCONT)
+        await hung_process.wait()
+        await publisher.retry_publications(None)
+        await process._take_process().wait()
+
+    monkeypatch.setattr(publisher_process, "REPLY_TIMEOUT_S", 120)
+    asyncio.run(run())
+    assert (queue.unpublished_attempts, sorted(os.listdir(tmp_path / "a"))[1:]) == ({}, ["1", "2", "3"])
+
+
+def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_path):
+    spec = TaskSpec(
+        command=wrap_command(("true",)), environment={STAGING_VARIABLE: f"{tmp_path}/.attempts-p"}
+    )
+    harness = Harness()
+    harness.submit(spec)
+    harness.counter += 1 << GENERATION_SHIFT
+    harness.start_incarnation()
+    harness.submit(spec)
+    harness.start_incarnation()
+    exit_codes = []
+    for task_id in (1, 2):
+        (tmp_path / str(task_id)).mkdir()
+        task = TaskStatus(task_id, harness.queue.get_entry(task_id))
+        command = create_launch(None, task, harness.queue).command
+        variables = {"NODELEASE_TASK_ID": str(task_id), "NODELEASE_ATTEMPT": "1", "NODELEASE_EPOCH": "7"}
+        exit_codes.append(
+            subprocess.run(command.argv, env=os.environ | command.environment | variables).returncode
+        )
+    assert exit_codes == [0, 127]
+    assert sorted(os.listdir(tmp_path / ".attempts-p")) == ["1.1", "before-restore-1.7"]

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import recent_publications
 from nodelease.pilot.queue.recent_publications import RETENTION_S
 from nodelease.pilot.queue.task_queue import TaskQueue
@@ -31,7 +32,7 @@ def test_task_gets_the_latest_directories_and_those_of_its_dependencies(monkeypa
 
 def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch):
     queue, store, records = TaskQueue(), MemoryStore(), []
-    publisher = InProcessPublisher(store, store, queue, "user")
+    publisher = Publisher(store, store, queue, InProcessPublisher())
     for name, now_s in (("a", 0), ("b", RETENTION_S / 2)):
         monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda now_s=now_s: now_s)
         append_success(queue, str(tmp_path / name / ".attempts-p"))
@@ -41,7 +42,7 @@ def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch
 
     queue = TaskQueue()
     queue.replay(records)
-    publisher = InProcessPublisher(store, store, queue, "user")
+    publisher = Publisher(store, store, queue, InProcessPublisher())
     asyncio.run(publisher.recover())
     assert str(tmp_path / "a") in queue.recent_publications.list_result_directories([(1, 1)])
     monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda: 2 * RETENTION_S)

@@ -20,9 +20,9 @@ from nodelease.result_directories import (
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
     reply = PublicationReply()
-    for staging_directory, task_id, attempt in request.attempts:
+    for staging_directory, task_id, attempt, original_id in request.attempts:
         try:
-            publish_attempt(staging_directory, task_id, attempt)
+            publish_attempt(staging_directory, task_id, attempt, original_id)
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             reply.errors.append(str(error))
@@ -52,6 +52,8 @@ def serve_requests(user: str) -> None:
         reply = PublicationReply(errors=[account.error]) if account.error else handle_request(request)
         sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
         sys.stdout.buffer.flush()
+        if account.error:  # The lookup may have failed only for a moment, and the next process repeats it.
+            return
 
 
 if __name__ == "__main__":

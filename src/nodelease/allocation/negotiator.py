@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import assert_never
 
-from nodelease.allocation.workload import Progress, Workload
+from nodelease.allocation.workload import Progress, Workload, is_useful_size
 from nodelease.config import Policy, Timeouts
 from nodelease.protocol.allocation import (
     Accept,
@@ -25,6 +25,7 @@ from nodelease.protocol.allocation import (
 )
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.message import LeaderAnnouncement
+from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
 # A replacement is proposed if it loses less than this fraction of the reclaimed node's loss.
@@ -32,6 +33,7 @@ PROPOSAL_LOSS_FRACTION = 0.8
 MIN_PROPOSAL_GAIN_SLOT_S = 0.1
 LAST_PROPOSAL_LEAD_S = 1.5  # Before the signal.
 NEEDED_TIME_LEAD_S = 1.0  # It covers the lag of the estimated cluster time.
+FAULTY_NODE_DECLINE_S = 30.0
 
 
 class Negotiator:
@@ -49,6 +51,7 @@ class Negotiator:
         self.grants_version = 0  # Rises with each change of `grants`.
         self.clock_offset_s = 0.0  # Cluster time minus the local clock.
         self.lease_renewed_at_s = -math.inf  # When the latest confirmed `Renew` was sent.
+        self.node_sizes: list[NodeSize] = []  # Of the latest `LeaseRenewed`.
         self.is_fenced = False
         self.is_idle = False
         self._timeouts = timeouts
@@ -57,12 +60,14 @@ class Negotiator:
         self._messages: list[PilotToScheduler] = []
         self._reclaimed_nodes: set[str] = set()
         self._evaluation_times_s: dict[str, float] = {}  # When each reclaim is next compared; cluster time.
-        self._releases: dict[str, tuple[int, ReleaseReason]] = {}
+        self._releases: dict[str, tuple[int, ReleaseReason, str]] = {}  # With the epoch and the detail.
+        self._declined_until_s: dict[str, float] = {}  # By node that was released as faulty.
+        self._released_sizes: dict[str, NodeSize] = {}  # An offer has only the names of its nodes.
         self._pending_accepts: dict[str, Accept] = {}
         self._answered_offer_ids: set[str] = set()
         self._first_tick_s: float | None = None
         self._next_renewal_s = -math.inf
-        self._reported_demand = (0, False)  # (desired_node_count, is_settled)
+        self._reported_demand = (0, False, list[NodeSize]())  # As `_get_demand` returns it.
         self._needs_all_costs = True
 
     def is_releasing(self, node: str) -> bool:
@@ -94,6 +99,7 @@ class Negotiator:
             case LeaseRenewed():
                 self._record_cluster_time(message.cluster_time_s, now_s)
                 self.lease_renewed_at_s = max(self.lease_renewed_at_s, message.clock_s)
+                self.node_sizes = message.node_sizes
             case PilotFenced():
                 self.is_fenced = True
             case _:
@@ -129,8 +135,8 @@ class Negotiator:
             self._first_tick_s = now_s
         if now_s >= self._next_renewal_s:
             self._restate(now_s)
-            self._release_unused_nodes()
-        elif (self._get_desired_node_count(), self._get_progress().is_settled) != self._reported_demand:
+            self._release_unused_nodes(now_s)
+        elif self._get_demand(self._get_progress()) != self._reported_demand:
             self._renew_lease(now_s)
 
     def _record_cluster_time(self, cluster_time_s: float, now_s: float) -> None:
@@ -141,9 +147,9 @@ class Negotiator:
         self.allocation = allocation
         grants = {grant.node: grant for grant in allocation.nodes}
         self._releases = {
-            node: (epoch, reason)
-            for node, (epoch, reason) in self._releases.items()
-            if node in grants and grants[node].epoch == epoch
+            node: release
+            for node, release in self._releases.items()
+            if node in grants and grants[node].epoch == release[0]
         }
         self.grants = {node: grant for node, grant in grants.items() if node not in self._releases}
         self.grants_version += 1
@@ -160,14 +166,19 @@ class Negotiator:
         self._next_renewal_s = now_s + self._timeouts.pilot_renewal_interval_s
         self._renew_lease(now_s)
         self._messages += self._pending_accepts.values()
-        nodes_by_reason: dict[ReleaseReason, dict[str, int]] = defaultdict(dict)
-        for node, (epoch, reason) in self._releases.items():
-            nodes_by_reason[reason][node] = epoch
-        self._messages += [Release(nodes, reason) for reason, nodes in nodes_by_reason.items()]
+        nodes_by_cause: dict[tuple[ReleaseReason, str], dict[str, int]] = defaultdict(dict)
+        for node, (epoch, reason, detail) in self._releases.items():
+            nodes_by_cause[reason, detail][node] = epoch
+        self._messages += [Release(nodes, *cause) for cause, nodes in nodes_by_cause.items()]
+
+    def _get_demand(self, progress: Progress) -> tuple[int, bool, list[NodeSize]]:
+        """Return the part of a `Renew` whose change is sent at once."""
+        return (self._get_desired_node_count(), progress.is_settled, progress.required_sizes)
 
     def _renew_lease(self, now_s: float) -> None:
-        desired_node_count, progress = self._get_desired_node_count(), self._get_progress()
-        self._reported_demand = (desired_node_count, progress.is_settled)
+        progress = self._get_progress()
+        self._reported_demand = self._get_demand(progress)
+        desired_node_count = self._reported_demand[0]
         renew = Renew(
             now_s, desired_node_count, is_idle=self.is_idle, accepts_deltas=True, **progress._asdict()
         )
@@ -197,8 +208,17 @@ class Negotiator:
         return min(self.workload.get_node_demand(max_duration_s), MAX_NODE_COUNT)
 
     def _select_offered_nodes(self, workload: Workload, offer: Offer, now_s: float) -> list[str]:
+        required_sizes = workload.get_progress().required_sizes
+        useful_nodes = [
+            node
+            for node in offer.nodes
+            if now_s >= self._declined_until_s.get(node, -math.inf)
+            and (
+                node not in self._released_sizes or is_useful_size(self._released_sizes[node], required_sizes)
+            )
+        ]
         if offer.kind == "regrow":
-            return offer.nodes
+            return useful_nodes
         window_s = math.inf
         if offer.return_time_s is not None:
             window_s = offer.return_time_s - self.get_end_margin_s(is_loan=True) - now_s - self.clock_offset_s
@@ -207,7 +227,7 @@ class Negotiator:
         held_nodes = self.grants.keys() - self._reclaimed_nodes
         held_nodes.update(*(accept.nodes for accept in self._pending_accepts.values()))
         if offer.kind != "extension":
-            return offer.nodes[: max(0, self._get_desired_node_count(window_s) - len(held_nodes))]
+            return useful_nodes[: max(0, self._get_desired_node_count(window_s) - len(held_nodes))]
         nodes = [node for node in offer.nodes if node in self.grants]
         empty_nodes = [node for node in nodes if workload.get_idle_time_s(node) is not None]
         needed_count = self._get_desired_node_count(window_s) - len(held_nodes) + len(empty_nodes)
@@ -250,29 +270,38 @@ class Negotiator:
         if replacements:
             self._messages.append(Propose(replacements))
 
-    def _release_unused_nodes(self) -> None:
+    def _release_unused_nodes(self, now_s: float) -> None:
         allocation, workload = self.allocation, self.workload
         if allocation is None or workload is None or allocation.phase != "active":
             return
-        unreachable_nodes = [node for node in workload.list_unreachable_nodes() if node in self.grants]
-        self._release_nodes(unreachable_nodes, "unreachable")
-        if not allocation.is_contended:
+        unfit_nodes = set()
+        for node, reason, detail in workload.list_unusable_nodes():
+            if reason == "idle":
+                unfit_nodes.add(node)
+            elif node in self.grants:
+                self._release_nodes([node], reason, detail)
+                if reason == "faulty":  # The scheduler limits the nodes that it takes out of use.
+                    self._declined_until_s[node] = now_s + FAULTY_NODE_DECLINE_S
+        if not allocation.is_contended and not unfit_nodes:
             return
         kept_nodes = [node for node in self.grants if node not in self._reclaimed_nodes]
         surplus_count = sum(not self.grants[node].is_loan for node in kept_nodes) - allocation.spec.min_nodes
         idle_nodes = []
-        for node in kept_nodes:
+        for node in sorted(kept_nodes, key=lambda node: node not in unfit_nodes):
             is_loan = self.grants[node].is_loan
-            idle_time_s = workload.get_idle_time_s(node) or 0.0
-            if idle_time_s >= self._policy.idle_release_s and (is_loan or surplus_count > 0):
+            is_idle = (workload.get_idle_time_s(node) or 0.0) >= self._policy.idle_release_s
+            is_unused = node in unfit_nodes or (is_idle and allocation.is_contended)
+            if is_unused and (is_loan or surplus_count > 0):
                 idle_nodes.append(node)
                 surplus_count -= not is_loan
+                description = self.grants[node].description
+                self._released_sizes[node] = (description.slots, description.memory_mb, description.gpus)
         self._release_nodes(idle_nodes, "idle")
 
-    def _release_nodes(self, nodes: list[str], reason: ReleaseReason) -> None:
+    def _release_nodes(self, nodes: list[str], reason: ReleaseReason, detail: str = "") -> None:
         if nodes:
             epochs = {node: self.grants.pop(node).epoch for node in sorted(nodes)}
             self.grants_version += 1
             self._reclaimed_nodes.difference_update(nodes)
-            self._releases.update((node, (epoch, reason)) for node, epoch in epochs.items())
-            self._messages.append(Release(epochs, reason))
+            self._releases.update((node, (epoch, reason, detail)) for node, epoch in epochs.items())
+            self._messages.append(Release(epochs, reason, detail))

@@ -2,14 +2,33 @@
 
 from typing import NamedTuple, Protocol
 
-from nodelease.protocol.allocation import NodeCost, NodeLoss
+from nodelease.protocol.allocation import NodeCost, NodeLoss, ReleaseReason
+from nodelease.protocol.node import NodeSize
 
 
 class Progress(NamedTuple):
+    """Fields of `Renew`."""
+
     task_counts: dict[str, int]
     is_settled: bool
     killed_slot_s: float
     completed_slot_s: float
+    required_sizes: list[NodeSize] = []
+    wait_reason: str = ""
+
+
+class NodeRelease(NamedTuple):
+    node: str
+    reason: ReleaseReason
+    detail: str = ""
+
+
+def is_useful_size(size: NodeSize, required_sizes: list[NodeSize]) -> bool:
+    """A node with `memory_mb=0` does not account for memory, so any request fits."""
+    return not required_sizes or any(
+        size[0] >= slots and (size[1] >= memory_mb or not size[1]) and size[2] >= gpus
+        for slots, memory_mb, gpus in required_sizes
+    )
 
 
 class Workload(Protocol):
@@ -30,6 +49,7 @@ class Workload(Protocol):
     def take_losses(self) -> list[NodeLoss]:
         """Return the losses of the grants that have ended since the previous call."""
 
-    def list_unreachable_nodes(self) -> list[str]: ...
+    def list_unusable_nodes(self) -> list[NodeRelease]:
+        """Return the nodes to give up also if nobody waits for them. "idle" ones yield to `min_nodes`."""
 
     def get_progress(self) -> Progress: ...

@@ -4,6 +4,7 @@
 and they raise `NodeleaseError` or `typer.Exit`.
 """
 
+import itertools
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from contextvars import ContextVar
@@ -35,6 +36,8 @@ LabelOption = Annotated[
 ]
 
 _MAX_RICH_ROW_COUNT = 500  # Rich lays out about 2,000 rows a second.
+_PAGE_ROW_COUNT = 10_000
+_MAX_BUFFERED_JSON_BYTES = 16 * 2**20
 
 
 def is_json_output() -> bool:
@@ -59,6 +62,21 @@ def print_result(value: object, print_text: Callable[[], object] | str) -> None:
         print_text()
 
 
+def print_json_array(values: Iterable[object]) -> None:
+    """Print `values` in constant memory. Nothing is printed if reading them fails: the error is the value."""
+    import shutil  # These two cost 5 ms, which an urgent request must not pay.
+    import tempfile
+
+    with tempfile.SpooledTemporaryFile(_MAX_BUFFERED_JSON_BYTES) as buffer:
+        buffer.write(b"[")
+        for index, value in enumerate(values):
+            buffer.write(b"," * (index > 0) + msgspec.json.encode(value))
+        buffer.write(b"]\n")
+        buffer.seek(0)
+        shutil.copyfileobj(buffer, sys.stdout.buffer)
+    sys.stdout.flush()
+
+
 def create_console(*, is_stderr: bool = False) -> "Console":
     """Return a console that prints users' text literally."""
     from rich.console import Console  # Costs 90 ms, which JSON and piped output never pay.
@@ -67,8 +85,12 @@ def create_console(*, is_stderr: bool = False) -> "Console":
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Print a Rich table on a terminal. A pipe or a long table gets one unwrapped line for each row."""
-    cells = [[_format_cell(value) for value in row] for row in rows]
+    """Print a Rich table on a terminal. A pipe or a long table gets one unwrapped line for each row.
+
+    It holds `_PAGE_ROW_COUNT` rows at a time, so a later page can have wider columns.
+    """
+    formatted_rows = ([_format_cell(value) for value in row] for row in rows)
+    cells = list(itertools.islice(formatted_rows, _PAGE_ROW_COUNT))
     if sys.stdout.isatty() and len(cells) <= _MAX_RICH_ROW_COUNT:
         from rich.table import Column, Table
 
@@ -80,8 +102,11 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
         return
     if any(headers):
         cells.insert(0, list(headers))
-    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
-    sys.stdout.writelines("  ".join(map(str.ljust, row, widths)).rstrip() + "\n" for row in cells)
+    widths = [0] * len(headers)
+    while cells:
+        widths = [max(w, *map(len, column)) for w, *column in zip(widths, *cells, strict=True)]
+        sys.stdout.writelines("  ".join(map(str.ljust, row, widths)).rstrip() + "\n" for row in cells)
+        cells = list(itertools.islice(formatted_rows, _PAGE_ROW_COUNT))
 
 
 def print_fields(fields: dict[str, object]) -> None:

@@ -3,6 +3,7 @@
 import copy
 import importlib
 import io
+import os
 import sys
 
 import typer
@@ -40,6 +41,8 @@ _JSON_HELP = "With --json, every command prints one JSON value on standard outpu
 
 
 def main() -> None:
+    if sys.stdout is None:  # It was closed, as by `>&-`.
+        sys.stdout = open(os.devnull, "w")  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale may lack characters of users' text.
     sys.exit(run_command(sys.argv[1:]))
@@ -54,13 +57,25 @@ def run_command(arguments: list[str]) -> int:
     options = _move_config_option([option for option in options if option != "--json"])
     try:
         _validate_encoding(arguments)
-        return _dispatch_command([*options, *arguments[separator_index:]])
+        exit_code = _dispatch_command([*options, *arguments[separator_index:]])
+        sys.stdout.flush()
     except typer.TyperException as usage_error:
         context = getattr(usage_error, "ctx", None)
         hint = f" (see `{context.command_path} --help`)" if context else ""
         return _report_error(InvalidInputError(usage_error.format_message() + hint))
     except NodeleaseError as error:
         return _report_error(error)
+    except typer.Abort:
+        return _report_error(NodeleaseError("the input has ended, or the command was interrupted"))
+    except MemoryError:
+        return _report_error(NodeleaseError("this process has run out of memory"))
+    except UnicodeError as error:
+        return _report_error(InvalidInputError(f"a name or a file's text is not valid UTF-8: {error}"))
+    except OSError as error:
+        return _report_error(
+            NodeleaseError(f"{error.filename}: {error.strerror}" if error.filename else str(error))
+        )
+    return exit_code
 
 
 def import_application(noun: str) -> typer.Typer:
@@ -119,5 +134,12 @@ def _create_overview() -> typer.Typer:
 
 
 def _report_error(error: NodeleaseError) -> int:
-    print_result(ErrorBody(error.code, str(error)), lambda: print(f"nodelease: {error}", file=sys.stderr))
+    message = str(error).encode(errors="backslashreplace").decode()  # A path may have undecodable bytes.
+    try:
+        sys.stdout.flush()
+        print_result(ErrorBody(error.code, message), lambda: print(f"nodelease: {message}", file=sys.stderr))
+    except OSError as output_error:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # Otherwise the exit fails to flush it again.
+        if not isinstance(output_error, BrokenPipeError):
+            print(f"nodelease: {message}", file=sys.stderr)
     return error.exit_code

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import ConfigOption, print_result, print_table
+from nodelease.cli.common import ConfigOption, is_json_output, print_json_array, print_result
 from nodelease.cli.connection import (
     PilotOption,
     TaskIdArgument,
@@ -13,10 +13,13 @@ from nodelease.cli.connection import (
     open_client,
     parse_duration_option,
 )
-from nodelease.cli.display import (
-    format_duration,
+from nodelease.cli.task_display import (
+    describe_summary,
+    print_details,
+    print_tasks,
+    report_receipt,
+    wait_and_report,
 )
-from nodelease.cli.task_display import describe_summary, print_details, report_receipt, wait_and_report
 from nodelease.cli.task_export import export_tasks
 from nodelease.cli.task_logs import print_logs
 from nodelease.cli.task_submit import WaitOption, submit_tasks
@@ -48,26 +51,10 @@ def list_tasks(
     """List a pilot's tasks."""
     with open_client(config) as client:
         page_size = min(limit or PAGE_SIZE, PAGE_SIZE)
-        tasks = list(
-            itertools.islice(
-                client.iterate_tasks(pilot, state=state, after=after, page_size=page_size), limit
-            )
+        tasks = itertools.islice(
+            client.iterate_tasks(pilot, state=state, after=after, page_size=page_size), limit
         )
-    headers = ("ID", "INDEX", "STATE", "EXIT", "ATTEMPTS", "NODE", "DURATION", "REASON")
-    rows = (
-        (
-            task.id,
-            task.array_index,
-            task.state,
-            task.exit_code,
-            task.attempt_count,
-            task.node,
-            format_duration(task.duration_s),
-            task.reason,
-        )
-        for task in tasks
-    )
-    print_result(tasks, lambda: print_table(headers, rows))
+        (print_json_array if is_json_output() else print_tasks)(tasks)
 
 
 @app.command("wait")
@@ -117,15 +104,17 @@ def publish_results(
 @app.command("resubmit")
 def resubmit_tasks(
     pilot: PilotOption,
+    task_ids: IdRangesArgument = None,
     includes_dependents: Annotated[
         bool, typer.Option("--dependents", help="Also the tasks that the failures cancelled.")
     ] = False,
     wait: WaitOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Submit a copy of each failed task that has no copy yet."""
+    """Submit a copy of each failed task, among these or among all, that has no copy yet."""
+    id_ranges = _parse_selection(task_ids, is_all=not task_ids)
     with open_client(config) as client:
-        receipt = client.resubmit_failed_tasks(pilot, includes_dependents=includes_dependents)
+        receipt = client.resubmit_failed_tasks(pilot, id_ranges, includes_dependents=includes_dependents)
         report_receipt(client, pilot, receipt, wait=wait)
 
 

@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from collections.abc import Iterable
 
 import typer
 
@@ -9,12 +10,13 @@ from nodelease.cli.common import print_fields, print_hint, print_result, print_t
 from nodelease.cli.display import (
     format_counts,
     format_duration,
+    format_time,
     show_progress,
 )
 from nodelease.client.client import Client
-from nodelease.client.result_directories import get_submitted_command
 from nodelease.client.tasks import count_unfinished_tasks
-from nodelease.protocol.tasks import Receipt, TaskDetail, TaskSummary
+from nodelease.protocol.tasks import Receipt, Task, TaskDetail, TaskSummary
+from nodelease.result_directories import get_submitted_command
 
 
 def _merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
@@ -36,6 +38,8 @@ def describe_summary(pilot: str, summary: TaskSummary) -> str:
     text = format_counts(summary.counts) or "no tasks"
     if count_unfinished_tasks(summary) and not summary.is_pilot_active:
         text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
+    elif summary.wait_reason:
+        text += f"; {summary.wait_reason}"
     if summary.incomplete_output_count:
         text += (
             f"; the output of {summary.incomplete_output_count} is incomplete, and `task list` has the cause"
@@ -85,10 +89,52 @@ def wait_and_report(
         raise typer.Exit(1)
 
 
+def _format_memory(memory_mb: float | None) -> str | None:
+    return None if memory_mb is None else f"{memory_mb:.0f}MB"
+
+
+def print_tasks(tasks: Iterable[Task]) -> None:
+    print_table(
+        (
+            "ID",
+            "INDEX",
+            "STATE",
+            "EXIT",
+            "ATTEMPTS",
+            "NODE",
+            "DURATION",
+            "CPU",
+            "MEMORY",
+            "START",
+            "NAME",
+            "REASON",
+        ),
+        (
+            (
+                task.id,
+                task.array_index,
+                task.state,
+                task.exit_code,
+                task.attempt_count,
+                task.node,
+                format_duration(task.duration_s),
+                format_duration(task.cpu_time_s),
+                _format_memory(task.peak_memory_mb),
+                format_time(task.start_time),
+                task.name,
+                task.reason,
+            )
+            for task in tasks
+        ),
+    )
+
+
 def print_details(task: TaskDetail) -> None:
     print_fields(
         {
             "id": task.id,
+            "name": task.name,
+            "resubmission of": task.original_id,
             "array index": task.array_index,
             "key": task.spec.key,
             "state": task.state,
@@ -109,7 +155,7 @@ def print_details(task: TaskDetail) -> None:
     if task.attempts:
         print()
         print_table(
-            ("ATTEMPT", "NODE", "EPOCH", "OUTCOME", "EXIT", "DURATION"),
+            ("ATTEMPT", "NODE", "EPOCH", "OUTCOME", "EXIT", "DURATION", "SAVED", "CPU", "MEMORY", "START"),
             (
                 (
                     row.attempt,
@@ -118,6 +164,10 @@ def print_details(task: TaskDetail) -> None:
                     row.outcome,
                     row.exit_code,
                     format_duration(row.duration_s),
+                    format_duration(row.saved_s or None),
+                    format_duration(row.cpu_time_s),
+                    _format_memory(row.peak_memory_mb),
+                    format_time(row.start_time),
                 )
                 for row in task.attempts
             ),

@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 import typer
 
-from nodelease.cli.common import ConfigOption, is_json_output, print_result
+from nodelease.cli.common import ConfigOption, is_json_output, print_json_array
 from nodelease.cli.connection import PilotOption, open_client
 from nodelease.client.client import Client
 from nodelease.protocol.tasks import Task
@@ -33,7 +33,7 @@ def export_tasks(
     with open_client(config) as client:
         rows = _iterate_rows(client, pilot, with_stdout)
         if is_json_output():
-            print_result(list(rows), "")
+            print_json_array(rows)
         elif output_format == "csv":
             sys.stdout.write(_format_line([*Task.__struct_fields__, *["stdout"] * with_stdout]))
             sys.stdout.writelines(_format_line(row.values()) for row in rows)

@@ -1,6 +1,8 @@
 """`nodelease task submit`."""
 
 import re
+from array import array as create_array
+from collections.abc import Iterable, Iterator, MutableSequence, Sequence
 from typing import Annotated, Any
 
 import typer
@@ -19,9 +21,9 @@ from nodelease.cli.connection import (
 )
 from nodelease.cli.task_display import report_receipt
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
-from nodelease.client.task_file import read_task_lines
+from nodelease.client.task_file import iterate_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
-from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, RefusedError, UnavailableError
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_DEPENDENCY_IDS = 100_000
@@ -45,6 +47,7 @@ def submit_tasks(
         str | None, typer.Option(metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9.")
     ] = None,
     key: Annotated[str | None, typer.Option(help="Submitting again with this key adds no tasks.")] = None,
+    name: Annotated[str | None, typer.Option(help="For listings. It may have placeholders.")] = None,
     estimate: Annotated[str | None, create_duration_option("The expected duration of a task.")] = None,
     time_limit: Annotated[str | None, create_duration_option("An attempt is killed after this time.")] = None,
     retries: Annotated[int, typer.Option(min=0, metavar="N", help="Further attempts after a failure.")] = 0,
@@ -78,6 +81,7 @@ def submit_tasks(
         "array": None if array is None else parse_ranges("--array", array),
         "estimate_s": parse_duration_option("--estimate", estimate),
         "time_limit_s": parse_duration_option("--time-limit", time_limit),
+        "name": name,
         "retries": retries,
         "priority": priority,
         "slots": slots,
@@ -85,9 +89,23 @@ def submit_tasks(
         "gpus": gpus,
         "after": _parse_dependencies(after or []),
     }
-    lines = {} if file is None else read_task_lines(file, fields)
+    variables = parse_assignments("--env", environment)
+    if each_line is not None or each_row is not None:
+        for option, value in (("--key", key), ("--result-directory", result_directory)):
+            if re.search(r"\{.*\}", value or ""):
+                raise InvalidInputError(f"{option}={value!r} applies to all tasks, so it has no placeholder")
+        # Only a task's own fields can differ between tasks.
+        fields["environment"] = {
+            name: variables.pop(name) for name in list(variables) if "{" in variables[name]
+        }
+        if "{" in str(working_directory):
+            fields["working_directory"], working_directory = str(working_directory), None
+    line_numbers = create_array("Q")
     with open_client(config) as client:
-        if command:
+        lines: Iterable[tuple[int, TaskSpec]]
+        if file is not None:
+            lines = iterate_task_lines(file, fields)
+        else:
             validate_command(command)
             template = create_spec(TaskSpec, command=command, **fields)
             if each_line is not None:
@@ -95,22 +113,30 @@ def submit_tasks(
             elif each_row is not None:
                 file, lines = each_row, expand_rows(each_row, template)
             else:
-                lines = {1: template}
+                lines = [(1, template)]
         try:
             receipt = client.submit_tasks(
                 pilot,
-                lines.values(),
+                _record_line_numbers(lines, line_numbers),
                 key=key,
                 working_directory=working_directory,
-                environment=parse_assignments("--env", environment),
                 export=export,
+                environment=variables,
                 result_directory=result_directory,
             )
-        except InvalidInputError as error:
-            raise type(error)(_locate_entry(str(error), file, list(lines))) from None
+        except (InvalidInputError, RefusedError) as error:
+            raise type(error)(_locate_entry(str(error), file, line_numbers)) from None
         except UnavailableError as error:
             raise UnavailableError(str(error).replace("only with key=", "only with --key=")) from None
         report_receipt(client, pilot, receipt, result_directory, wait=wait)
+
+
+def _record_line_numbers(
+    lines: Iterable[tuple[int, TaskSpec]], line_numbers: MutableSequence[int]
+) -> Iterator[TaskSpec]:
+    for line_number, task in lines:
+        line_numbers.append(line_number)
+        yield task
 
 
 def _parse_dependencies(texts: list[str]) -> list[int | str]:
@@ -129,10 +155,10 @@ def _parse_dependencies(texts: list[str]) -> list[int | str]:
     return dependencies
 
 
-def _locate_entry(message: str, file: str | None, line_numbers: list[int]) -> str:
+def _locate_entry(message: str, file: str | None, line_numbers: Sequence[int]) -> str:
     """Replace the server's `tasks[INDEX]` with the line of the file, or remove it for a single command."""
     return re.sub(
-        r"\btasks\[(\d+)\](?:\.|: )?",
+        r"^tasks\[(\d+)\](?:\.|: )?",
         lambda match: "" if file is None else f"{file}, line {line_numbers[int(match[1])]}: ",
         message,
         count=1,

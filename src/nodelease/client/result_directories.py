@@ -1,7 +1,7 @@
 """Gives tasks a result directory, and publishes the results that their pilot could not."""
 
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -9,35 +9,19 @@ from nodelease.client.specs import PathLike, resolve_directory
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.tasks import TaskDetail, TaskSpec
-from nodelease.result_directories import STAGING_VARIABLE, list_staged_task_ids, publish_attempt
-
-# An existing result is another queue's. The task fails, or that result would be taken for its own.
-_WRAPPER_SCRIPT = (
-    f'export NODELEASE_RESULT_DIRECTORY="${{{STAGING_VARIABLE}:?}}/$NODELEASE_TASK_ID.$NODELEASE_ATTEMPT"; '
-    f'if test -e "${{{STAGING_VARIABLE}%/*}}/$NODELEASE_TASK_ID"; then '
-    'echo "nodelease: result_directory already has $NODELEASE_TASK_ID; use another one" >&2; exit 127; fi; '
-    'rm -rf "$NODELEASE_RESULT_DIRECTORY" && mkdir -p "$NODELEASE_RESULT_DIRECTORY" && exec "$@"'
-)
+from nodelease.result_directories import STAGING_VARIABLE, list_staged_task_ids, publish_attempt, wrap_command
 
 
-def add_result_directory(tasks: list[TaskSpec], pilot: str, result_directory: PathLike) -> list[TaskSpec]:
-    """Return `tasks` with an empty `NODELEASE_RESULT_DIRECTORY` for each of their attempts."""
-    if any(task.worker_request is not None for task in tasks):
-        raise NodeleaseError(f"{result_directory=} cannot be combined with worker_request")
+def add_result_directory(
+    tasks: Iterable[TaskSpec], pilot: str, result_directory: PathLike
+) -> Iterator[TaskSpec]:
+    """Yield `tasks` with an empty `NODELEASE_RESULT_DIRECTORY` for each of their attempts."""
     staging_directory = get_staging_directory(pilot, result_directory)
-    return [
-        replace(
-            task,
-            command=("/bin/sh", "-c", _WRAPPER_SCRIPT, "nodelease", *task.command),
-            environment={**task.environment, STAGING_VARIABLE: staging_directory},
-        )
-        for task in tasks
-    ]
-
-
-def get_submitted_command(task: TaskSpec) -> tuple[str, ...]:
-    """Return the command without what `add_result_directory` has put before it."""
-    return task.command[4:] if STAGING_VARIABLE in task.environment else task.command
+    for task in tasks:
+        if task.worker_request is not None:
+            raise NodeleaseError(f"{result_directory=} cannot be combined with worker_request")
+        environment = {**task.environment, STAGING_VARIABLE: staging_directory}
+        yield replace(task, command=wrap_command(task.command), environment=environment)
 
 
 async def publish_results(
@@ -54,7 +38,7 @@ async def publish_results(
         if (
             task.state == "succeeded"
             and task.spec.environment.get(STAGING_VARIABLE) == staging_directory
-            and publish_attempt(staging_directory, task_id, task.attempts[-1].attempt)
+            and publish_attempt(staging_directory, task_id, task.attempts[-1].attempt, task.original_id)
         ):
             published_ids.append(task_id)
     return published_ids

@@ -18,7 +18,7 @@ from urllib.parse import urlencode, urlsplit
 import msgspec
 
 from nodelease.client.config import ClientConfig
-from nodelease.client.specs import DurationLike
+from nodelease.client.specs import DurationLike, encode_json
 from nodelease.client.transport import Response, Transport, get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
@@ -85,7 +85,7 @@ class Session:
             parameters["wait"] = f"{wait_s:.3f}"
         if is_ordered:
             parameters["call_id"] = os.urandom(12).hex()
-        content = None if body is None else msgspec.json.encode(body)
+        content = None if body is None else encode_json(body)
         started_at_s = read_clock_s()
         transfer_s = len(content or b"") * TIMEOUT_PER_BYTE_S
         call = _Call(

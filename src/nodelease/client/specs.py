@@ -33,6 +33,14 @@ def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
         raise InvalidInputError(describe_validation_error(error, document, spec_type)) from None
 
 
+def encode_json(value: object) -> bytes:
+    try:
+        return msgspec.json.encode(value)
+    except UnicodeEncodeError as error:
+        excerpt = error.object[max(0, error.start - 40) : error.end + 40]
+        raise InvalidInputError(f"the text {excerpt!r} is not valid UTF-8") from None
+
+
 def create_command(
     command: Sequence[str],
     working_directory: PathLike | None,
@@ -66,13 +74,25 @@ def validate_command(command: object) -> None:
 def resolve_directory(working_directory: PathLike | None) -> str:
     """Return an absolute path. The default is the submitter's working directory."""
     try:
-        return os.path.abspath(os.path.expanduser(working_directory or "."))
+        path = os.path.abspath(os.path.expanduser(working_directory or "."))
+        path.encode()
     except FileNotFoundError:
         raise InvalidInputError("the current working directory no longer exists") from None
+    except UnicodeEncodeError:
+        raise InvalidInputError(
+            f"the directory {os.fsencode(path)!r} has a name that is not UTF-8; rename it, or name a "
+            "symbolic link to it as the working directory"
+        ) from None
+    return path
 
 
 def parse_ranges(parameter: str, text: str) -> tuple[tuple[int, int, int], ...]:
     """Return the inclusive (first, last, step) ranges of `1-1000`, `0-99:2` or `1,5,7-9`."""
+    if re.search(r"(?<![\d,])[1-9]\d{0,2}(,\d{3})*,0\d\d(?!\d)", text) and not re.match(r"\s*0\d", text):
+        raise InvalidInputError(
+            f"{parameter}={text!r} has a thousands separator, but a comma separates ranges; write 1000, "
+            "not 1,000"
+        )
     ranges = []
     for item in text.split(","):
         match = _RANGE_PATTERN.fullmatch(item)

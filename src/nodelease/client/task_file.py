@@ -1,15 +1,17 @@
 """Task files: JSON Lines, with one `TaskSpec` to a line."""
 
+import json
 import re
-import sys
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import Any
-
-import msgspec
 
 from nodelease.client.specs import PathLike, create_spec, parse_ranges, validate_command
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import TaskSpec
+
+MAX_LINE_LENGTH = 8 * 2**20
 
 _FIELD_ALIASES = {"estimate": "estimate_s", "time_limit": "time_limit_s", "env": "environment"}
 _UNDECODABLE_PATTERN = re.compile("[\0\udc80-\udcff]")  # UTF-16 has NUL bytes.
@@ -17,48 +19,69 @@ _UNDECODABLE_PATTERN = re.compile("[\0\udc80-\udcff]")  # UTF-16 has NUL bytes.
 
 def read_task_file(path: PathLike, **defaults: Any) -> list[TaskSpec]:
     """Return the tasks of a file, or of standard input for `-`. A row overrides `defaults`."""
-    return list(read_task_lines(path, defaults).values())
+    return [task for _, task in iterate_task_lines(path, defaults)]
 
 
-def read_task_lines(path: PathLike, defaults: Mapping[str, Any]) -> dict[int, TaskSpec]:
-    """Return the tasks by line number. The first invalid line raises `InvalidInputError`."""
-    tasks = {}
-    for line_number, line in enumerate(read_lines(path), start=1):
+def iterate_task_lines(path: PathLike, defaults: Mapping[str, Any]) -> Iterator[tuple[int, TaskSpec]]:
+    """Yield each task with its line number. The first invalid line raises `InvalidInputError`."""
+    for line_number, line in enumerate(iterate_lines(path), start=1):
         if row := line.strip():
             try:
-                tasks[line_number] = _parse_row(row, defaults)
+                yield line_number, _parse_row(row, defaults)
             except InvalidInputError as error:
                 raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
-    return tasks
 
 
-def read_lines(path: PathLike) -> list[str]:
-    """Return the lines of a UTF-8 file, or of standard input for `-`. At least one is not blank."""
-    source = sys.stdin.fileno() if path == "-" else path
+def iterate_lines(path: PathLike) -> Iterator[str]:
+    """Yield the lines of a UTF-8 file, or of standard input for `-`. At least one is not blank."""
+    is_blank = True
     try:
         # Undecodable bytes become surrogates, so that the error has the number of their line.
-        with open(source, encoding="utf-8-sig", errors="surrogateescape", closefd=path != "-") as file:
-            lines = list(file)
+        with open(
+            0 if path == "-" else path, encoding="utf-8-sig", errors="surrogateescape", closefd=path != "-"
+        ) as file:
+            for line_number, line in enumerate(
+                iter(partial(file.readline, MAX_LINE_LENGTH + 1), ""), start=1
+            ):
+                if _UNDECODABLE_PATTERN.search(line):
+                    raise InvalidInputError(
+                        f"{path}, line {line_number}: it is not valid UTF-8 text; save the file as UTF-8"
+                    )
+                if len(line) > MAX_LINE_LENGTH:
+                    raise InvalidInputError(
+                        f"{path}, line {line_number}: the line exceeds {MAX_LINE_LENGTH} characters; write "
+                        "one task to a line"
+                    )
+                is_blank = is_blank and line.isspace()
+                # Concatenated files have a byte-order mark at the start of each.
+                yield line.removeprefix("\ufeff")
     except OSError as error:
         raise InvalidInputError(f"cannot read the task file {path}: {error.strerror}") from None
-    for line_number, line in enumerate(lines, start=1):
-        if _UNDECODABLE_PATTERN.search(line):
-            raise InvalidInputError(
-                f"{path}, line {line_number}: the line is not valid UTF-8 text; save the file as UTF-8"
-            )
-    if not any(map(str.strip, lines)):
+    if is_blank:
         raise InvalidInputError(f"the task file {path} contains no tasks")
-    return lines
+
+
+def _create_object(items: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(document := dict(items)) < len(items):
+        ((key, _),) = Counter(key for key, _ in items).most_common(1)
+        raise InvalidInputError(f"the key {key!r} has more than one value")
+    return document
+
+
+_DECODER = json.JSONDecoder(object_pairs_hook=_create_object)
 
 
 def _parse_row(row: str, defaults: Mapping[str, Any]) -> TaskSpec:
     try:
-        document = msgspec.json.decode(row, type=dict[str, Any])
-    except (msgspec.DecodeError, RecursionError) as error:
-        cause = "the value is no object" if isinstance(error, msgspec.ValidationError) else error
+        document, cause = _DECODER.decode(row), "the value is no object"
+    except json.JSONDecodeError as error:
+        document, cause = None, f"it is not valid JSON at character {error.colno} ({error.msg})"
+    except (ValueError, RecursionError):
+        document, cause = None, "a number is too long, or a value is nested too deeply"
+    if not isinstance(document, dict):
         raise InvalidInputError(
             f'{cause}, in {row[:60]!r}; each line must be one object such as {{"command": ["echo", "hello"]}}'
-        ) from None
+        )
     fields: dict[str, Any] = {}
     for key, value in document.items():
         name = key.strip().lower().replace("-", "_")

@@ -1,103 +1,189 @@
-"""One task for each line of a text file or each row of a CSV file, from a command with placeholders."""
+"""One task for each line of a text file or each row of a CSV file, from a task with placeholders."""
 
 import csv
+import difflib
+import itertools
 import os
 import re
-from collections.abc import Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from nodelease.client.specs import PathLike
-from nodelease.client.task_file import read_lines
+from nodelease.client.task_file import iterate_lines
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import TaskSpec
 
 _LINE_PLACEHOLDER = re.compile(r"\{()\}")
-_COLUMN_PLACEHOLDER = re.compile(r"(?<!\$)\{([^\W\d][\w .-]*)\}")
+_PARALLEL_PLACEHOLDER = re.compile(r"\{(\.|/|//|/\.|#)\}")  # Those of GNU parallel.
+_BRACES = re.compile(r"\{\{([^{}]+)\}\}|\{([^{}]+)\}")  # (escaped text, text)
+# Text in braces that is meant as a column, unlike JSON, an awk program or a regular expression's count.
+_COLUMN_LIKE = re.compile(r"(?=.*[^\W\d])[\w .()\[\]/%°+#^*-]+")
+_IDENTIFIER_LIKE = re.compile(r"[^\W\d][\w .-]*")
 _INTERPRETER = re.compile(r"(ba|da|k|z|t?c)?sh|python[\d.]*")
 _DELIMITERS = ",;\t"
 
 
-def expand_lines(path: PathLike, template: TaskSpec) -> dict[int, TaskSpec]:
-    """Return the tasks by line number. `{}` in the command is a line without its surrounding whitespace."""
-    _list_placeholders(template.command, _LINE_PLACEHOLDER, "{}")
-    return {
-        line_number: _fill_template(template, _LINE_PLACEHOLDER, {"": line.strip()})
-        for line_number, line in enumerate(read_lines(path), start=1)
-        if line.strip()
-    }
+def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
+    """Yield each task with its line number. `{}` is a line without its surrounding whitespace."""
+    _reject_script_placeholders(template.command, _LINE_PLACEHOLDER.findall, "{}")
+    texts = _list_texts(template)
+    if match := next(filter(None, map(_PARALLEL_PLACEHOLDER.search, texts)), None):
+        raise InvalidInputError(f"{match[0]} in {match.string!r} is not a placeholder; only {{}} is replaced")
+    if not any("{}" in text for text in texts):
+        raise InvalidInputError(f"command={list(template.command)} has no placeholder {{}}")
+    parts = {text: _LINE_PLACEHOLDER.split(text) for text in texts if "{}" in text}
+    for line_number, line in enumerate(iterate_lines(path), start=1):
+        if value := line.strip():
+            yield line_number, _fill_template(template, parts, {"": value})
 
 
-def expand_rows(path: PathLike, template: TaskSpec) -> dict[int, TaskSpec]:
-    """Return the tasks by line number. `{NAME}` in the command is the value in the header's column NAME."""
-    names = _list_placeholders(template.command, _COLUMN_PLACEHOLDER, "{COLUMN}")
-    lines = read_lines(path)
-    header_line = next(line for line in lines if line.strip())
-    delimiter = max(_DELIMITERS, key=re.sub('"[^"]*"', "", header_line).count)
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
+    """Yield each task with its line number. `{NAME}` is the value in the header's column NAME."""
+    lines = iterate_lines(path)
+    header_number, header_line = next((n, line) for n, line in enumerate(lines, start=1) if line.strip())
+    delimiter = _select_delimiter(header_line, template)
+    reader = csv.reader(
+        itertools.chain([header_line], lines), delimiter=delimiter, skipinitialspace=True, strict=True
+    )
     header: list[str] = []
-    tasks, line_number = {}, 1
-    try:
-        for row in reader:
+    line_number, task_count = header_number, 0
+    while True:
+        try:
+            if (row := next(reader, None)) is None:
+                break
             values = [value.strip() for value in row]
             if any(values) and not header:
-                header = _parse_header(values, names)
+                header = list(map(_normalize_name, values))
+                parts = _split_texts(template, values)
+                names = sorted({name for each in parts.values() for name in each[1::2]})
             elif any(values):
-                fields = _parse_row(values, header, names)
-                tasks[line_number] = _fill_template(template, _COLUMN_PLACEHOLDER, fields)
-            line_number = reader.line_num + 1
-    except (csv.Error, InvalidInputError) as error:
-        raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
-    if not tasks:
+                task_count += 1
+                yield line_number, _fill_template(template, parts, _parse_row(values, header, names))
+        except (csv.Error, ValueError) as error:
+            raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
+        line_number = header_number + reader.line_num
+    if not task_count:
         raise InvalidInputError(f"the task file {path} has no row below its header")
-    return tasks
 
 
-def _parse_header(values: list[str], names: set[str]) -> list[str]:
-    header = [value.casefold() for value in values]
-    for name in sorted(names):
-        if (count := header.count(name)) != 1:
-            raise InvalidInputError(
-                f"the header {values} has {count} columns named {name!r}, expected 1; the first row must "
-                "name the columns, separated by commas, semicolons or tabs"
+def _normalize_name(name: str) -> str:
+    return " ".join(name.casefold().split())
+
+
+def _select_delimiter(header_line: str, template: TaskSpec) -> str:
+    """Return the delimiter under which most placeholders are columns, and of those the most frequent one."""
+    names = {_normalize_name(text) for each in _list_texts(template) for _, text in _BRACES.findall(each)}
+
+    def rank_delimiter(delimiter: str) -> tuple[int, int]:
+        try:
+            columns = next(csv.reader([header_line], delimiter=delimiter, skipinitialspace=True))
+        except csv.Error:
+            return (0, 0)
+        return (len(names.intersection(map(_normalize_name, columns)) - {""}), len(columns))
+
+    return max(_DELIMITERS, key=rank_delimiter)
+
+
+def _split_texts(template: TaskSpec, columns: list[str]) -> dict[str, list[str]]:
+    """Return each text of `template` with braces as literal parts that alternate with column names."""
+    scripts = _list_scripts(template.command)
+    parts = {
+        text: _split_text(text, columns, is_script=text in scripts)
+        for text in _list_texts(template)
+        if "{" in text
+    }
+    _reject_script_placeholders(template.command, lambda text: parts.get(text, [""])[1::2], "{COLUMN}")
+    if all(len(each) == 1 for each in parts.values()):
+        raise ValueError(f"command={list(template.command)} has no placeholder for the columns {columns}")
+    return parts
+
+
+def _split_text(text: str, columns: list[str], *, is_script: bool) -> list[str]:
+    header, parts, position = list(map(_normalize_name, columns)), [""], 0
+    for match in _BRACES.finditer(text):
+        parts[-1] += text[position : match.start()]
+        position, name = match.end(), _normalize_name(match[1] or match[2])
+        is_variable = parts[-1].endswith("$") and (is_script or name not in header)
+        if is_variable or not _is_placeholder(name, header, is_script=is_script):
+            parts[-1] += match[0]
+        elif match[1] is not None:
+            parts[-1] += match[0][1:-1]
+        elif parts[-1].endswith("$"):
+            raise ValueError(f"{text!r} has a $ before the placeholder {match[0]}; no shell expands it")
+        elif (count := header.count(name)) != 1:
+            raise ValueError(
+                f"the header {columns} has {count} columns named {name!r}, expected 1; the first row must "
+                f"name the columns, separated by commas, semicolons or tabs, and {{{match[0]}}} is the "
+                f"literal text {match[0]}"
             )
-    return header
+        else:
+            parts += [name, ""]
+    parts[-1] += text[position:]
+    return parts
 
 
-def _parse_row(values: list[str], header: list[str], names: set[str]) -> dict[str, str]:
+def _is_placeholder(name: str, header: list[str], *, is_script: bool) -> bool:
+    """Return whether `name` is a column, or more likely a misspelled column than literal text."""
+    if name and name in header:
+        return True
+    if is_script:
+        return _IDENTIFIER_LIKE.fullmatch(name) is not None
+    is_formatted = re.split("[:!]", name)[0] in filter(None, header)  # As in `{energy:.1f}`.
+    is_similar = '"' not in name and bool(difflib.get_close_matches(name, header, 1, 0.8))
+    return is_formatted or is_similar or _COLUMN_LIKE.fullmatch(name) is not None
+
+
+def _parse_row(values: list[str], header: list[str], names: list[str]) -> dict[str, str]:
     if len(values) != len(header):
-        raise InvalidInputError(
-            f"the row {values} has {len(values)} fields, and the header has {len(header)}"
-        )
-    if [value.casefold() for value in values] == header:
-        raise InvalidInputError(f"the row {values} repeats the header; delete it")
+        raise ValueError(f"the row {values} has {len(values)} fields, and the header has {len(header)}")
+    if _normalize_name(values[0]) == header[0] and list(map(_normalize_name, values)) == header:
+        raise ValueError(f"the row {values} repeats the header; delete it")
     fields = dict(zip(header, values, strict=True))
-    for name in sorted(names):
+    for name in names:
         if not fields[name]:
-            raise InvalidInputError(f"the column {name!r} is empty in the row {values}")
+            raise ValueError(f"the column {name!r} is empty in the row {values}")
     return fields
 
 
-def _list_placeholders(command: Sequence[str], pattern: re.Pattern[str], example: str) -> set[str]:
-    is_interpreted = False
-    for previous, argument in pairwise(command):
+def _list_texts(template: TaskSpec) -> list[str]:
+    """Return the values that may have placeholders."""
+    texts = (*template.command, *template.environment.values(), template.working_directory, template.name)
+    return list(filter(None, texts))
+
+
+def _list_scripts(command: Sequence[str]) -> list[str]:
+    """Return the arguments that a shell or Python runs as code."""
+    scripts, is_interpreted = [], False
+    for previous, argument in itertools.pairwise(command):
         is_interpreted |= _INTERPRETER.fullmatch(os.path.basename(previous)) is not None
-        is_script = is_interpreted and re.fullmatch("-[a-z]*c", previous) is not None
+        if is_interpreted and re.fullmatch("-[a-z]*c", previous):
+            scripts.append(argument)
+    return scripts
+
+
+def _reject_script_placeholders(
+    command: Sequence[str], find_placeholders: Callable[[str], list[str]], example: str
+) -> None:
+    for script in _list_scripts(command):
         # A script that is only the placeholder states that the values are scripts.
-        if is_script and pattern.search(argument) and not pattern.fullmatch(argument):
+        if find_placeholders(script) and not re.fullmatch(r"\{[^{}]*\}", script):
             raise InvalidInputError(
-                f"the script {argument!r} has a placeholder, whose value would run as code; pass it as an "
+                f"the script {script!r} has a placeholder, whose value would run as code; pass it as an "
                 f"argument, as in: sh -c 'echo \"$1\"' sh {example}"
             )
-    names = {name.strip().casefold() for argument in command for name in pattern.findall(argument)}
-    if not names:
-        raise InvalidInputError(f"command={list(command)} has no placeholder {example}")
-    return names
 
 
-def _fill_template(template: TaskSpec, pattern: re.Pattern[str], fields: dict[str, str]) -> TaskSpec:
-    command = (
-        pattern.sub(lambda match: fields[match[1].strip().casefold()], item) for item in template.command
+def _fill_template(template: TaskSpec, parts: Mapping[str, list[str]], fields: Mapping[str, str]) -> TaskSpec:
+    """`parts` has the texts with placeholders, as literal parts that alternate with keys of `fields`."""
+    texts = {
+        text: "".join([fields[part] if index % 2 else part for index, part in enumerate(each)])
+        for text, each in parts.items()
+    }
+    return replace(
+        template,
+        command=tuple(map(texts.get, template.command, template.command)),
+        environment={name: texts.get(value, value) for name, value in template.environment.items()},
+        working_directory=texts.get(template.working_directory or "", template.working_directory),
+        name=texts.get(template.name or "", template.name),
     )
-    return replace(template, command=tuple(command))

@@ -16,11 +16,20 @@ from nodelease.client.specs import (
     PathLike,
     create_argv,
     create_spec,
+    encode_json,
     resolve_directory,
 )
 from nodelease.client.waiting import wait_until
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
+from nodelease.protocol.errors import (
+    InvalidInputError,
+    NodeleaseError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+)
 from nodelease.protocol.tasks import (
+    MAX_SUBMISSION_BYTES,
+    MAX_SUBMISSION_ENTRIES,
     Receipt,
     Resubmission,
     ResultPage,
@@ -64,7 +73,7 @@ class TaskMethods(PilotMethods):
         success becomes `result_directory/ID`.
         """
         base_directory = resolve_directory(working_directory)
-        specs = [_resolve_task(task, base_directory) for task in tasks]
+        specs: Iterable[TaskSpec] = (_resolve_task(task, base_directory) for task in tasks)
         query = {}
         if result_directory is not None:
             query["staging_directory"] = result_directories.get_staging_directory(pilot, result_directory)
@@ -72,12 +81,14 @@ class TaskMethods(PilotMethods):
         submission = create_spec(
             Submission,
             key=os.urandom(16).hex() if key is None else key,
-            tasks=specs,
+            tasks=[],
             working_directory=base_directory,
             environment=dict(environment or {}),
             inheritance=capture_inheritance(export),
         )
-        is_new = key is None and any(spec.key is None for spec in specs)
+        encoded_specs, has_keyless_entry = _encode_specs(specs)
+        submission = msgspec.structs.replace(submission, tasks=encoded_specs)
+        is_new = key is None and has_keyless_entry
         try:
             return await self._send_submission(pilot, "", submission, query, is_new=is_new)
         except UnavailableError as error:
@@ -91,17 +102,27 @@ class TaskMethods(PilotMethods):
             pilot, result_directory, partial(self.get_task, pilot)
         )
 
-    async def resubmit_failed_tasks(self, pilot: str, *, includes_dependents: bool = False) -> Receipt:
-        """Add a copy, with a new id, of each failed task that has no copy yet.
+    async def resubmit_failed_tasks(
+        self,
+        pilot: str,
+        task_ids: Iterable[int | tuple[int, int]] | None = None,
+        *,
+        includes_dependents: bool = False,
+    ) -> Receipt:
+        """Add a copy, with a new id, of each failed task among `task_ids` that has no copy yet.
 
-        `includes_dependents` also copies the tasks that those failures cancelled. They wait for the copies.
+        `task_ids` is as for `cancel_tasks`. `includes_dependents` also copies the tasks that those failures
+        cancelled. They wait for the copies.
         """
-        task_ids = [task.id async for task in self.iterate_tasks(pilot, state="failed")]
+        if task_ids is None:
+            selected_ids = [task.id async for task in self.iterate_tasks(pilot, state="failed")]
+        else:
+            selected_ids = await self._list_failed_ids(pilot, list(task_ids))
         if includes_dependents:
-            task_ids += [task.id async for task in self.iterate_tasks(pilot, state="cancelled")]
+            selected_ids += [task.id async for task in self.iterate_tasks(pilot, state="cancelled")]
         id_ranges = []
-        for start in range(0, len(task_ids), PAGE_SIZE):
-            body = Resubmission(key=os.urandom(16).hex(), task_ids=task_ids[start : start + PAGE_SIZE])
+        for start in range(0, len(selected_ids), PAGE_SIZE):
+            body = Resubmission(key=os.urandom(16).hex(), task_ids=selected_ids[start : start + PAGE_SIZE])
             receipt = await self._send_submission(pilot, "/resubmit", body, is_new=True)
             id_ranges += receipt.id_ranges
         return Receipt(sum(last - first + 1 for first, last in id_ranges), id_ranges, is_duplicate=False)
@@ -237,6 +258,22 @@ class TaskMethods(PilotMethods):
         query = {"stream": stream, "attempt": attempt, "offset": offset}
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
 
+    async def _list_failed_ids(self, pilot: str, task_ids: list[int | tuple[int, int]]) -> list[int]:
+        ranges = _select_tasks(task_ids).id_ranges or []
+        failed_ids, index = [], 0
+        async for task in self.iterate_tasks(
+            pilot, state="failed", after=max(0, ranges[0][0] - 1) if ranges else None
+        ):
+            while index < len(ranges) and ranges[index][1] < task.id:
+                index += 1
+            if index == len(ranges):
+                break
+            if ranges[index][0] <= task.id:
+                failed_ids.append(task.id)
+        if task_ids and not failed_ids:
+            raise InvalidInputError("none of these tasks has failed, and only a failed task is resubmitted")
+        return failed_ids
+
     async def _send_submission(
         self,
         pilot: str,
@@ -267,8 +304,31 @@ class TaskMethods(PilotMethods):
 
 
 def _select_tasks(task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSelection:
-    ranges = None if task_ids is None else [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
-    return create_spec(TaskSelection, id_ranges=ranges)
+    """Return sorted ranges, with consecutive ids joined."""
+    if task_ids is None:
+        return TaskSelection()
+    items = [(ids, ids) if isinstance(ids, int) else ids for ids in task_ids]
+    ranges: list[tuple[int, int]] = []
+    for first, last in sorted(create_spec(TaskSelection, id_ranges=items).id_ranges or ()):
+        is_joined = ranges and ranges[-1][0] <= ranges[-1][1] == first - 1 and first <= last
+        ranges.append((ranges.pop()[0] if is_joined else first, last))
+    return TaskSelection(id_ranges=ranges)
+
+
+def _encode_specs(specs: Iterable[TaskSpec]) -> tuple[list[msgspec.Raw], bool]:
+    """Return the JSON of each, and whether one has no key. It stops reading `specs` at the pilot's limits."""
+    encoded_specs: list[msgspec.Raw] = []
+    byte_count, has_keyless_entry = 0, False
+    for spec in specs:
+        encoded_specs.append(msgspec.Raw(encode_json(spec)))
+        byte_count += len(encoded_specs[-1]) + 1
+        has_keyless_entry |= spec.key is None
+        if len(encoded_specs) > MAX_SUBMISSION_ENTRIES or byte_count > MAX_SUBMISSION_BYTES:
+            raise RefusedError(
+                f"the submission has more than {MAX_SUBMISSION_ENTRIES} entries or {MAX_SUBMISSION_BYTES} "
+                "bytes, and none was submitted; split it, or use an array"
+            )
+    return encoded_specs, has_keyless_entry
 
 
 def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSpec:

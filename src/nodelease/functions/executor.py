@@ -25,9 +25,9 @@ from nodelease.functions import payloads
 from nodelease.functions.dask_shuffles import select_task_shuffle
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
-from nodelease.protocol.tasks import TaskResult, TaskSpec
+from nodelease.protocol.tasks import MAX_NAME_LENGTH, TaskResult, TaskSpec
 
-TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s")
+TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s", "name")
 MAX_BATCH_CALLS = 500  # For one submission.
 RESULT_WAIT_S = 1.0  # A paused pilot process is noticed only after this long poll.
 # Between two reads of results while a backlog keeps the slots busy. Each read costs the pilot a commit.
@@ -123,7 +123,11 @@ class Executor(concurrent.futures.Executor):
         """Like `submit`, with `task_options` that override those of the executor."""
         spec = self._create_spec(task_options) if task_options else self._default_spec
         request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_files.write_file)
-        call = _Call(Future(), replace(spec, worker_request=request), payload_path)
+        call = _Call(
+            Future(),
+            replace(spec, worker_request=request, name=spec.name or get_function_name(fn)),
+            payload_path,
+        )
         with self._condition:
             if self._error is None and not self._is_shut_down:
                 self._unsent_calls.append(call)
@@ -314,7 +318,7 @@ class Executor(concurrent.futures.Executor):
         task = result.task
         try:
             output = self._read_output(task.id, "stdout") if result.stdout is None else result.stdout
-            if task.state != "succeeded":
+            if task.state != "succeeded" and not (task.exit_code == 1 and payloads.has_value(output)):
                 raise (task.exit_code == 1 and payloads.decode_exception(output)) or self._create_error(
                     result
                 )
@@ -344,6 +348,12 @@ class Executor(concurrent.futures.Executor):
         ):
             output += chunk
         return bytes(output)
+
+
+def get_function_name(function: Callable[..., Any]) -> str:
+    while isinstance(function, partial) and not hasattr(function, "__name__"):
+        function = function.func
+    return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]
 
 
 def add_module_path(environment: Mapping[str, str] | None) -> dict[str, str]:

@@ -20,6 +20,14 @@ class RemoteTraceback(Exception):
     """The `__cause__` of an exception that a function raised. Its text is the traceback on the worker."""
 
 
+class FailureValue(Exception):
+    """Fails the attempt, but its future gets `value`: a workflow system's own wrapper of an exception."""
+
+    def __init__(self, value: object) -> None:
+        super().__init__()
+        self.value = value
+
+
 def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path]) -> tuple[bytes, Path | None]:
     """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
     data: bytes = cloudpickle.dumps(call)
@@ -39,7 +47,11 @@ def run_call(request: bytes) -> tuple[bytes, int]:
         elif kind != _INLINE_CALL:
             raise ValueError(f"the request has the unknown {kind=}; use one nodelease version on all hosts")
         function, args, kwargs = pickle.loads(data)
-        return _VALUE + cloudpickle.dumps(function(*args, **kwargs)), 0
+        try:
+            value, exit_code = function(*args, **kwargs), 0
+        except FailureValue as failure:
+            value, exit_code = failure.value, 1
+        return _VALUE + cloudpickle.dumps(value), exit_code
     except BaseException as error:
         traceback.print_exc()
         try:
@@ -48,6 +60,10 @@ def run_call(request: bytes) -> tuple[bytes, int]:
             pickled_error = b""
         summary = traceback.format_exception_only(error)[-1].strip()
         return _EXCEPTION + pickle.dumps((pickled_error, summary, traceback.format_exc())), 1
+
+
+def has_value(result: bytes) -> bool:
+    return result[:1] == _VALUE
 
 
 def decode_value(result: bytes) -> Any:

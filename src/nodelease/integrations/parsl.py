@@ -2,12 +2,14 @@
 
 import math
 import time
+import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
 import parsl
+from parsl.app.errors import RemoteExceptionWrapper
 from parsl.errors import NoDataFlowKernelError
 from parsl.executors.base import ParslExecutor
 from parsl.executors.errors import InvalidResourceSpecification
@@ -17,12 +19,22 @@ from parsl.providers.base import ExecutionProvider
 
 from nodelease import Allocation, Client, Executor, NodeleaseError, UnavailableError, Work
 from nodelease.client.specs import PathLike
-from nodelease.functions.executor import TASK_OPTIONS, add_module_path
+from nodelease.functions.executor import TASK_OPTIONS, add_module_path, get_function_name
+from nodelease.functions.payloads import FailureValue
 
 MAX_START_FAILURES = 3  # With no manager connected so far, the block then fails.
 MAX_LOG_EXCERPT_BYTES = 2000
 
 RetryHandler = Callable[[Exception, Any], float]
+
+
+def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    """Parsl's wrapper of an app returns its exception as a value, which would count as a success."""
+    result = function(*args, **kwargs)
+    if isinstance(result, RemoteExceptionWrapper):
+        traceback.print_exception(result.get_exception())
+        raise FailureValue(result)
+    return result
 
 
 class NodeleaseExecutor(ParslExecutor):
@@ -48,7 +60,11 @@ class NodeleaseExecutor(ParslExecutor):
             raise RuntimeError(f"the executor with label={self.label!r} is not started")
         if unknown_names := set(resource_specification or ()) - set(TASK_OPTIONS):
             raise InvalidResourceSpecification(unknown_names, f"expected keys among {list(TASK_OPTIONS)}")
-        return self._executor.submit_with_options(resource_specification, func, *args, **kwargs)
+        options = {
+            "name": self._options.get("name") or get_function_name(func),
+            **(resource_specification or {}),
+        }
+        return self._executor.submit_with_options(options, _run_app, func, args, kwargs)
 
     def shutdown(self) -> None:
         if self._executor is not None:

@@ -18,7 +18,7 @@ from nodelease.client.client import Client
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
-from nodelease.protocol.tasks import MAX_WORKER_REQUEST_BYTES, TaskSpec
+from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
@@ -45,6 +45,13 @@ common_settings = CommonSettings(
     pass_envvar_declarations_to_cmd=False,
     auto_deploy_default_storage_provider=False,
 )
+
+
+def _unprotect_outputs(job: Any) -> str:
+    """Return a script's prefix. A killed attempt may have write-protected outputs, which fails the next."""
+    jobs = job.jobs if job.is_group() else [job]
+    paths = shlex.join(str(path) for each in jobs for path in each.protected_output)
+    return paths and f'test "$NODELEASE_ATTEMPT" = 1 || chmod -fR u+w -- {paths}; '
 
 
 class Executor(RemoteExecutor):
@@ -117,10 +124,11 @@ class Executor(RemoteExecutor):
         try:
             return create_spec(
                 TaskSpec,
-                **self._create_command_fields(self.format_job_exec(job)),
+                **self._create_command_fields(_unprotect_outputs(job) + self.format_job_exec(job)),
                 slots=max(job.threads, 1),
                 memory_mb=memory_mb if isinstance(memory_mb, int) else None,
                 gpus=gpus,
+                name=str(job.name)[:MAX_NAME_LENGTH],
                 estimate_s=60 * runtime_minutes if isinstance(runtime_minutes, int) else None,
             )
         except NodeleaseError as error:

@@ -42,13 +42,13 @@ class AgentLinks:
         self._connections: dict[str, Connection] = {}
         self._unflushed_connections: list[Connection] = []
 
-    def connect(self, node: str, address: str) -> None:
+    def connect(self, node: str, address: str, *, is_stalled: bool = False) -> None:
         link = self._links.get(node)
         if link is not None and link.close_timer is not None:
             link.close_timer.cancel()
             link.close_timer = None
         # An agent with a new address was restarted. A pending backoff would delay the first launch.
-        if link is not None and (link.address != address or node not in self._connections):
+        if link is not None and (is_stalled or link.address != address or node not in self._connections):
             self._close_link(node)
         if node not in self._links:
             peer = Identity("agent", node)

@@ -3,11 +3,12 @@
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
-from nodelease.pilot.queue.records import Record
+from nodelease.pilot.queue.records import Record, Restored
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.workers.advice import AdvisedWorkload
 from nodelease.pilot.workers.pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
+from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.workers import WorkerPoolSpec
 
 TICK_INTERVAL_S = 0.1
@@ -18,7 +19,7 @@ COMMIT_INTERVAL_S = 0.1
 
 class PilotCore:
     """Call `advance` after events for `negotiator` or `dispatcher`, every `TICK_INTERVAL_S`, and again at
-    once while the queue has `jobs`.
+    once while the dispatcher `has_pending_work`.
     """
 
     def __init__(self, incarnation: int, timeouts: Timeouts, policy: Policy) -> None:
@@ -27,6 +28,7 @@ class PilotCore:
         self.workload: AdvisedWorkload | None = None
         self._incarnation = incarnation
         self._timeouts = timeouts
+        self._policy = policy
         self._now_s = 0.0
         self._next_tick_s = self._next_session_tick_s = 0.0
         self._applied_grants_version = 0
@@ -36,7 +38,9 @@ class PilotCore:
     def adopt_queue(
         self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
     ) -> Dispatcher:
-        dispatcher = Dispatcher(queue, allocation, self._incarnation, self._timeouts, now_s)
+        if (generation_base := get_generation_base(self._incarnation)) > queue.generation_base:
+            queue.append(Restored(generation_base))
+        dispatcher = Dispatcher(queue, allocation, self._incarnation, self._timeouts, self._policy, now_s)
         self.dispatcher = dispatcher
         pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)

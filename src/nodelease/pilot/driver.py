@@ -103,7 +103,7 @@ class PilotDriver(ABC):
         for effect in effects:
             self._apply_effect(effect)
         self._evaluate_waiters()
-        if self.core.dispatcher is not None and self.core.dispatcher.queue.jobs:
+        if self.core.dispatcher is not None and self.core.dispatcher.has_pending_work:
             self._schedule_advance()
 
     async def _wait_for_allocation(self) -> Allocation:

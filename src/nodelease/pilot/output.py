@@ -2,15 +2,27 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from nodelease.output_files import delete_output_file, format_loss_notice, read_output_file
 from nodelease.protocol.attempts import Output
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 
 MAX_CHUNK_BYTES = 4 * 2**20
+THREAD_COUNT = 16
 
+ValueT = TypeVar("ValueT")
 _logger = logging.getLogger(__name__)
+# Not the event loop's threads: a hung `output_directory` would block those, and the commits that need one.
+_threads = ThreadPoolExecutor(THREAD_COUNT, "output")
+
+
+async def _run_in_thread(function: Callable[[], ValueT]) -> ValueT:
+    return await asyncio.get_running_loop().run_in_executor(_threads, function)
 
 
 async def read_output(output: Output | None, offset: int, output_directory: str) -> bytes:
@@ -22,9 +34,9 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
         return (output.inline + notice)[offset:]
     path = _locate_file(output.path, output_directory)
     try:
-        return await asyncio.to_thread(read_output_file, path, offset, MAX_CHUNK_BYTES, notice)
+        return await _run_in_thread(partial(read_output_file, path, offset, MAX_CHUNK_BYTES, notice))
     except OSError as error:
-        is_deleted = isinstance(error, FileNotFoundError) and await asyncio.to_thread(path.parent.is_dir)
+        is_deleted = isinstance(error, FileNotFoundError) and await _run_in_thread(path.parent.is_dir)
         error_type = NotFoundError if is_deleted else NodeleaseError
         raise error_type(f"cannot read the output file {output.path}: {error.strerror}") from None
 
@@ -44,7 +56,7 @@ async def delete_outputs(paths: list[str], output_directory: str) -> None:
         if errors:
             _logger.warning("cannot delete %d output files, such as %s", len(errors), errors[0])
 
-    await asyncio.to_thread(delete_files)
+    await _run_in_thread(delete_files)
 
 
 def _locate_file(path: str, output_directory: str) -> Path:

@@ -9,26 +9,25 @@ import contextlib
 import itertools
 import logging
 import os
-import sys
 from collections.abc import Awaitable, Callable
-
-import msgspec
 
 from nodelease.pilot import views
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.values import ValueStorage, load_value, store_value
+from nodelease.pilot.publisher_process import PublisherProcess
+from nodelease.pilot.queue.entries import Entry
 from nodelease.pilot.queue.records import Ended, Record
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
-from nodelease.protocol.publication import PublicationReply, PublicationRequest
+from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
 from nodelease.result_directories import STAGING_VARIABLE
 
 LIST_NAME = "staging_directories"
 RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
 MAX_STORED_RECENT_COUNT = 1000  # Directories that stay in the list for a successor's `RecentPublications`.
-MAX_TRY_COUNT = 3  # Of one request, if the process dies.
-MAX_REPLY_BYTES = 2**26
+MAX_REQUEST_ATTEMPT_COUNT = 50  # So that a slow file system still answers within `REPLY_TIMEOUT_S`.
 RETRY_INTERVAL_S = 2.0
 MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
 
@@ -37,18 +36,23 @@ CommitWaiter = Callable[[], Awaitable[None]]
 _logger = logging.getLogger(__name__)
 
 
+def _describe_attempt(entry: Entry, attempt_id: AttemptId) -> StagedAttempt:
+    directory, task_id = entry.spec.environment[STAGING_VARIABLE], attempt_id.task_id
+    return (directory, task_id, attempt_id.attempt, entry.get_original_id(task_id))
+
+
 class Publisher:
     """Call `recover` before the first batch, and then `write_batch` instead of the log's."""
 
-    def __init__(self, log: QueueLog, storage: ValueStorage, queue: TaskQueue, user: str) -> None:
+    def __init__(
+        self, log: QueueLog, storage: ValueStorage, queue: TaskQueue, process: PublisherProcess
+    ) -> None:
         self._log = log
         self._storage = storage
         self._queue = queue
-        self._user = user
+        self._process = process
         self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
         self._unlisted_directories: list[str] = []  # Of the recovered list, until their listing succeeds.
-        self._process: asyncio.subprocess.Process | None = None
-        self._lock = asyncio.Lock()  # For one request and its reply.
 
     async def recover(self) -> None:
         if directories := await load_value(self._storage, LIST_NAME, list[str]):
@@ -59,7 +63,7 @@ class Publisher:
 
     async def require_writable_directory(self, staging_directory: str) -> None:
         request = PublicationRequest(checked_directory=staging_directory)
-        if errors := (await self._send_request(request)).errors:
+        if errors := (await self._process.send_request(staging_directory, request)).errors:
             raise InvalidInputError(
                 f"result_directory={os.path.dirname(staging_directory)!r} must be writable on the pilot's "
                 f"service host too, where {errors[0]}"
@@ -88,18 +92,24 @@ class Publisher:
         for record in records:
             if type(record) is Ended and record.outcome.exit_code == 0 and record.outcome.kind == "exited":
                 attempt_id = record.outcome.attempt_id
-                environment = self._queue.tasks[attempt_id.task_id].entry.spec.environment
-                if (directory := environment.get(STAGING_VARIABLE)) is not None:
-                    attempts.append((directory, attempt_id.task_id, attempt_id.attempt))
+                entry = self._queue.tasks[attempt_id.task_id].entry
+                if STAGING_VARIABLE in entry.spec.environment:
+                    attempts.append(_describe_attempt(entry, attempt_id))
         if attempts:
-            await self._store_directories({directory for directory, _, _ in attempts})
+            await self._store_directories({attempt[0] for attempt in attempts})
         await self._log.write_batch(records)
         if attempts:
             await self._publish_attempts(attempts)
 
     async def _publish_staged_attempts(self, wait_for_commit: CommitWaiter | None) -> None:
         """Publish what earlier incarnations left. Without `wait_for_commit`, every success is committed."""
-        reply = await self._send_request(PublicationRequest(listed_directories=self._unlisted_directories))
+        reply = PublicationReply()
+        for directory in self._unlisted_directories:
+            listing = await self._process.send_request(
+                directory, PublicationRequest(listed_directories=[directory])
+            )
+            reply.staged_task_ids |= listing.staged_task_ids
+            reply.errors += listing.errors
         attempts = []
         for directory, task_ids in reply.staged_task_ids.items():
             for task_id in task_ids:
@@ -107,7 +117,7 @@ class Publisher:
                     task = await views.load_status(self._queue, task_id)
                     is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
                     if is_staged and task.phase == "succeeded":
-                        attempts.append((directory, task_id, task.history[-1].outcome.attempt_id.attempt))
+                        attempts.append(_describe_attempt(task.entry, task.history[-1].outcome.attempt_id))
         if attempts:
             if wait_for_commit is not None:
                 await wait_for_commit()
@@ -118,8 +128,14 @@ class Publisher:
         else:
             self._queue.unlisted_stop_id = 0
 
-    async def _publish_attempts(self, attempts: list[tuple[str, int, int]]) -> None:
-        reply = await self._send_request(PublicationRequest(attempts))
+    async def _publish_attempts(self, attempts: list[StagedAttempt]) -> None:
+        for directory, group in itertools.groupby(sorted(attempts), key=lambda attempt: attempt[0]):
+            while batch := list(itertools.islice(group, MAX_REQUEST_ATTEMPT_COUNT)):
+                self._apply_reply(
+                    batch, await self._process.send_request(directory, PublicationRequest(batch))
+                )
+
+    def _apply_reply(self, attempts: list[StagedAttempt], reply: PublicationReply) -> None:
         unpublished = self._queue.unpublished_attempts
         if reply.errors and not unpublished:
             _logger.warning("%d results are not published: %.1000s", len(reply.errors), reply.errors[0])
@@ -140,32 +156,3 @@ class Publisher:
             self._used_times_s |= dict.fromkeys(recent_directories[-MAX_STORED_RECENT_COUNT:], now_s)
             self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
             await store_value(self._storage, LIST_NAME, list(self._used_times_s))
-
-    async def _send_request(self, request: PublicationRequest) -> PublicationReply:
-        for _ in range(MAX_TRY_COUNT):
-            try:
-                async with self._lock:
-                    return await self._exchange_lines(request)
-            except (OSError, ValueError, msgspec.DecodeError) as error:
-                reply = PublicationReply(errors=[f"the publisher process has failed: {error!r}"])
-                if (process := self._process) is not None:
-                    self._process = None
-                    with contextlib.suppress(ProcessLookupError):
-                        process.kill()
-        return reply
-
-    async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:
-        if self._process is None:  # It exits at the end of its input, and so with this process.
-            self._process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "nodelease.agent.publisher", self._user),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                stderr=asyncio.subprocess.DEVNULL,
-                cwd="/",
-                limit=MAX_REPLY_BYTES,
-            )
-        stdin, stdout = self._process.stdin, self._process.stdout
-        if stdin is None or stdout is None or stdin.is_closing():
-            raise BrokenPipeError("the publisher process has exited")
-        stdin.write(msgspec.json.encode(request) + b"\n")
-        return msgspec.json.decode(await stdout.readline(), type=PublicationReply)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, Literal
 
@@ -15,8 +16,15 @@ from nodelease.pilot.driver import PilotDriver
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
+from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.waiters import Waiters
-from nodelease.protocol.allocation import LeaseRenewed, PilotHello, PilotToScheduler, SchedulerToPilot
+from nodelease.protocol.allocation import (
+    LeaseRenewed,
+    PilotHello,
+    PilotToScheduler,
+    Release,
+    SchedulerToPilot,
+)
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
@@ -105,6 +113,8 @@ class PilotService(PilotDriver):
         return await self._waiters.wait_until(condition, timeout_s)
 
     def _advance(self) -> None:
+        if self.core.dispatcher is not None:
+            self.core.dispatcher.unix_offset_s = time.time() - read_clock_s()
         super()._advance()
         self._agents.flush()
 
@@ -118,6 +128,8 @@ class PilotService(PilotDriver):
         self._task_group.create_task(coroutine)
 
     def _send_to_scheduler(self, message: PilotToScheduler) -> None:
+        if isinstance(message, Release) and message.detail:
+            _logger.warning("releasing %s as %s: %s", ",".join(message.nodes), message.reason, message.detail)
         self._leader.send(message)
 
     def _apply_effect(self, effect: Send | Connect) -> None:
@@ -126,7 +138,11 @@ class PilotService(PilotDriver):
         elif effect.address is None:
             self._agents.close_later(effect.node)
         else:
-            self._agents.connect(effect.node, effect.address)
+            if effect.is_stalled:
+                _logger.warning(
+                    "the agent of %s at %s does not answer; reconnecting", effect.node, effect.address
+                )
+            self._agents.connect(effect.node, effect.address, is_stalled=effect.is_stalled)
 
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
         if isinstance(message, LeaseRenewed):
@@ -146,7 +162,7 @@ class PilotService(PilotDriver):
         )
         log = QueueLog(storage, allocation.queue_id)
         queue = await retry_call(log.recover_queue)
-        self.publisher = publisher = Publisher(log, storage, queue, allocation.user)
+        self.publisher = publisher = Publisher(log, storage, queue, PublisherProcess(allocation.user))
         await publisher.recover()
         self._start_task(publisher.run_retries(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})

@@ -15,6 +15,7 @@ from nodelease.pilot.task_service import TaskService
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (
+    MAX_SUBMISSION_BYTES,
     Receipt,
     Resubmission,
     ResultPage,
@@ -38,7 +39,6 @@ from nodelease.protocol.workers import (
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
 MAX_TASK_BODY_BYTES = 32 * 2**20
-MAX_SUBMISSION_BYTES = 256 * 2**20
 MAX_OPEN_BODY_BYTES = 2 * MAX_SUBMISSION_BYTES  # Of all calls that the pilot has not answered yet.
 
 StagingDirectory = Annotated[

@@ -103,6 +103,8 @@ class TaskService:
             summary = selections.summarize_selection(
                 dispatcher.queue, selection, is_pilot_active=dispatcher.is_active
             )
+            if summary.counts["queued"]:
+                summary.wait_reason = views.summarize_tasks(dispatcher).wait_reason
         return self._add_publication_error(summary, selection)
 
     def _add_publication_error(self, summary: TaskSummary, selection: TaskSelection) -> TaskSummary:

@@ -3,9 +3,11 @@
 from msgspec.structs import asdict
 
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.wait_reasons import explain_backlog, explain_wait
 from nodelease.pilot.queue import states
-from nodelease.pilot.queue.entries import Entry, IdRange, TaskStatus
-from nodelease.pilot.queue.task_queue import MAX_LOST_ATTEMPTS, TaskQueue
+from nodelease.pilot.queue.attempt_limits import explain_exhausted_attempts
+from nodelease.pilot.queue.entries import AttemptRecord, IdRange, TaskStatus
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import (
     Attempt,
@@ -34,7 +36,9 @@ _MASKS: dict[TaskState | None, bytes] = {
 
 def summarize_tasks(dispatcher: Dispatcher) -> TaskSummary:
     queue = dispatcher.queue
-    return TaskSummary(dict(queue.counts), dispatcher.is_active, len(queue.incomplete_output_ids))
+    summary = TaskSummary(dict(queue.counts), dispatcher.is_active, len(queue.incomplete_output_ids))
+    summary.wait_reason = explain_backlog(dispatcher) or None
+    return summary
 
 
 async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState | None) -> TaskPage:
@@ -123,10 +127,19 @@ async def load_status(queue: TaskQueue, task_id: int) -> TaskStatus:
 def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
     entry, attempt_count = status.entry, len(status.history) + status.unlocated_attempt_count
     state = "queued" if status.phase == "admitted" else status.phase
-    task = Task(status.id, state, None, attempt_count, None, entry.get_array_index(status.id))
+    task = Task(
+        status.id,
+        state,
+        None,
+        attempt_count,
+        None,
+        entry.get_array_index(status.id),
+        name=entry.spec.name,
+        original_id=entry.get_original_id(status.id),
+    )
     if status.placement is not None:
         task.attempt_count += 1
-        task.node = status.placement[0]
+        task.node, task.start_time = status.placement[0], status.start_time
     elif state == "cancelled":
         code = queue.states.get_code(status.id)
         if code == states.MAX_CODE:
@@ -134,37 +147,55 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
         elif code >= states.ABANDONED:
             task.reason = f"dependency {entry.spec.after[code - states.ABANDONED]!r} did not succeed"
     elif state != "queued":
-        task.node, outcome = status.history[-1].node, status.history[-1].outcome
-        task.duration_s = outcome.duration_s
+        record = status.history[-1]
+        task.node, task.start_time, outcome = record.node, record.start_time, record.outcome
+        task.duration_s, task.cpu_time_s = outcome.duration_s, outcome.cpu_time_s
+        task.peak_memory_mb = _convert_to_mb(outcome.peak_memory_bytes)
         if outcome.kind == "exited":
             task.exit_code = outcome.exit_code
-        elif outcome.kind == "timed_out":
+        if outcome.kind == "timed_out":
             task.reason = f"killed at time_limit_s={entry.spec.time_limit_s}"
-        else:
-            task.reason = f"lost with its node {MAX_LOST_ATTEMPTS} times"
+        elif outcome.kind != "exited" or outcome.node_error:
+            task.reason = explain_exhausted_attempts(status)
         if error := outcome.output_error:
             task.reason = "; ".join(filter(None, (task.reason, f"its output is incomplete: {error}")))
     return task
 
 
+def _convert_to_mb(byte_count: int | None) -> float | None:
+    return None if byte_count is None else round(byte_count / 2**20, 1)
+
+
+def _describe_attempt(record: AttemptRecord) -> Attempt:
+    outcome = record.outcome
+    return Attempt(
+        outcome.attempt_id.attempt,
+        record.node,
+        outcome.epoch,
+        "not_started" if outcome.node_error else outcome.kind,
+        outcome.exit_code,
+        outcome.duration_s,
+        record.start_time,
+        outcome.cpu_time_s,
+        _convert_to_mb(outcome.peak_memory_bytes),
+        outcome.saved_s,
+        outcome.node_error or None,
+    )
+
+
 async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
     status = await load_status(dispatcher.queue, task_id)
     task = _describe_status(dispatcher.queue, status)
-    attempts = [
-        Attempt(
-            record.outcome.attempt_id.attempt,
-            record.node,
-            record.outcome.epoch,
-            record.outcome.kind,
-            record.outcome.exit_code,
-            record.outcome.duration_s,
-        )
-        for record in status.history
-    ]
+    attempts = list(map(_describe_attempt, status.history))
     if status.placement is not None:
-        attempts.append(Attempt(status.attempt, *status.placement, "running", None, None))
+        saved_s = dispatcher.get_session(*status.placement).attempts[task_id].saved_s
+        attempts.append(
+            Attempt(
+                status.attempt, *status.placement, "running", None, None, status.start_time, saved_s=saved_s
+            )
+        )
     if task.state == "queued":
-        explanation = _explain_wait(dispatcher, status.entry, task_id)
+        explanation = explain_wait(dispatcher, status.entry, task_id)
     elif task.state == "running":
         explanation = f"{'being cancelled' if status.is_cancel_requested else 'running'} on {task.node}"
     elif task.state == "cancelled":
@@ -172,28 +203,3 @@ async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
     else:
         explanation = task.reason or f"exited with exit code {task.exit_code} on {task.node}"
     return TaskDetail(**asdict(task), spec=status.entry.spec, attempts=attempts, explanation=explanation)
-
-
-def _count_blocking_dependencies(queue: TaskQueue, entry: Entry) -> int:
-    return sum(
-        queue.states.find_id(range(first, last + 1), states.IS_UNFINISHED) is not None
-        for first, last in entry.dependencies
-    )
-
-
-def _explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
-    spec = entry.spec
-    sessions = dispatcher.granted_sessions.values()
-    if blocking_count := _count_blocking_dependencies(dispatcher.queue, entry):
-        return f"waiting for {blocking_count} of its dependencies, after={list(spec.after)}"
-    if dispatcher.queue.find_unpublished_task(entry.dependencies) is not None:
-        return f"waiting for the result directory of a dependency: {dispatcher.queue.publication_error}"
-    if task_id in dispatcher.held_task_ids:
-        return "the pilot restarted, and waits for its nodes to report whether they started this task"
-    if not dispatcher.is_active:
-        return "the pilot is not running; start a pilot of this name to resume its tasks"
-    if not sessions:
-        return "the pilot holds no nodes"
-    if not any(session.capacity.count_tasks(entry.shape) for session in sessions):
-        return f"no node of the pilot has slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
-    return "waiting for a free slot on a node that the pilot keeps long enough"

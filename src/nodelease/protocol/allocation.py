@@ -82,9 +82,10 @@ class Renew(Message):
     killed_slot_s: FiniteFloat = 0.0  # Totals over the life of the queue.
     completed_slot_s: FiniteFloat = 0.0
     accepts_deltas: bool = False  # The pilot understands `AllocationDelta`.
-    # A node is useful if it covers one of these, the minimal sizes of the waiting tasks. Empty: any node is.
+    # The minimal sizes of the waiting tasks. A node is useful if one of them fits it, or if there are none.
     required_sizes: list[NodeSize] = []
     losses: list[NodeLoss] = []  # Of the grants that have ended since the previous `Renew`.
+    wait_reason: str = ""  # Why its queued tasks do not run.
 
 
 class Release(Message):
@@ -92,7 +93,7 @@ class Release(Message):
 
     nodes: dict[str, int]  # Node name to the epoch of its grant.
     reason: ReleaseReason
-    detail: str = ""  # For "faulty": the evidence, which `node list` shows.
+    detail: str = ""  # For "faulty", which `node list` shows, and for "unreachable".
 
     def __post_init__(self) -> None:
         self.detail = truncate_text(self.detail)

@@ -105,6 +105,7 @@ class Outcome(Part, frozen=True):
     # From wait4, so of the main process and the descendants for which it waited. None for a worker's request.
     cpu_time_s: float | None = None  # User plus system time.
     peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
+    saved_s: float = 0.0  # The part of `duration_s` before the latest checkpoint that the attempt reported.
 
     @property
     def output_error(self) -> str:
@@ -137,6 +138,7 @@ class OwnershipEnded(Message):
 class LeaseExtended(Message):
     epoch: int
     clock_s: float
+    saved_durations_s: list[tuple[AttemptId, float]] = []  # The `Outcome.saved_s` of running attempts so far.
 
 
 class Rejected(Message):

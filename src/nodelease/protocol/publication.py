@@ -2,9 +2,12 @@
 
 from msgspec import Struct
 
+# (staging directory, task id, recorded attempt, `Task.original_id`)
+StagedAttempt = tuple[str, int, int, int | None]
+
 
 class PublicationRequest(Struct):
-    attempts: list[tuple[str, int, int]] = []  # (staging directory, task id, recorded attempt) to publish.
+    attempts: list[StagedAttempt] = []  # To publish.
     listed_directories: list[str] = []  # Staging directories.
     checked_directory: str = ""  # A staging directory that the user must be able to create or write to.
 

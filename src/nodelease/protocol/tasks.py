@@ -8,6 +8,9 @@ from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.resources import PositiveDuration, Priority, Spec
 
 MAX_WORKER_REQUEST_BYTES = 2**16  # It must fit one message of a Unix socket.
+MAX_NAME_LENGTH = 256
+MAX_SUBMISSION_ENTRIES = 1_000_000
+MAX_SUBMISSION_BYTES = 256 * 2**20  # Of its JSON.
 
 TaskState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 Count = Annotated[int, Meta(ge=0, le=2**40)]
@@ -31,6 +34,9 @@ class TaskSpec(Spec, frozen=True, kw_only=True):
     after: tuple[int | str, ...] = ()  # Task ids or entry keys that must succeed first.
     # If set, `command` starts a worker that serves many attempts, and the task sends it these opaque bytes.
     worker_request: bytes | None = None
+    name: Annotated[str, Meta(max_length=MAX_NAME_LENGTH)] | None = None  # For listings; not unique.
+    # Set by a resubmission: the (first, last) ranges of the ids that these tasks had when first submitted.
+    original_ids: tuple[tuple[Count, Count], ...] = ()
 
 
 class Submission(Spec, frozen=True, kw_only=True):
@@ -80,6 +86,11 @@ class Task(Struct):
     array_index: int | None = None
     duration_s: float | None = None
     reason: str | None = None  # A succeeded task has one only if its output is incomplete.
+    name: str | None = None
+    start_time: float | None = None  # Of the running or the recorded attempt.
+    cpu_time_s: float | None = None  # Of the recorded attempt, as is the next. See `Outcome`.
+    peak_memory_mb: float | None = None
+    original_id: int | None = None  # Of a resubmitted task. It names its result directory.
 
 
 class TaskPage(Struct):
@@ -106,9 +117,14 @@ class Attempt(Struct):
     attempt: int
     node: str
     epoch: int
-    outcome: str  # "running" or an `OutcomeKind`.
+    outcome: str  # "running", "not_started" (through a fault of the node) or an `OutcomeKind`.
     exit_code: int | None
     duration_s: float | None
+    start_time: float | None = None
+    cpu_time_s: float | None = None
+    peak_memory_mb: float | None = None
+    saved_s: float = 0.0  # The part of its duration before the latest checkpoint that it reported.
+    node_error: str | None = None  # For "not_started".
 
 
 class TaskDetail(Task, kw_only=True):
@@ -123,3 +139,4 @@ class TaskSummary(Struct):
     incomplete_output_count: int = 0  # Finished tasks whose output file could not be written.
     publication_error: str | None = None  # In a wait, while an awaited result directory is not published.
     purged_count: int = 0  # Selected tasks whose result no longer exists. They are in none of `counts`.
+    wait_reason: str | None = None  # Why the pilot's queued tasks do not run.

@@ -9,12 +9,15 @@ from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from nodelease.config import Timeouts
+from msgspec.structs import replace
+
+from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.free_slots import FreeSlots, create_launch
+from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.dispatch.placement import Placement
-from nodelease.pilot.dispatch.session import Session
+from nodelease.pilot.dispatch.session import RunningAttempt, Session
 from nodelease.pilot.dispatch.window import LaunchWindow
-from nodelease.pilot.queue.entries import Capacity, TaskStatus
+from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus, is_failure
 from nodelease.pilot.queue.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.allocation import Allocation, NodeGrant
@@ -36,6 +39,8 @@ from nodelease.protocol.attempts import (
 )
 
 MAX_TICK_GAP_S = 1.0  # A longer gap between two ticks is a pause of this process.
+STALL_FRACTION = 0.5  # Of `node_timeout_s`. A connection that is silent for this long is replaced.
+END_TOLERANCE_S = 5.0  # Of an outcome's arrival, when it is compared with the end of a holder job.
 
 
 class Send(NamedTuple):
@@ -48,18 +53,29 @@ class Connect(NamedTuple):
 
     node: str
     address: str | None
+    is_stalled: bool = False  # The present connection delivers nothing, so replace it.
 
 
 class Dispatcher:
     """Every `now_s` is the local clock. After any calls, call `dispatch` and then `take_effects`."""
 
     def __init__(
-        self, queue: TaskQueue, allocation: Allocation, incarnation: int, timeouts: Timeouts, now_s: float
+        self,
+        queue: TaskQueue,
+        allocation: Allocation,
+        incarnation: int,
+        timeouts: Timeouts,
+        policy: Policy,
+        now_s: float,
     ) -> None:
         self.queue = queue
         self.granted_sessions: dict[str, Session] = {}
         self.capacities: set[Capacity] = set()  # Of the latest grants, kept while there are none.
         self.changed_nodes: set[str] = set()
+        self.health = NodeHealth()
+        self.now_s = now_s  # At the latest tick, as is the next.
+        self.clock_offset_s = 0.0  # Cluster time minus the local clock.
+        self.unix_offset_s = 0.0  # Unix time minus the local clock. Only start times for display use it.
         self.is_active = False
         self.has_queued_handshakes = False  # An agent may then be silent because this process is busy.
         # Admitted by an earlier incarnation, and not located yet.
@@ -68,20 +84,23 @@ class Dispatcher:
         self._queue_id = allocation.queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
+        self._reclaim_grace_s = policy.reclaim_grace_s
         self._leases = allocation.lease_timeouts or timeouts.lease_timeouts
-        self.placement = Placement(queue, timeouts.return_margin_s)
+        self.placement = Placement(
+            queue, self.window, self.granted_sessions, self.health, timeouts.return_margin_s
+        )
         self._sessions: dict[str, dict[int, Session]] = {}  # The open ones, by node and epoch.
         self._connected_nodes: set[str] = set()
+        # By connected node: the time of the first question after the latest message from it.
+        self._silent_since_active_s: dict[str, float] = {}
         self._free_slots = FreeSlots(queue, self.window, self.placement)
         self._effects: list[Send | Connect] = []
         self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
         self._cancellations: deque[tuple[int, TaskStatus]] = deque()
         self._sequence = 0
         self._slot_count = 0
-        self._clock_offset_s = 0.0
         self._lease_renewed_at_s = -math.inf
         self._active_s = 0.0
-        self._ticked_at_s = now_s
         self._unknown_session_count = len(queue.sessions)
         for record in sorted(queue.sessions.values(), key=lambda record: record.epoch):
             session = self._add_session(record, now_s)
@@ -96,6 +115,11 @@ class Dispatcher:
         queue = self.queue
         return not (self.is_active or self.held_task_ids or queue.counts["running"] or queue.is_dirty)
 
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether the next `dispatch` is due at once."""
+        return bool(self.queue.jobs) or (self.is_active and self._free_slots.is_interrupted)
+
     def take_effects(self) -> list[Send | Connect]:
         effects, self._effects = self._effects, []
         return effects
@@ -103,19 +127,23 @@ class Dispatcher:
     def get_session(self, node: str, epoch: int) -> Session:
         return self._sessions[node][epoch]
 
-    def list_unreachable_nodes(self) -> list[str]:
-        return [
-            node
-            for node, session in self.granted_sessions.items()
-            if session.unanswered_since_active_s is not None
-            and self._active_s - session.unanswered_since_active_s > self._timeouts.node_timeout_s
-        ]
+    def has_capacity_for(self, shape: Shape) -> bool:
+        """Return whether a task of `shape` fits one of the present nodes when that is empty."""
+        return bool(self.granted_sessions) and any(each.count_tasks(shape) for each in self.capacities)
+
+    def is_silent(self, session: Session, timeout_fraction: float = STALL_FRACTION / 2) -> bool:
+        """Return whether an answer is overdue by `timeout_fraction` of `node_timeout_s`."""
+        since_s = session.unanswered_since_active_s
+        return (
+            since_s is not None
+            and self._active_s - since_s > timeout_fraction * self._timeouts.node_timeout_s
+        )
 
     def update_allocation(
         self, allocation: Allocation, grants: Mapping[str, NodeGrant], clock_offset_s: float, now_s: float
     ) -> None:
         """`grants` are the nodes of `allocation` that are not being released."""
-        self._clock_offset_s = clock_offset_s
+        self.clock_offset_s = clock_offset_s
         self._leases = allocation.lease_timeouts or self._leases
         self.placement.notice_s = allocation.spec.notice_s
         self.placement.loan_notice_s = allocation.spec.get_end_notice_s(is_loan=True)
@@ -123,13 +151,19 @@ class Dispatcher:
         if not self.is_active:
             grants = {}
             self.window.withdraw_tasks(only_cancelled=False)
-        for node, session in list(self.granted_sessions.items()):
-            if node not in grants or grants[node].epoch != session.record.epoch:
-                del self.granted_sessions[node]
-                session.grant = None
+        ended_nodes = {
+            node
+            for node, session in self.granted_sessions.items()
+            if node not in grants or grants[node].epoch != session.record.epoch
+        }
+        for node in ended_nodes:
+            self.granted_sessions.pop(node).grant = None
+        self.health.remove_nodes(ended_nodes)
         for grant in grants.values():
             self._apply_grant(grant, now_s)
-        self.placement.record_grants(grants.values(), allocation.spec.walltime_s, now_s + clock_offset_s)
+        self.placement.holder_stays.record_grants(
+            grants.values(), allocation.spec.walltime_s, now_s + clock_offset_s
+        )
         self._slot_count = sum(grant.description.slots for grant in grants.values())
         self.capacities = {session.capacity for session in self.granted_sessions.values()} or self.capacities
         listed_grants = {(grant.node, grant.epoch) for grant in allocation.nodes}
@@ -144,12 +178,14 @@ class Dispatcher:
 
     def handle_connection(self, node: str, *, is_open: bool) -> None:
         (self._connected_nodes.add if is_open else self._connected_nodes.discard)(node)
+        self._silent_since_active_s.pop(node, None)
         for session in self._sessions.get(node, {}).values():
             session.attach_sequence = None
             session.is_attached = session.is_accepting = False
             self._attach(session)
 
     def handle_message(self, node: str, message: AgentToPilot, now_s: float) -> None:
+        self._silent_since_active_s.pop(node, None)
         if isinstance(message, AttemptsEnded):
             self._record_outcomes(node, message.outcomes, now_s)
             return
@@ -168,6 +204,9 @@ class Dispatcher:
             case LeaseExtended():
                 session.agent_clock.record_reading(message.clock_s, now_s)
                 session.unanswered_since_active_s = None
+                for attempt_id, saved_s in message.saved_durations_s:
+                    if session.record_checkpoint(attempt_id, saved_s):
+                        self.changed_nodes.add(node)
             case Rejected():
                 self._handle_rejected(session, message, now_s)
 
@@ -186,9 +225,9 @@ class Dispatcher:
     def handle_tick(self, now_s: float, lease_renewed_at_s: float, clock_offset_s: float) -> None:
         """`lease_renewed_at_s` is when the latest confirmed renewal of the pilot lease was sent."""
         timeouts, leases = self._timeouts, self._leases
-        self._active_s += min(now_s - self._ticked_at_s, MAX_TICK_GAP_S)
-        self._ticked_at_s = now_s
-        self._lease_renewed_at_s, self._clock_offset_s = lease_renewed_at_s, clock_offset_s
+        self._active_s += min(now_s - self.now_s, MAX_TICK_GAP_S)
+        self.now_s = now_s
+        self._lease_renewed_at_s, self.clock_offset_s = lease_renewed_at_s, clock_offset_s
         self._free_slots.mark_all_dirty()
         # Without the scheduler, this process may be the one that is cut off.
         is_isolated = now_s - lease_renewed_at_s > 3 * timeouts.pilot_renewal_interval_s
@@ -202,6 +241,7 @@ class Dispatcher:
                 self._end_session(session, now_s, have_attempts_started=True)
             elif now_s >= session.next_probe_s:
                 self._probe_agent(session, now_s)
+        self._replace_stalled_connections()
 
     def dispatch(self, now_s: float) -> None:
         """Send what waited for a commit, fill free slots, and refill the launch window."""
@@ -220,10 +260,11 @@ class Dispatcher:
                 queue.append(Withdrawn(task_id, may_have_started=True, is_counted=is_counted))
             self.held_task_ids.clear()
         if self.is_active:
-            for session, task in self._free_slots.iterate_matches(now_s, self._clock_offset_s):
+            for session, task in self._free_slots.iterate_matches(now_s, self.clock_offset_s):
                 launch = create_launch(self._create_authority(session), task, queue)
                 self._effects.append(Send(session.record.node, launch))
                 self._place_attempt(session, task, now_s)
+                self.health.record_start(session.record.node, task, now_s)
             self.window.refill(self._slot_count)
 
     def _list_sessions(self) -> list[Session]:
@@ -250,7 +291,7 @@ class Dispatcher:
             self.queue.append(record)
             session = self._add_session(record, now_s)
         if session.grant != grant:
-            session.grant = grant
+            session.grant, session.end_time_s = grant, grant.end_time_s
             session.capacity = Capacity(description.slots, description.memory_mb, description.gpus)
             self.granted_sessions[node] = session
             self._mark_changed(session)
@@ -267,6 +308,20 @@ class Dispatcher:
     def _expect_answer(self, session: Session) -> None:
         if session.unanswered_since_active_s is None:
             session.unanswered_since_active_s = self._active_s
+        if session.record.node in self._connected_nodes:
+            self._silent_since_active_s.setdefault(session.record.node, self._active_s)
+
+    def _replace_stalled_connections(self) -> None:
+        """TCP keepalive misses a peer or a middlebox that acknowledges bytes but does not deliver them."""
+        for node, since_s in list(self._silent_since_active_s.items()):
+            if self.has_queued_handshakes:
+                self._silent_since_active_s[node] = self._active_s
+            elif self._active_s - since_s > STALL_FRACTION * self._timeouts.node_timeout_s:
+                del self._silent_since_active_s[node]
+                if sessions := self._sessions.get(node):
+                    self._effects.append(
+                        Connect(node, sessions[max(sessions)].record.address, is_stalled=True)
+                    )
 
     def _attach(self, session: Session) -> None:
         self._expect_answer(session)
@@ -311,11 +366,12 @@ class Dispatcher:
             # `pilot_stop_active_s` covers this one renewal.
             self._renew_lease(session, now_s)
         missing_ids = set(session.attempts)
-        for attempt_id, started_at_s in message.running:
-            task = self._locate_attempt(session, attempt_id, now_s)
+        for attempt_id, agent_started_at_s in message.running:
+            started_at_s = now_s - (message.clock_s - agent_started_at_s)
+            task = self._locate_attempt(session, attempt_id, started_at_s)
             if task is not None:
                 missing_ids.discard(task.id)
-                session.add_attempt(task, now_s - (message.clock_s - started_at_s))
+                session.add_attempt(task, started_at_s)
                 if task.is_cancel_requested:
                     self._cancellations.append((self.queue.position, task))
         for task_id in sorted(missing_ids):
@@ -335,22 +391,29 @@ class Dispatcher:
                 self._withdraw_attempt(session, attempt.task, now_s)
                 self._close_if_unused(session)
 
-    def _locate_attempt(self, session: Session, attempt_id: AttemptId, now_s: float) -> TaskStatus | None:
+    def _locate_attempt(
+        self, session: Session, attempt_id: AttemptId, started_at_s: float
+    ) -> TaskStatus | None:
         """Return the task if `attempt_id` is its unresolved attempt in `session`. A held task is adopted."""
         task = self.queue.unfinished_tasks.get(attempt_id.task_id)
         if task is None or task.attempt != attempt_id.attempt:
             return None
         if task.id in self.held_task_ids:
             self.held_task_ids.remove(task.id)
-            self._place_attempt(session, task, now_s)
+            self._place_attempt(session, task, started_at_s)
         return task if task.id in session.attempts else None
 
     def _record_outcomes(self, node: str, outcomes: list[Outcome], now_s: float) -> None:
         for outcome in outcomes:
             session = self._sessions.get(node, {}).get(outcome.epoch)
-            if session and (task := self._locate_attempt(session, outcome.attempt_id, now_s)):
-                session.remove_attempt(task, now_s)
-                self.queue.append(Ended(outcome))
+            if session and (
+                task := self._locate_attempt(session, outcome.attempt_id, now_s - outcome.duration_s)
+            ):
+                attempt = session.remove_attempt(task, now_s)
+                self.health.record_outcome(session, attempt, outcome, now_s)
+                if is_failure(outcome):
+                    task.failed_at_s = now_s
+                self._end_attempt(session, attempt, outcome, now_s)
                 self._mark_changed(session)
                 self._close_if_unused(session)
         if outcomes:
@@ -359,9 +422,23 @@ class Dispatcher:
             attempt_ids = [outcome.attempt_id for outcome in outcomes]
             self._confirmations.append((self.queue.position, node, attempt_ids))
 
-    def _place_attempt(self, session: Session, task: TaskStatus, now_s: float) -> None:
-        self.queue.append(Placed(task.id, session.record.node, session.record.epoch))
-        session.add_attempt(task, now_s)
+    def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
+        if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.
+            outcome = replace(outcome, saved_s=attempt.saved_s)
+        # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
+        remaining_s = session.end_time_s - self.clock_offset_s - now_s
+        has_outlasted_holder = (
+            outcome.kind == "reclaimed"
+            and not outcome.saved_s
+            and remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
+            and self.placement.holder_stays.covers_longest_stay(outcome.duration_s + max(0.0, remaining_s))
+        )
+        self.queue.append(Ended(outcome, has_outlasted_holder))
+
+    def _place_attempt(self, session: Session, task: TaskStatus, started_at_s: float) -> None:
+        start_time = round(started_at_s + self.unix_offset_s, 3)
+        self.queue.append(Placed(task.id, session.record.node, session.record.epoch, start_time))
+        session.add_attempt(task, started_at_s)
         self.changed_nodes.add(session.record.node)
 
     def _withdraw_attempt(self, session: Session, task: TaskStatus, now_s: float) -> None:
@@ -385,13 +462,11 @@ class Dispatcher:
         """Resolve the attempts without an outcome. Every process of `session` is known to be dead."""
         is_lost = have_attempts_started and session.has_unknown_attempts
         unlocated_ids = self.held_task_ids - self.queue.unlocated_task_ids if is_lost else ()
-        for task, started_at_s in list(session.attempts.values()):
+        for task, started_at_s, _ in list(session.attempts.values()):
             if have_attempts_started:
-                session.remove_attempt(task, now_s)
                 attempt_id = AttemptId(task.id, task.attempt)
-                self.queue.append(
-                    Ended(Outcome(attempt_id, session.record.epoch, "lost", None, now_s - started_at_s))
-                )
+                outcome = Outcome(attempt_id, session.record.epoch, "lost", None, now_s - started_at_s)
+                self._end_attempt(session, session.remove_attempt(task, now_s), outcome, now_s)
             else:
                 self._withdraw_attempt(session, task, now_s)
         self._mark_known(session)

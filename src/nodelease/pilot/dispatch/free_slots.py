@@ -2,12 +2,19 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from nodelease.pilot.dispatch.placement import Placement
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import TaskStatus, create_command
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Authority, Launch
+from nodelease.result_directories import get_submitted_command, wrap_command
+
+# One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
+MAX_COMPARISON_COUNT = 40_000
+LAUNCH_COMPARISON_COUNT = 50  # What a launch counts as, and one more for each KiB of its command.
 
 
 class FreeSlots:
@@ -19,6 +26,7 @@ class FreeSlots:
         self._placement = placement
         self._free_sessions: dict[Session, None] = {}  # Those with a free slot, in a stable order.
         self._dirty_sessions: dict[Session, None] = {}  # Those that `iterate_matches` has to examine.
+        self.is_interrupted = False  # The latest `iterate_matches` has left some of them for the next call.
 
     def add_session(self, session: Session) -> None:
         self._free_sessions[session] = self._dirty_sessions[session] = None
@@ -33,18 +41,27 @@ class FreeSlots:
         """Take tasks from the window. The caller adds each to its session before it asks for the next."""
         sessions, self._dirty_sessions = self._dirty_sessions, {}
         candidates = self._window.list_candidates() if sessions else []
+        budget, self.is_interrupted = MAX_COMPARISON_COUNT, False
         for session in sessions:
             if not candidates:
                 return
-            if session.position > self._queue.committed_position:
+            if budget <= 0 or session.position > self._queue.committed_position:
                 self._dirty_sessions[session] = None
                 continue
             while session.is_accepting and session.used_slots < session.capacity.slots:
+                if budget <= 0:
+                    self._dirty_sessions[session] = None
+                    break
+                budget -= len(candidates)
+                self.is_interrupted = budget <= 0
                 selection = self._placement.select_task(session, candidates, now_s, clock_offset_s)
                 if selection is None:
                     break
-                self._window.take_task(selection[1])
-                yield session, self._queue.tasks[selection[0]]
+                self._window.take_task(*selection)
+                task = self._queue.tasks[selection[0][2]]
+                budget -= LAUNCH_COMPARISON_COUNT + task.entry.byte_count // 1024
+                self.is_interrupted = budget <= 0
+                yield session, task
                 candidates = self._window.list_candidates()
             if session.used_slots >= session.capacity.slots:
                 self.discard_session(session)
@@ -52,10 +69,16 @@ class FreeSlots:
 
 def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue) -> Launch:
     entry, spec = task.entry, task.entry.spec
+    command = create_command(spec, entry.submission)
+    is_restored = task.id < queue.restored_stop_id
+    if (spec.original_ids or is_restored) and (argv := get_submitted_command(spec)) != spec.command:
+        command = replace(
+            command, argv=wrap_command(argv, entry.get_original_id(task.id), is_restored=is_restored)
+        )
     return Launch(
         authority,
         AttemptId(task.id, task.attempt),
-        create_command(spec, entry.submission),
+        command,
         entry.get_array_index(task.id),
         spec.slots,
         spec.memory_mb,

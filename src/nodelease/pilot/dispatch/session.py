@@ -10,12 +10,14 @@ from typing import NamedTuple
 from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus
 from nodelease.pilot.queue.records import SessionOpened
 from nodelease.protocol.allocation import NodeGrant
+from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import PeerClock
 
 
 class RunningAttempt(NamedTuple):
     task: TaskStatus
     started_at_s: float
+    saved_s: float = 0.0  # As in `Outcome`.
 
 
 @dataclass(slots=True, eq=False)
@@ -26,6 +28,7 @@ class Session:
     # An earlier incarnation may have launched attempts here that the log does not list.
     has_unknown_attempts: bool = False
     grant: NodeGrant | None = None  # None once the node is revoked or released.
+    end_time_s: float = math.inf  # Of the latest `grant`, in cluster time.
     capacity: Capacity = field(default=Capacity(0, 0, 0))
     attempts: dict[int, RunningAttempt] = field(default_factory=dict)  # By task id.
     used_slots: int = 0
@@ -44,6 +47,11 @@ class Session:
     scheduler_stop_active_s: float = math.inf
     pilot_stop_active_s: float = 0.0
 
+    @property
+    def is_held_indefinitely(self) -> bool:
+        grant = self.grant
+        return grant is not None and self.is_accepting and not grant.is_loan and grant.reclaim_time_s is None
+
     def has_capacity_for(self, shape: Shape) -> bool:
         capacity = self.capacity
         return (
@@ -53,14 +61,22 @@ class Session:
         )
 
     def add_attempt(self, task: TaskStatus, started_at_s: float) -> None:
-        if task.id not in self.attempts:
+        if (known := self.attempts.get(task.id)) is None:
             self._add_usage(task, 1)
-        self.attempts[task.id] = RunningAttempt(task, started_at_s)
+        self.attempts[task.id] = RunningAttempt(task, started_at_s, known.saved_s if known else 0.0)
 
-    def remove_attempt(self, task: TaskStatus, now_s: float) -> None:
-        del self.attempts[task.id]
+    def record_checkpoint(self, attempt_id: AttemptId, saved_s: float) -> bool:
+        """Return whether it is a new checkpoint of a running attempt."""
+        attempt = self.attempts.get(attempt_id.task_id)
+        if attempt is None or attempt.task.attempt != attempt_id.attempt or saved_s <= attempt.saved_s:
+            return False
+        self.attempts[attempt_id.task_id] = attempt._replace(saved_s=saved_s)
+        return True
+
+    def remove_attempt(self, task: TaskStatus, now_s: float) -> RunningAttempt:
         self._add_usage(task, -1)
         self.idle_since_s = now_s
+        return self.attempts.pop(task.id)
 
     def _add_usage(self, task: TaskStatus, sign: int) -> None:
         spec = task.entry.spec

@@ -69,8 +69,11 @@ class LaunchWindow:
         """Return the best launchable task of each shape, best first."""
         return sorted((w.launchable[0], shape) for shape, w in self._windows.items() if w.launchable)
 
-    def take_task(self, shape: Shape) -> None:
-        del self._windows[shape].launchable[0]
+    def list_launchable_ranks(self, shape: Shape, max_count: int) -> list[Rank]:
+        return self._windows[shape].launchable[:max_count]
+
+    def take_task(self, rank: Rank, shape: Shape) -> None:
+        self._windows[shape].launchable.remove(rank)
 
     def withdraw_tasks(self, *, only_cancelled: bool) -> None:
         def keep_or_withdraw(rank: Rank) -> bool:

@@ -2,21 +2,34 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 
-from nodelease.allocation.workload import Progress
+from nodelease.allocation.negotiator import Negotiator
+from nodelease.allocation.workload import NodeRelease, Progress, is_useful_size
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
+from nodelease.pilot.dispatch.wait_reasons import explain_backlog
+from nodelease.pilot.queue.entries import Capacity
+from nodelease.pilot.queue.node_sizes import list_minimal_sizes
 from nodelease.protocol.allocation import NodeCost, NodeLoss
+from nodelease.protocol.node import NodeSize
 
 REFILL_QUANTILE = 0.1
+UNFIT_RELEASE_S = 2.0  # An empty node that no waiting task fits is released after this time.
+WAIT_REASON_INTERVAL_S = 1.0  # Finding the reason reads every node.
 
 
 class TaskWorkload:
-    def __init__(self, dispatcher: Dispatcher, read_clock_s: Callable[[], float]) -> None:
+    def __init__(
+        self, dispatcher: Dispatcher, negotiator: Negotiator, read_clock_s: Callable[[], float]
+    ) -> None:
         self._dispatcher = dispatcher
         self._queue = dispatcher.queue
         self._read_clock_s = read_clock_s
+        self._negotiator = negotiator
         self._refill_s = 0.0
+        self._wait_reason = (-math.inf, "")  # With the time at which it was found.
+        self._unfit_since_s: dict[str, float] = {}  # By node.
 
     def get_node_demand(self, max_duration_s: float) -> int:
         queue = self._queue
@@ -29,10 +42,20 @@ class TaskWorkload:
             elif rank := next_ranks.get(shape) or queue.get_next_rank(group):
                 fits = queue.predict_duration(rank[2])[0] + LAUNCH_OVERHEAD_S < max_duration_s
                 task_count += group.waiting_count if fits else 0
-            capacities = self._dispatcher.capacities
-            if tasks_per_node := max((capacity.count_tasks(shape) for capacity in capacities), default=1):
+            if tasks_per_node := self._count_per_node(partial(Capacity.count_tasks, shape=shape)):
                 node_count += task_count / tasks_per_node
-        return math.ceil(node_count)
+        # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
+        return math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
+
+    def _count_per_node(self, count_on_node: Callable[[Capacity], int]) -> int:
+        """Return the highest count among the pilot's nodes, or else among the largest of the cluster."""
+        if not (capacities := self._dispatcher.capacities):
+            return 1
+        cluster_capacities = (Capacity(*size) for size in self._negotiator.node_sizes)
+        return max(map(count_on_node, capacities)) or max(map(count_on_node, cluster_capacities), default=0)
+
+    def _list_waiting_sizes(self) -> set[NodeSize]:
+        return {shape[:3] for shape, group in self._queue.groups.items() if group.waiting_count}
 
     def get_idle_time_s(self, node: str) -> float | None:
         session = self._dispatcher.granted_sessions[node]
@@ -46,15 +69,16 @@ class TaskWorkload:
             return NodeCost(node, 0, 0.0)
         start_time_sum_s = penalty_s = 0.0
         expected_ends = []
-        for task, started_at_s in session.attempts.values():
-            slots, start_time_s = task.entry.spec.slots, started_at_s + clock_offset_s
+        for task, started_at_s, saved_s in session.attempts.values():
+            # A kill loses only the work since the latest checkpoint, as if the attempt had started then.
+            slots, start_time_s = task.entry.spec.slots, started_at_s + saved_s + clock_offset_s
             start_time_sum_s += slots * start_time_s
             duration_s, is_reliable = self._queue.predict_duration(task.id)
             # Lost work is a sunk cost, so it only counts beyond one whole attempt, to prevent starvation.
             lost_s = sum(task.list_killed_durations())
             penalty_s += slots * max(lost_s - (duration_s if is_reliable else 0.0), 0.0)
             if is_reliable:
-                expected_ends.append((start_time_s, start_time_s + duration_s, slots))
+                expected_ends.append((start_time_s, start_time_s - saved_s + duration_s, slots))
         return NodeCost(node, session.used_slots, start_time_sum_s, penalty_s, expected_ends, self._refill_s)
 
     def take_changed_nodes(self) -> set[str]:
@@ -79,10 +103,37 @@ class TaskWorkload:
     def take_losses(self) -> list[NodeLoss]:
         return self._queue.node_losses.take_losses()
 
-    def list_unreachable_nodes(self) -> list[str]:
-        return self._dispatcher.list_unreachable_nodes()
+    def list_unusable_nodes(self) -> list[NodeRelease]:
+        dispatcher, now_s, releases = self._dispatcher, self._read_clock_s(), []
+        required_sizes = list_minimal_sizes(self._list_waiting_sizes())
+        unfit_capacities = {
+            each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
+        }
+        earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
+        for node, session in dispatcher.granted_sessions.items():
+            if dispatcher.is_silent(session, timeout_fraction=1.0):
+                detail = f"its agent at {session.record.address} does not answer the pilot"
+                releases.append(NodeRelease(node, "unreachable", detail))
+            elif session.attempts or session.has_unknown_attempts:
+                continue
+            elif node in dispatcher.health.faults:
+                releases.append(NodeRelease(node, "faulty", dispatcher.health.faults[node]))
+            elif session.capacity in unfit_capacities:
+                self._unfit_since_s[node] = earlier_unfit_since_s.get(node, now_s)
+                if now_s - self._unfit_since_s[node] >= UNFIT_RELEASE_S:
+                    releases.append(NodeRelease(node, "idle"))
+        return releases
 
     def get_progress(self) -> Progress:
         queue = self._queue
         task_counts: dict[str, int] = {state: count for state, count in queue.counts.items()}  # noqa: C416
-        return Progress(task_counts, self._dispatcher.is_settled, queue.killed_slot_s, queue.completed_slot_s)
+        if (now_s := self._read_clock_s()) >= self._wait_reason[0] + WAIT_REASON_INTERVAL_S:
+            self._wait_reason = (now_s, explain_backlog(self._dispatcher))
+        return Progress(
+            task_counts,
+            self._dispatcher.is_settled,
+            queue.killed_slot_s,
+            queue.completed_slot_s,
+            list_minimal_sizes(self._list_waiting_sizes()),
+            self._wait_reason[1] if queue.counts["queued"] else "",
+        )

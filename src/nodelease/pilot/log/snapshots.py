@@ -46,6 +46,9 @@ class _State(Struct):
     array_durations: list[tuple[int, int, DurationState]]  # With the start and the stop of the array's ids.
     incomplete_output_ids: set[int] = set()
     unlocated_task_ids: set[int] = set()
+    start_times: dict[int, float] = {}  # Of the running tasks, by id.
+    generation_base: int = 0
+    restored_stop_id: int = 0
 
 
 class _SavedList(Struct, array_like=True):
@@ -105,6 +108,9 @@ class SnapshotWriter:
             [(ids.start, ids.stop, model.export_state()) for ids, model in queue.array_durations.items()],
             queue.incomplete_output_ids,
             queue.unlocated_task_ids,
+            {t.id: t.start_time for t in queue.unfinished_tasks.values() if t.start_time is not None},
+            queue.generation_base,
+            queue.restored_stop_id,
         )
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
@@ -205,6 +211,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.sessions = {(record.node, record.epoch): record for record in state.sessions}
     queue.incomplete_output_ids = state.incomplete_output_ids
     queue.unlocated_task_ids = state.unlocated_task_ids
+    queue.generation_base, queue.restored_stop_id = state.generation_base, state.restored_stop_id
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)
@@ -224,6 +231,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     entries = {task_id: queue.blocks.get_entry(task_id) for task_id in sorted(row[0] for row in state.tasks)}
     for row in state.tasks:
         queue.tasks[row[0]] = queue.unfinished_tasks[row[0]] = TaskStatus(row[0], entries[row[0]], *row[1:])
+        queue.tasks[row[0]].start_time = state.start_times.get(row[0])
     return queue
 
 

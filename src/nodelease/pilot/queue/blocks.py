@@ -9,7 +9,15 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw, Struct
 
-from nodelease.pilot.queue.entries import Entry, IdRange, Shape, SubmissionContext, compute_shape, count_tasks
+from nodelease.pilot.queue.entries import (
+    Entry,
+    IdRange,
+    Shape,
+    SubmissionContext,
+    compute_program,
+    compute_shape,
+    count_tasks,
+)
 from nodelease.pilot.queue.pages import PageAddress, PageCache, PageSource, decompress_page, pack_page
 from nodelease.protocol.tasks import TaskSpec
 
@@ -174,6 +182,7 @@ class _DecodedBlock:
         self.ids = ids
         self.byte_count = len(data) + DECODED_ENTRY_BYTES * packed.entry_count
         self._page = _PAGE_DECODER.decode(data)
+        self._context_byte_count = (len(data) - packed.byte_count) // len(self._page.contexts)  # The mean.
         self._latest: Entry | None = None
 
     def get_entry(self, task_id: int) -> Entry:
@@ -182,10 +191,13 @@ class _DecodedBlock:
             if offsets:
                 index = bisect_right(offsets, index) - 1
                 task_id = self.ids.start + offsets[index]
-            spec, _, submission, dependencies = self._decode_entry(index)
+            spec, encoded, submission, dependencies = self._decode_entry(index)
             ids = range(task_id, task_id + count_tasks(spec))
             id_ranges = resolve_dependencies(dependencies, self.ids.start) if dependencies else ()
-            self._latest = Entry(spec, submission, ids, compute_shape(spec), id_ranges)
+            byte_count = len(encoded) + self._context_byte_count
+            self._latest = Entry(
+                spec, submission, ids, compute_shape(spec), id_ranges, compute_program(spec), byte_count
+            )
         return self._latest
 
     def list_entries(self) -> list[NewEntry]:

@@ -1,6 +1,7 @@
 """The decoded form of submitted entries, and of the tasks that were admitted."""
 
 import math
+import re
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -9,6 +10,7 @@ from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import TaskSpec, TaskState
+from nodelease.result_directories import get_submitted_command
 
 POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
 
@@ -18,6 +20,10 @@ Phase = TaskState | Literal["admitted"]
 # (-priority, 0 for a task that has lost work and otherwise 1, task id). The lowest starts first.
 Rank = tuple[int, int, int]
 IdRange = tuple[int, int]  # (first, last), inclusive.
+# (executable, an interpreter's script, slots, memory_mb, gpus). A node's fault affects all such tasks alike.
+Program = tuple[str, str, int, int, int]
+
+_INTERPRETER_PATTERN = re.compile(r"(^|/)([a-z]{0,3}sh|python[\d.]*|perl|Rscript|julia|env)$")
 
 
 class Shape(NamedTuple):
@@ -64,6 +70,8 @@ class Entry(Struct, frozen=True, eq=False, gc=False):
     ids: range
     shape: Shape
     dependencies: tuple[IdRange, ...]  # The tasks that each item of `spec.after` names.
+    program: Program
+    byte_count: int  # Approximately, of its `Launch`.
 
     def get_array_index(self, task_id: int) -> int | None:
         offset = task_id - self.ids.start
@@ -73,10 +81,29 @@ class Entry(Struct, frozen=True, eq=False, gc=False):
             offset -= (last - first) // step + 1
         return None
 
+    def get_original_id(self, task_id: int) -> int | None:
+        offset = task_id - self.ids.start
+        for first, last in self.spec.original_ids:
+            if first + offset <= last:
+                return first + offset
+            offset -= max(0, last - first + 1)
+        return None
+
+    def list_original_ranges(self, ids: range) -> list[IdRange]:
+        """Return the ids that the tasks `ids` of this entry had before any resubmission."""
+        ranges, start = [], self.ids.start
+        for first, last in self.spec.original_ids or [(self.ids.start, self.ids[-1])]:
+            if part := range(first, last + 1)[max(0, ids.start - start) : max(0, ids.stop - start)]:
+                ranges.append((part.start, part[-1]))
+            start += max(0, last - first + 1)
+        return ranges
+
 
 class AttemptRecord(Struct, array_like=True, frozen=True, gc=False):
     node: str
     outcome: Outcome
+    start_time: float | None = None  # Unix time.
+    has_outlasted_holder: bool = False  # See `Ended`.
 
 
 class TaskStatus(Struct, eq=False, gc=False):
@@ -88,16 +115,42 @@ class TaskStatus(Struct, eq=False, gc=False):
     history: tuple[AttemptRecord, ...] = ()
     is_cancel_requested: bool = False
     unlocated_attempt_count: int = 0  # Attempts that may have started on a lost node. They have no history.
+    start_time: float | None = None  # Unix time, while it runs.
+    failed_at_s: float = -math.inf  # The local clock at its latest failure. It is not stored.
 
     def get_rank(self) -> Rank:
         return (-self.entry.spec.priority, 0 if self.list_killed_durations() else 1, self.id)
 
     def list_killed_durations(self) -> list[float]:
-        """Return the duration of each attempt that was reclaimed or lost."""
-        return [r.outcome.duration_s for r in self.history if r.outcome.kind in ("reclaimed", "lost")]
+        """Return the work that each reclaimed or lost attempt has lost."""
+        return [get_unsaved_s(r.outcome) for r in self.history if r.outcome.kind in ("reclaimed", "lost")]
 
     def count_outcomes(self, *kinds: str) -> int:
         return sum(record.outcome.kind in kinds for record in self.history)
+
+    def count_node_errors(self) -> int:
+        return sum(bool(record.outcome.node_error) for record in self.history)
+
+    def count_own_failures(self) -> int:
+        """Return the number of attempts that have used a retry."""
+        return sum(is_failure(record.outcome) for record in self.history) - self.count_node_errors()
+
+
+def is_failure(outcome: Outcome) -> bool:
+    """It includes a `node_error`."""
+    return outcome.kind == "timed_out" or (outcome.kind == "exited" and outcome.exit_code != 0)
+
+
+def get_unsaved_s(outcome: Outcome) -> float:
+    return max(0.0, outcome.duration_s - outcome.saved_s)
+
+
+def compute_program(spec: TaskSpec) -> Program:
+    executable, *arguments = get_submitted_command(spec)[:4]
+    scripts = (
+        (item for item in arguments if item[:1] != "-") if _INTERPRETER_PATTERN.search(executable) else ()
+    )
+    return (executable, next(iter(scripts), ""), spec.slots, spec.memory_mb, spec.gpus)
 
 
 def compute_shape(spec: TaskSpec) -> Shape:

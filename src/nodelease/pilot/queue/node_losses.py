@@ -1,6 +1,6 @@
 """The work that each grant's end has killed, which the scheduler attributes to urgent requests."""
 
-from nodelease.pilot.queue.entries import POOL_VARIABLE, AttemptRecord, Entry
+from nodelease.pilot.queue.entries import POOL_VARIABLE, AttemptRecord, Entry, get_unsaved_s
 from nodelease.protocol.allocation import NodeLoss
 
 
@@ -14,7 +14,7 @@ class NodeLosses:
         outcome, key = attempt.outcome, (attempt.node, attempt.outcome.epoch)
         if outcome.kind in ("reclaimed", "lost") and (slot_s := self._open_slot_s.get(key, 0.0)) is not None:
             is_worker = POOL_VARIABLE in entry.spec.environment
-            self._open_slot_s[key] = None if is_worker else slot_s + entry.spec.slots * outcome.duration_s
+            self._open_slot_s[key] = None if is_worker else slot_s + entry.spec.slots * get_unsaved_s(outcome)
 
     def close_session(self, node: str, epoch: int) -> None:
         if (slot_s := self._open_slot_s.pop((node, epoch), 0.0)) is not None:

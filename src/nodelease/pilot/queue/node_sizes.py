@@ -1,11 +1,25 @@
-"""The refusal of a task that fits no node of the cluster."""
+"""The node sizes that tasks need, and the refusal of a task that fits no node of the cluster."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from nodelease.pilot.queue.entries import Capacity, Shape
 from nodelease.protocol.node import NodeSize
 
 _REMEDY = "request less, or first start the agent of a larger node"
+MAX_REQUIRED_SIZE_COUNT = 16
+
+
+def list_minimal_sizes(sizes: Collection[NodeSize]) -> list[NodeSize]:
+    """Return `Renew.required_sizes` for waiting tasks of `sizes`."""
+    minimal: list[NodeSize] = []
+    for size in sorted(sizes):
+        if not any(other[1] <= size[1] and other[2] <= size[2] for other in minimal):
+            minimal.append(size)
+        if len(minimal) > MAX_REQUIRED_SIZE_COUNT:  # One lower bound stands for all.
+            slots, memory_mb, gpus = map(min, zip(*sizes, strict=True))
+            minimal = [(slots, memory_mb, gpus)]
+            break
+    return [] if minimal == [(1, 0, 0)] else minimal
 
 
 def find_oversized_task(shapes: Mapping[Shape, int], node_sizes: Sequence[NodeSize]) -> str | None:

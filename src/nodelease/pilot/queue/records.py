@@ -11,7 +11,7 @@ from nodelease.pilot.queue.entries import IdRange
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.tasks import Submission
 
-LOG_FORMAT_VERSION = 2
+LOG_FORMAT_VERSION = 3
 
 
 class BaseRecord(Struct, array_like=True, frozen=True):
@@ -37,6 +37,7 @@ class Placed(BaseRecord, frozen=True, tag=3):
     task_id: int
     node: str
     epoch: int
+    start_time: float | None = None  # Unix time.
 
 
 class Withdrawn(BaseRecord, frozen=True, tag=4):
@@ -49,6 +50,8 @@ class Withdrawn(BaseRecord, frozen=True, tag=4):
 
 class Ended(BaseRecord, frozen=True, tag=5):
     outcome: Outcome
+    # It saved nothing, and ran from the start to the end of a holder job that was as long as any other.
+    has_outlasted_holder: bool = False
 
 
 class Cancelled(BaseRecord, frozen=True, tag=6):
@@ -103,6 +106,12 @@ class Purged(BaseRecord, frozen=True, tag=11):
     id_ranges: list[IdRange]
 
 
+class Restored(BaseRecord, frozen=True, tag=12):
+    """The store was restored from a backup, so each task so far may have published a result since."""
+
+    generation_base: int
+
+
 Record = (
     Submitted
     | Admitted
@@ -115,4 +124,5 @@ Record = (
     | Accepted
     | Abandoned
     | Purged
+    | Restored
 )

@@ -21,6 +21,7 @@ from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.tasks import Receipt, Resubmission, Submission, TaskSpec
 
 MAX_DEPENDENCY_COUNT = 1_000_000  # Of all copies of one request.
+MAX_RANGE_PAIR_COUNT = 1_000_000  # The ranges of an array, times the runs of its tasks that are copied.
 
 _IS_CANCELLED_BY_USER = states.create_mask([states.CANCELLED])
 # A pending task of an abandoned entry is about to be abandoned too.
@@ -66,18 +67,9 @@ class _CopyPlan:
         if await find_entry(queue, key):
             return
         if code == states.FAILED:
-            index = entry.get_array_index(task_id)
-            self.specs[key] = _copy_spec(entry, key, [] if index is None else [range(index, index + 1)], [])
+            self.specs[key] = _copy_spec(entry, key, [range(task_id, task_id + 1)], [])
         elif (after := await self._replace_dependencies(entry)) is not None:
-            self.specs[key] = _copy_spec(entry, key, self._list_abandoned_indexes(entry), after)
-
-    def _list_abandoned_indexes(self, entry: Entry) -> list[range]:
-        abandoned, first_id = [], entry.ids.start
-        for indexes in list_index_ranges(entry.spec):
-            runs = self._queue.states.list_runs(range(first_id, first_id + len(indexes)), _IS_ABANDONED)
-            abandoned += [indexes[run.start - first_id : run.stop - first_id] for run in runs]
-            first_id += len(indexes)
-        return abandoned
+            self.specs[key] = _copy_spec(entry, key, queue.states.list_runs(entry.ids, _IS_ABANDONED), after)
 
     async def _replace_dependencies(self, entry: Entry) -> list[int | str] | None:
         """Return the unfinished ones and the latest copies of the unsuccessful; None if one has no copy."""
@@ -121,13 +113,25 @@ def _format_key(task_id: int) -> str:
     return f"resubmission-of-{task_id}"
 
 
-def _copy_spec(entry: Entry, key: str, index_ranges: list[range], after: list[int | str]) -> TaskSpec:
+def _copy_spec(entry: Entry, key: str, id_runs: list[range], after: list[int | str]) -> TaskSpec:
+    """Return an entry with the tasks `id_runs` of `entry`."""
+    if len(id_runs) * max(len(entry.spec.array), len(entry.spec.original_ids)) > MAX_RANGE_PAIR_COUNT:
+        raise RefusedError(
+            f"the copy of the array of task {entry.ids.start} is too fragmented; submit it again"
+        )
+    index_ranges, first_id = list[range](), entry.ids.start
+    for indexes in list_index_ranges(entry.spec):
+        parts = (indexes[max(0, run.start - first_id) : max(0, run.stop - first_id)] for run in id_runs)
+        index_ranges += filter(None, parts)
+        first_id += len(indexes)
+    original_ids = tuple(each for run in id_runs for each in entry.list_original_ranges(run))
     command = create_command(entry.spec, entry.submission)
     return msgspec.structs.replace(
         entry.spec,
         key=key,
         array=tuple((indexes[0], indexes[-1], indexes.step) for indexes in index_ranges),
         after=tuple(after),
+        original_ids=original_ids,
         working_directory=command.working_directory,
         environment=command.environment,
     )

@@ -9,9 +9,10 @@ from nodelease.pilot.queue.entries import IdRange
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
 from nodelease.pilot.queue.task_queue import FINISHED_MASKS, TaskQueue
-from nodelease.protocol.errors import InvalidInputError, NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import TaskSelection, TaskState, TaskSummary
 
+MAX_RANGE_COUNT = 100_000  # Of one selection.
 CANCELLATION_BLOCK_COUNT = 8  # For one record.
 PURGE_ID_COUNT = 4 * states.CHUNK_SIZE  # For one record.
 
@@ -33,12 +34,14 @@ def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancel
 
 def _plan_purge(queue: TaskQueue, selection: TaskSelection) -> Iterator[Purged]:
     """Yield records that are each quick to apply, with the tasks that have finished by then, if any."""
+    parts_by_record: dict[int, list[range]] = defaultdict(list)
     for first, last in _merge_ranges(queue, selection):
-        for start in range(first, last + 1, PURGE_ID_COUNT):
-            runs = queue.states.list_runs(
-                range(start, min(start + PURGE_ID_COUNT, last + 1)), states.IS_FINISHED
-            )
-            yield Purged([(ids.start, ids[-1]) for ids in runs])
+        for index in range(first // PURGE_ID_COUNT, last // PURGE_ID_COUNT + 1):
+            start = index * PURGE_ID_COUNT
+            parts_by_record[index].append(range(max(first, start), min(last + 1, start + PURGE_ID_COUNT)))
+    for parts in parts_by_record.values():
+        runs = (run for part in parts for run in queue.states.list_runs(part, states.IS_FINISHED))
+        yield Purged([(ids.start, ids[-1]) for ids in runs])
 
 
 async def purge_tasks(
@@ -110,6 +113,8 @@ def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
     """Ids in a range that no task has are ignored, unless the range has no task."""
     last_id = queue.next_id - 1
     id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []
+    if len(id_ranges) > MAX_RANGE_COUNT:
+        raise RefusedError(f"id_ranges has {len(id_ranges)} ranges, above {MAX_RANGE_COUNT=}; split the call")
     merged_ranges: list[IdRange] = []
     for first, last in sorted(id_ranges):
         if first > last:

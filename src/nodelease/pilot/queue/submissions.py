@@ -99,6 +99,7 @@ class SubmissionPlan:
         for stop, length, size in zip(accumulate(chunk.lengths), chunk.lengths, chunk.sizes, strict=True):
             encoded = chunk.encoded_specs[stop - length : stop]
             spec = SPEC_DECODER.decode(encoded)
+            await self._queue.source.yield_control()
             dependencies = [await self._resolve_dependency(item, block_offset) for item in spec.after]
             if spec.key is not None:
                 if await self._add_known_entry(spec.key, spec, encoded):
@@ -126,6 +127,7 @@ class SubmissionPlan:
         elif (new := self._new_keys.get(dependency)) is not None:
             return (new[0] - block_offset, new[1] - block_offset, True)
         elif entry := await find_entry(self._queue, dependency):
+            await self._queue.source.yield_control()
             return (entry.ids.start, entry.ids[-1], False)
         else:
             problem = "the key of an earlier entry"

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import Any, assert_never, get_args
 
 from nodelease.pilot.queue import states
+from nodelease.pilot.queue.attempt_limits import explain_exhausted_attempts
 from nodelease.pilot.queue.blocks import Block, BlockTable
 from nodelease.pilot.queue.durations import KILLED_DURATION_FACTOR, DurationModel
 from nodelease.pilot.queue.entries import (
@@ -16,6 +17,8 @@ from nodelease.pilot.queue.entries import (
     Rank,
     Shape,
     TaskStatus,
+    get_unsaved_s,
+    is_failure,
 )
 from nodelease.pilot.queue.keys import KeyBatch, KeyIndex, create_item
 from nodelease.pilot.queue.node_losses import NodeLosses
@@ -31,6 +34,7 @@ from nodelease.pilot.queue.records import (
     Placed,
     Purged,
     Record,
+    Restored,
     SessionClosed,
     SessionOpened,
     StoredReceipt,
@@ -40,9 +44,9 @@ from nodelease.pilot.queue.records import (
 from nodelease.pilot.queue.results import ResultTable
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.publication import StagedAttempt
 from nodelease.protocol.tasks import TaskState
 
-MAX_LOST_ATTEMPTS = 20
 JOB_SLICE_US = 3_000
 
 FINISHED_MASKS: dict[TaskState, bytes] = {
@@ -73,8 +77,8 @@ class TaskQueue:
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
         self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
-        # By task id: (staging directory, task id, attempt) whose rename has failed. `Publisher` derives it.
-        self.unpublished_attempts: dict[int, tuple[str, int, int]] = {}
+        # By task id: the attempts whose rename has failed. `Publisher` derives it.
+        self.unpublished_attempts: dict[int, StagedAttempt] = {}
         # While a staging directory cannot be listed, any success below this id may be unpublished.
         self.unlisted_stop_id = 0
         self.publication_error = ""  # The latest.
@@ -96,6 +100,7 @@ class TaskQueue:
         self.is_cleanup_requested = False  # The next snapshot deletes what purges have left unused.
         self.next_id = 1
         self.node_losses = NodeLosses()
+        self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
@@ -193,7 +198,7 @@ class TaskQueue:
             case Placed():
                 self._place_task(record)
             case Ended():
-                self._end_attempt(record.outcome)
+                self._end_attempt(record)
             case Withdrawn():
                 task = self.tasks[record.task_id]
                 task.attempt -= not record.may_have_started
@@ -217,6 +222,8 @@ class TaskQueue:
                 del self.sessions[record.node, record.epoch]
                 self.node_losses.close_session(record.node, record.epoch)
                 self.unlocated_task_ids.update(record.unlocated_task_ids)
+            case Restored():
+                self.generation_base, self.restored_stop_id = record.generation_base, self.next_id
             case Submitted():
                 raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
             case _:
@@ -246,7 +253,7 @@ class TaskQueue:
     def find_unpublished_dependency(self, task_id: int) -> int | None:
         if not (self.unpublished_attempts or self.unlisted_stop_id):
             return None
-        return self.find_unpublished_task(self._get_entry(task_id).dependencies)
+        return self.find_unpublished_task(self.get_entry(task_id).dependencies)
 
     def restore_deferred_tasks(self) -> None:
         """Offer the tasks for admission again whose dependency has been published or purged."""
@@ -261,7 +268,7 @@ class TaskQueue:
 
     def predict_duration(self, task_id: int, *, is_optimistic: bool = False) -> tuple[float, bool]:
         """Return the expected seconds, and whether they rest on an estimate or on completed attempts."""
-        task, entry = self.tasks.get(task_id), self._get_entry(task_id)
+        task, entry = self.tasks.get(task_id), self.get_entry(task_id)
         if entry.spec.estimate_s is not None:
             duration_s, is_reliable = entry.spec.estimate_s, True
         else:
@@ -276,7 +283,7 @@ class TaskQueue:
                 duration_s, is_reliable = KILLED_DURATION_FACTOR * longest_killed_s, False
         return min(duration_s, entry.spec.time_limit_s or duration_s), is_reliable
 
-    def _get_entry(self, task_id: int) -> Entry:
+    def get_entry(self, task_id: int) -> Entry:
         task = self.tasks.get(task_id)
         return self.blocks.get_entry(task_id) if task is None else task.entry
 
@@ -316,6 +323,7 @@ class TaskQueue:
     def _place_task(self, record: Placed) -> None:
         task = self.tasks[record.task_id]
         task.phase, task.placement = "running", (record.node, record.epoch)
+        task.start_time = record.start_time
         self.unlocated_task_ids.discard(task.id)
         group = self.ready.get_group(task.entry.shape)
         self.counts["queued"] -= 1
@@ -323,20 +331,20 @@ class TaskQueue:
         group.waiting_count -= 1
         group.running_count += 1
 
-    def _end_attempt(self, outcome: Outcome) -> None:
+    def _end_attempt(self, record: Ended) -> None:
+        outcome = record.outcome
         task = self.tasks[outcome.attempt_id.task_id]
-        spec = task.entry.spec
-        task.history += (AttemptRecord(task.placement[0] if task.placement else "", outcome),)
+        node = task.placement[0] if task.placement else ""
+        task.history += (AttemptRecord(node, outcome, task.start_time, record.has_outlasted_holder),)
         self._record_duration(task.entry, outcome)
         self.node_losses.record_attempt(task.entry, task.history[-1])
         phase: TaskState
         if outcome.kind == "exited" and outcome.exit_code == 0:
             phase = "succeeded"
-        elif outcome.kind in ("exited", "timed_out"):
-            has_retry = task.count_outcomes("exited", "timed_out") <= spec.retries
-            phase = "queued" if has_retry else "failed"
+        elif is_failure(outcome) and not outcome.node_error:
+            phase = "queued" if task.count_own_failures() <= task.entry.spec.retries else "failed"
         else:
-            phase = "failed" if task.count_outcomes("lost") >= MAX_LOST_ATTEMPTS else "queued"
+            phase = "failed" if explain_exhausted_attempts(task) else "queued"
         if phase != "queued" and outcome.output_error:
             self.incomplete_output_ids.add(task.id)
         self._release_task(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
@@ -347,9 +355,13 @@ class TaskQueue:
         if outcome.kind == "exited":
             self.completed_slot_s += entry.spec.slots * outcome.duration_s
         elif outcome.kind in ("reclaimed", "lost"):
-            self.killed_slot_s += entry.spec.slots * outcome.duration_s
+            unsaved_s = get_unsaved_s(outcome)
+            self.killed_slot_s += entry.spec.slots * unsaved_s
+            self.completed_slot_s += entry.spec.slots * (outcome.duration_s - unsaved_s)
         is_completion = outcome.kind == "exited" and outcome.exit_code == 0
         if entry.spec.estimate_s is not None or not (is_completion or outcome.kind == "reclaimed"):
+            return
+        if outcome.saved_s and not is_completion:  # Such a task does not need a node until its end.
             return
         # A short killed attempt says less about an array than the rest of the queue does.
         is_informative = is_completion or outcome.duration_s > (self.durations.expected_s or 0.0)
@@ -369,7 +381,7 @@ class TaskQueue:
             self.counts["queued"] -= 1
             group.waiting_count -= 1
         self.counts[phase] += 1
-        task.phase, task.placement = phase, None
+        task.phase, task.placement, task.start_time = phase, None, None
         if phase == "queued":
             group.waiting_count += 1
             self.ready.requeue_task(task)

@@ -27,14 +27,14 @@ from nodelease.pilot.queue.pages import PageSource
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.inheritance import Inheritance, validate_inheritance
-from nodelease.protocol.tasks import MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
+from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import describe_validation_error
 
 MAX_SUBMISSION_TASKS = 100_000_000
-MAX_SUBMISSION_ENTRIES = 1_000_000
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
 MAX_ARRAY_RANGES = 10_000
 MAX_INTERLEAVED_PAIRS = 10_000  # Of the ranges of one array. Each pair is searched for a common index.
+MAX_ENTRY_DEPENDENCIES = 100_000
 MAX_KEY_LENGTH = 1024
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 
@@ -175,6 +175,14 @@ def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
         raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
     if spec.key is not None:
         _validate_key(f"{prefix}key", spec.key)
+    if (count := len(spec.after)) > MAX_ENTRY_DEPENDENCIES:
+        raise RefusedError(
+            f"{prefix}after has {count} items, above {MAX_ENTRY_DEPENDENCIES=}; name the key of an array"
+        )
+    if any(isinstance(item, int) and abs(item) >= 2**63 for item in spec.after):
+        raise InvalidInputError(f"{prefix}after contains a number that is too large for a task's id")
+    if (count := len(spec.original_ids)) > MAX_ARRAY_RANGES:
+        raise RefusedError(f"{prefix}original_ids has {count} ranges, above {MAX_ARRAY_RANGES=}")
     if spec.array:
         _validate_array(f"{prefix}array", spec)
 

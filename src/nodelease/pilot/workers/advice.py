@@ -5,6 +5,7 @@ Nothing here waits for the program, except an offer for part of the time until i
 
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.workload import TaskWorkload
 from nodelease.pilot.workers.pool import WorkerPool, count_workers
 from nodelease.protocol.allocation import NodeCost, Offer
+from nodelease.protocol.node import NodeSize
 from nodelease.protocol.workers import (
     REPORT_TIMEOUT_S,
     NodeOffer,
@@ -44,8 +46,7 @@ class AdvisedWorkload(TaskWorkload):
         timeouts: Timeouts,
         read_clock_s: Callable[[], float],
     ) -> None:
-        super().__init__(dispatcher, read_clock_s)
-        self._negotiator = negotiator
+        super().__init__(dispatcher, negotiator, read_clock_s)
         self.pool = pool
         self._timeouts = timeouts
         self._costs: dict[int, _ReportedCost] = {}  # By worker id.
@@ -134,12 +135,21 @@ class AdvisedWorkload(TaskWorkload):
         allocation = self._negotiator.allocation
         if pool.spec is None or allocation is None or max_duration_s <= pool.spec.min_loan_s:
             return node_count
-        workers_per_node = max((count_workers(pool.spec, c) for c in self._dispatcher.capacities), default=1)
+        workers_per_node = self._count_per_node(partial(count_workers, pool.spec))
         if not workers_per_node:
             return node_count
         if pool.worker_count is None:
             return max(node_count, allocation.spec.node_limit)
         return max(0, node_count + math.ceil((pool.worker_count - len(pool.tasks)) / workers_per_node))
+
+    def _list_waiting_sizes(self) -> set[NodeSize]:
+        """The pool submits a worker only for a node that it fits, so its size counts also without one."""
+        sizes, spec = super()._list_waiting_sizes(), self.pool.spec
+        if spec is not None and (
+            self.pool.worker_count is None or self.pool.worker_count > len(self.pool.tasks)
+        ):
+            sizes.add((spec.slots or 1, spec.memory_mb, spec.gpus))
+        return sizes
 
     def get_idle_time_s(self, node: str) -> float | None:
         """A node also counts as empty if it is not reclaimed, and has only idle and surplus workers."""

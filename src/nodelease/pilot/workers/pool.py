@@ -25,6 +25,7 @@ from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
 
 WORKER_PRIORITY = 1_000_000
+LARGEST_NODE = Capacity(2**20, 0, 0)  # Its worker has the longest environment.
 RECONCILE_INTERVAL_S = 0.1
 MIN_RESTART_DELAY_S = 1.0  # After a worker exits. It doubles for each further exit on that node.
 MAX_RESTART_DELAY_S = 60.0  # A worker that ran this long resets the delay.
@@ -90,7 +91,7 @@ class WorkerPool:
                 "whole node"
             )
         run_synchronously(
-            validate_submission(_create_submission(spec, "validation", [Capacity(1, 0, 0)]), NoPages())
+            validate_submission(_create_submission(spec, "validation", [LARGEST_NODE]), NoPages())
         )
         if self.spec is not None:
             if self.spec.lease_s is None or self.silence_s < REPORT_TIMEOUT_S:

@@ -4,7 +4,7 @@ import math
 import random
 from collections.abc import Callable
 
-from nodelease.allocation.workload import Progress
+from nodelease.allocation.workload import NodeRelease, Progress
 from nodelease.protocol.allocation import NodeCost, NodeGrant, NodeLoss
 from nodelease.protocol.resources import MAX_NODE_COUNT
 
@@ -99,7 +99,7 @@ class BacklogWorkload:
     def take_losses(self) -> list[NodeLoss]:
         return []
 
-    def list_unreachable_nodes(self) -> list[str]:
+    def list_unusable_nodes(self) -> list[NodeRelease]:
         return []
 
     def get_progress(self) -> Progress:

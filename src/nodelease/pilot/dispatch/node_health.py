@@ -1,0 +1,190 @@
+"""Tells a node's faults from those of its tasks, by comparing the outcomes of one program on several nodes.
+
+A node with consecutive failures is first throttled, because its slots are always free and it would otherwise
+fail most of the queue. It is faulty once its failures have alternated with successes on other nodes more
+often than chance explains. journal/faulty-nodes.md has the alternatives.
+"""
+
+import math
+from collections import OrderedDict
+from dataclasses import dataclass, field
+
+from nodelease.pilot.dispatch.session import RunningAttempt, Session
+from nodelease.pilot.queue.entries import POOL_VARIABLE, Program, TaskStatus, is_failure
+from nodelease.protocol.attempts import Outcome
+
+MIN_STREAK_LENGTH = 3
+THROTTLE_PROBABILITY = 1e-3  # A streak that is this improbable on a sound node throttles the node.
+FAULT_PROBABILITY = 1e-5  # The same for the confirmed failures that make a node faulty.
+MIN_FAULT_DURATION_S = 5.0  # From a streak's first failure until its latest.
+RATE_DECAY = 0.99  # The failure rate of a program on sound nodes follows about its last 100 outcomes.
+MIN_DELAY_S = 0.25  # Between two starts on a throttled node. Each failure doubles it.
+MAX_DELAY_S = 300.0
+MAX_START_DELAY_S = 30.0  # The same limit after a `node_error`, which costs the task nothing.
+MIN_SURVIVAL_S = 1.0  # An attempt that outlives twice a failure's duration by this much ends the streak.
+MAX_PROGRAM_COUNT = 256  # The least recently started one is forgotten.
+
+
+@dataclass(slots=True)
+class _Streak:
+    """Consecutive failures on one node."""
+
+    started_at_s: float
+    unconfirmed_at_s: float  # A success elsewhere that starts after this time confirms one more failure.
+    length: int = 0
+    confirmed_count: int = 0
+    delay_s: float = 0.0
+    next_start_s: float = 0.0
+    cause: str = ""  # Of the latest failure.
+
+
+@dataclass(slots=True)
+class _Series:
+    """The outcomes of one program, or of all starts, on every node."""
+
+    max_delay_s: float
+    nodes: set[str] = field(default_factory=set)  # Granted nodes on which it was started.
+    failing_nodes: set[str] = field(default_factory=set)  # Those of `nodes` that have a streak.
+    streaks: dict[str, _Streak] = field(default_factory=dict)  # They outlast the node's grant.
+    success_started_at_s: float = -math.inf  # The latest start of a successful attempt.
+    # Decayed counts of the successes, and of the failures in streaks that a success has ended.
+    success_weight: float = 0.0
+    failure_weight: float = 0.0
+
+    def compute_min_length(self, probability: float) -> float:
+        """Return the number of consecutive failures that a sound node reaches with `probability`."""
+        failure_rate = (self.failure_weight + 0.1) / (self.failure_weight + self.success_weight + 1)
+        return max(MIN_STREAK_LENGTH, math.log(probability) / math.log(failure_rate) - 0.5)
+
+    def record_start(self, node: str, now_s: float) -> None:
+        self.nodes.add(node)
+        if (streak := self.streaks.get(node)) is not None:
+            self.failing_nodes.add(node)
+            # While no failure follows, each start comes sooner, so a repaired node fills without a success.
+            streak.delay_s /= 2
+            streak.next_start_s = now_s + streak.delay_s
+
+    def record_success(self, node: str, started_at_s: float) -> None:
+        self.success_started_at_s = max(self.success_started_at_s, started_at_s)
+        self.success_weight = RATE_DECAY * self.success_weight + 1
+        self.failure_weight *= RATE_DECAY
+        if (streak := self.streaks.pop(node, None)) is not None:
+            self.failure_weight += streak.length
+            self.failing_nodes.discard(node)
+
+    def record_failure(self, node: str, cause: str, now_s: float) -> _Streak:
+        streak = self.streaks.get(node) or self.streaks.setdefault(node, _Streak(now_s, now_s))
+        self.failing_nodes.add(node)
+        streak.length, streak.cause = streak.length + 1, cause
+        if self.success_started_at_s > streak.unconfirmed_at_s:
+            streak.confirmed_count, streak.unconfirmed_at_s = streak.confirmed_count + 1, now_s
+        # The streak's age bounds the delay, so the failures of many slots at once count as one.
+        delay_s = min(4 * streak.delay_s, now_s - streak.started_at_s, self.max_delay_s)
+        streak.delay_s = max(delay_s, MIN_DELAY_S)
+        streak.next_start_s = now_s + streak.delay_s
+        return streak
+
+    def find_improbable_streak(self, node: str) -> _Streak | None:
+        """Return the streak of `node` unless the program's failure rate, or most other nodes, explain it."""
+        streak = self.streaks.get(node)
+        if streak is None or 2 * len(self.failing_nodes) > len(self.nodes):
+            return None
+        return streak if streak.length >= self.compute_min_length(THROTTLE_PROBABILITY) else None
+
+
+class NodeHealth:
+    """Every `now_s` is the local clock. A new incarnation of the pilot starts without evidence."""
+
+    def __init__(self) -> None:
+        self.faults: dict[str, str] = {}  # The evidence against each faulty node, until its grant ends.
+        self._starts = _Series(MAX_START_DELAY_S)  # Its failures are the outcomes with a `node_error`.
+        self._programs: OrderedDict[Program, _Series] = OrderedDict()
+
+    def accepts_tasks(self, node: str, now_s: float) -> bool:
+        streak = self._starts.streaks.get(node)
+        return node not in self.faults and (streak is None or now_s >= streak.next_start_s)
+
+    def accepts_program(self, node: str, program: Program, now_s: float) -> bool:
+        streak = self._find_improbable_streak(node, program)
+        return streak is None or now_s >= streak.next_start_s
+
+    def is_failing(self, node: str, program: Program) -> bool:
+        """Return whether the latest start on `node`, or the latest attempt of `program` there, has failed."""
+        series = self._programs.get(program)
+        return node in self._starts.streaks or (series is not None and node in series.streaks)
+
+    def explain_throttle(self, node: str, program: Program) -> str | None:
+        if node in self.faults:
+            return f"{node} is faulty: {self.faults[node]}"
+        if (streak := self._starts.streaks.get(node)) is not None and streak.delay_s >= MIN_DELAY_S / 2:
+            return f"{node} cannot start tasks: {streak.cause}"
+        if (streak := self._find_improbable_streak(node, program)) is not None:
+            return f"{node} starts fewer tasks after {streak.length} failures in a row: {streak.cause}"
+        return None
+
+    def record_start(self, node: str, task: TaskStatus, now_s: float) -> None:
+        self._starts.record_start(node, now_s)
+        if POOL_VARIABLE in task.entry.spec.environment:  # The worker pool delays its own restarts.
+            return
+        program = task.entry.program
+        if (series := self._programs.get(program)) is None:
+            series = self._programs[program] = _Series(MAX_DELAY_S)
+            if len(self._programs) > MAX_PROGRAM_COUNT:
+                self._programs.popitem(last=False)
+        self._programs.move_to_end(program)
+        series.record_start(node, now_s)
+
+    def record_outcome(
+        self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float
+    ) -> None:
+        node, task = session.record.node, attempt.task
+        if session.grant is None or not (is_failure(outcome) or outcome.kind == "exited"):
+            return
+        program = None if outcome.node_error else task.entry.program
+        if program is not None:
+            self._starts.record_success(node, attempt.started_at_s)
+        if (series := self._starts if program is None else self._programs.get(program)) is None:
+            return
+        if not is_failure(outcome):
+            series.record_success(node, attempt.started_at_s)
+            return
+        if (streak := series.streaks.get(node)) and _has_surviving_attempt(
+            session, program, streak.started_at_s, now_s - 2 * outcome.duration_s - MIN_SURVIVAL_S
+        ):
+            series.record_success(node, -math.inf)
+        result = f"exit code {outcome.exit_code}" if outcome.kind == "exited" else "its time limit"
+        self._record_failure(series, node, outcome.node_error or f"task {task.id} ended with {result}", now_s)
+
+    def remove_nodes(self, nodes: set[str]) -> None:
+        """The grants of `nodes` have ended."""
+        for node in nodes:
+            self.faults.pop(node, None)
+        for series in (self._starts, *self._programs.values()):
+            series.nodes -= nodes
+            series.failing_nodes -= nodes
+
+    def _find_improbable_streak(self, node: str, program: Program) -> _Streak | None:
+        series = self._programs.get(program)
+        return None if series is None else series.find_improbable_streak(node)
+
+    def _record_failure(self, series: _Series, node: str, cause: str, now_s: float) -> None:
+        streak = series.record_failure(node, cause, now_s)
+        if (
+            streak.confirmed_count >= series.compute_min_length(FAULT_PROBABILITY)
+            and now_s - streak.started_at_s >= MIN_FAULT_DURATION_S
+        ):
+            self.faults[node] = (
+                f"{streak.length} attempts in a row failed here while others succeeded elsewhere: {cause}"
+            )
+            # If the node returns, it is throttled but needs new evidence, because it may be repaired.
+            series.streaks[node] = _Streak(now_s, now_s, streak.length, cause=cause)
+
+
+def _has_surviving_attempt(
+    session: Session, program: Program | None, earliest_s: float, latest_s: float
+) -> bool:
+    """Return whether `session` still runs an attempt, of `program` if set, from between the two times."""
+    return any(
+        earliest_s <= attempt.started_at_s <= latest_s and program in (None, attempt.task.entry.program)
+        for attempt in session.attempts.values()
+    )

@@ -1,0 +1,40 @@
+"""Where and when a task with a failed attempt starts again."""
+
+from collections.abc import Mapping
+
+from nodelease.pilot.dispatch.node_health import NodeHealth
+from nodelease.pilot.dispatch.session import Session
+from nodelease.pilot.queue.entries import TaskStatus, is_failure
+
+OTHER_NODE_WAIT_S = 60.0  # A retry waits this long for a node on which the task has not failed.
+MIN_RESTART_DELAY_S = 0.125  # After a `node_error`. It doubles with each one of the task.
+MAX_RESTART_DELAY_S = 60.0
+
+
+class RetryPolicy:
+    def __init__(self, granted_sessions: Mapping[str, Session], health: NodeHealth) -> None:
+        self._granted_sessions = granted_sessions
+        self._health = health
+
+    def may_start(self, session: Session, task: TaskStatus, now_s: float) -> bool:
+        node, waited_s = session.record.node, now_s - task.failed_at_s
+        if task.history[-1].outcome.node_error:
+            # So `MAX_NODE_ERROR_COUNT` also bounds the outage of all nodes that a task survives.
+            delay_s = min(MIN_RESTART_DELAY_S * 2 ** task.count_node_errors(), MAX_RESTART_DELAY_S)
+            if waited_s < delay_s:
+                return False
+        failed_nodes = {record.node for record in task.history if is_failure(record.outcome)}
+        if node not in failed_nodes:
+            return True
+        is_last_attempt = task.count_own_failures() >= task.entry.spec.retries
+        if waited_s >= OTHER_NODE_WAIT_S and not (
+            is_last_attempt and self._health.is_failing(node, task.entry.program)
+        ):
+            return True
+        return not any(
+            name not in failed_nodes
+            and name not in self._health.faults
+            and other.is_held_indefinitely
+            and other.capacity.count_tasks(task.entry.shape)
+            for name, other in self._granted_sessions.items()
+        )

@@ -1,0 +1,77 @@
+"""The process that accesses result directories as the queue's user, and its replacement when it hangs."""
+
+import asyncio
+import contextlib
+import os
+import sys
+
+import msgspec
+
+from nodelease.protocol.publication import PublicationReply, PublicationRequest
+
+MAX_TRY_COUNT = 3  # Of one request, if the process dies.
+MAX_REPLY_BYTES = 2**26
+REPLY_TIMEOUT_S = 5.0  # The queue's commits wait meanwhile, so it is below `COMMIT_TIMEOUT_S`.
+MAX_HUNG_PROCESS_COUNT = 4  # With this many, no request is sent until one of them has ended.
+
+
+class PublisherProcess:
+    def __init__(self, user: str) -> None:
+        self._user = user
+        self._process: asyncio.subprocess.Process | None = None
+        self._hung_processes: dict[str, asyncio.subprocess.Process] = {}  # By staging directory.
+        self._lock = asyncio.Lock()  # For one request and its reply.
+
+    async def send_request(self, staging_directory: str, request: PublicationRequest) -> PublicationReply:
+        """`request` names only `staging_directory`, for which no two requests run at once."""
+        for _ in range(MAX_TRY_COUNT):
+            async with self._lock:
+                hung = self._hung_processes = {
+                    d: p for d, p in self._hung_processes.items() if p.returncode is None
+                }
+                if staging_directory in hung or len(hung) >= MAX_HUNG_PROCESS_COUNT:
+                    return _create_timeout_reply(
+                        staging_directory if staging_directory in hung else next(iter(hung))
+                    )
+                try:
+                    async with asyncio.timeout(REPLY_TIMEOUT_S):
+                        return await self._exchange_lines(request)
+                except TimeoutError:
+                    if (process := self._take_process()) is not None:
+                        hung[staging_directory] = process  # It completes the request if it can, and exits.
+                    return _create_timeout_reply(staging_directory)
+                except (OSError, ValueError, msgspec.DecodeError) as error:
+                    reply = PublicationReply(errors=[f"the publisher process has failed: {error!r}"])
+                    if (process := self._take_process()) is not None:
+                        with contextlib.suppress(ProcessLookupError):
+                            process.kill()
+        return reply
+
+    def _take_process(self) -> asyncio.subprocess.Process | None:
+        process, self._process = self._process, None
+        if process is not None and process.stdin is not None:
+            process.stdin.close()
+        return process
+
+    async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:
+        if self._process is None:  # It exits at the end of its input, and so with this process.
+            self._process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", "nodelease.agent.publisher", self._user),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.DEVNULL,
+                cwd="/",
+                limit=MAX_REPLY_BYTES,
+            )
+        stdin, stdout = self._process.stdin, self._process.stdout
+        if stdin is None or stdout is None or stdin.is_closing():
+            raise BrokenPipeError("the publisher process has exited")
+        stdin.write(msgspec.json.encode(request) + b"\n")
+        return msgspec.json.decode(await stdout.readline(), type=PublicationReply)
+
+
+def _create_timeout_reply(staging_directory: str) -> PublicationReply:
+    directory = os.path.dirname(staging_directory)
+    return PublicationReply(
+        errors=[f"the file system of {directory} has not answered in {REPLY_TIMEOUT_S:g} s"]
+    )

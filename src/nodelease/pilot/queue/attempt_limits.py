@@ -1,0 +1,28 @@
+"""The limits of the attempts that use no retry. They end a task that would otherwise restart without end."""
+
+from nodelease.pilot.queue.entries import TaskStatus
+
+MAX_LOST_ATTEMPTS = 20
+MAX_NODE_ERROR_COUNT = 20
+MAX_OUTLASTED_HOLDER_COUNT = 3
+# For a task that handles the signal and exits, and so may have saved its work without reporting it.
+MAX_HANDLED_OUTLASTED_HOLDER_COUNT = 20
+
+
+def explain_exhausted_attempts(task: TaskStatus) -> str | None:
+    """Return why `task` fails with its latest attempt, or None if it is within every limit."""
+    record = task.history[-1]
+    if task.count_outcomes("lost") >= MAX_LOST_ATTEMPTS:
+        return f"lost with its node {MAX_LOST_ATTEMPTS} times"
+    if task.count_node_errors() >= MAX_NODE_ERROR_COUNT:
+        return f"nodes failed to start it {MAX_NODE_ERROR_COUNT} times: {record.outcome.node_error}"
+    if record.has_outlasted_holder:
+        count = sum(each.has_outlasted_holder for each in task.history)
+        # A shell reports the signal N that has killed its child as the exit code 128 + N.
+        is_handled = record.outcome.exit_code is not None and 0 <= record.outcome.exit_code <= 128
+        if count >= (MAX_HANDLED_OUTLASTED_HOLDER_COUNT if is_handled else MAX_OUTLASTED_HOLDER_COUNT):
+            return (
+                f"it needs more than the {record.outcome.duration_s:.0f} s for which a holder job keeps a "
+                f"node, and was killed {count} times for that; split it, or make it report checkpoints"
+            )
+    return None
