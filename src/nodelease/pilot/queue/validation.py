@@ -35,6 +35,8 @@ MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished task
 MAX_ARRAY_RANGES = 10_000
 MAX_INTERLEAVED_PAIRS = 10_000  # Of the ranges of one array. Each pair is searched for a common index.
 MAX_ENTRY_DEPENDENCIES = 100_000
+MAX_ENTRY_BYTES = 8 * 2**20  # Of its JSON, which is decoded in one step.
+MAX_VARIABLE_COUNT = 10_000
 MAX_KEY_LENGTH = 1024
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 
@@ -83,6 +85,7 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
         raise InvalidInputError("tasks=[] is empty; submit at least one task")
     if (entry_count := len(submission.tasks)) > MAX_SUBMISSION_ENTRIES:
         raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
+    _require_few_variables("", submission.environment)
     if not submission.working_directory.startswith("/"):
         raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
     context = SubmissionContext(submission.working_directory, submission.environment, submission.inheritance)
@@ -152,6 +155,8 @@ def _split_entries(submission: Submission, validated: ValidatedSubmission) -> It
 def _decode_spec(index: int, item: TaskSpec | Raw) -> TaskSpec:
     if isinstance(item, TaskSpec):
         return item
+    if (byte_count := len(item)) > MAX_ENTRY_BYTES:
+        raise RefusedError(f"tasks[{index}] has {byte_count=}, above {MAX_ENTRY_BYTES=}")
     try:
         return _JSON_DECODER.decode(item)
     except msgspec.ValidationError as error:
@@ -167,7 +172,8 @@ def _decode_spec(index: int, item: TaskSpec | Raw) -> TaskSpec:
 
 
 def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
-    length = shared_length + validate_arguments(prefix, spec.command)
+    _require_few_variables(prefix, spec.environment)
+    length = shared_length + validate_arguments(prefix, spec.command) + len(spec.command)
     length += validate_context(prefix, spec.working_directory, spec.environment)
     if length > MAX_COMMAND_LENGTH:
         raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
@@ -185,6 +191,11 @@ def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
         raise RefusedError(f"{prefix}original_ids has {count} ranges, above {MAX_ARRAY_RANGES=}")
     if spec.array:
         _validate_array(f"{prefix}array", spec)
+
+
+def _require_few_variables(prefix: str, environment: dict[str, str]) -> None:
+    if (count := len(environment)) > MAX_VARIABLE_COUNT:
+        raise RefusedError(f"{prefix}environment has {count} variables, above {MAX_VARIABLE_COUNT=}")
 
 
 def _validate_array(parameter: str, spec: TaskSpec) -> None:
