@@ -8,6 +8,7 @@ ROW_FILES = {
     "clean": b"scan,energy\na b,8.5\n{energy},9\n",
     "spreadsheet": b"\xef\xbb\xbfScan;ENERGY;note\r\na b;8.5;x,y\r\n;;\r\n{energy};9;\r\n\r\n",
     "quoted_tabs": b'\n"energy"\t"scan"\n"8.5"\t"a b"\n9\t{energy}',
+    "excel_delimiter_line": b"sep=;\r\nscan;energy\r\na b;8.5\r\n{energy};9\r\n",
     "spaces": b'scan, energy\n"a b", 8.5\n {energy} , "9"\n',
 }
 INVALID_ROW_FILES = {
@@ -81,6 +82,13 @@ def test_any_column_is_replaced_and_other_braces_stay(tmp_path, argument, expect
 def test_misspelled_placeholder_is_refused(tmp_path, argument):
     with pytest.raises(InvalidInputError, match="line 1"):
         expand_row(tmp_path, argument)
+
+
+def test_decimal_comma_is_passed_with_a_warning(tmp_path, caplog):
+    expand_row(tmp_path, "{2theta}")
+    assert not caplog.text
+    expand_row(tmp_path, "{Energy (keV)}")
+    assert "line 2: the column 'energy (kev)' has '12,4'" in caplog.text
 
 
 def test_name_environment_and_working_directory_have_placeholders(tmp_path):

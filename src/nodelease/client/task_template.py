@@ -3,6 +3,7 @@
 import csv
 import difflib
 import itertools
+import logging
 import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -22,6 +23,11 @@ _COLUMN_LIKE = re.compile(r"(?=.*[^\W\d])[\w .()\[\]/%°+#^*-]+")
 _IDENTIFIER_LIKE = re.compile(r"[^\W\d][\w .-]*")
 _INTERPRETER = re.compile(r"(ba|da|k|z|t?c)?sh|python[\d.]*")
 _DELIMITERS = ",;\t"
+_DELIMITER_LINE = re.compile(r'"?sep=."?\s*')  # Excel's, above the header.
+# A number with a comma, a space between its digits, or a sign that `strtod` does not know.
+_LOCALIZED_NUMBER = re.compile(r"-?\d[\d.]*([,\xa0\u202f]\d[\d.]*)+|\u2212\d[\d.,]*|\(\d[\d.,]*\)|\d[\d.,]*-")
+
+_logger = logging.getLogger(__name__)
 
 
 def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
@@ -41,7 +47,9 @@ def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, Task
 def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
     """Yield each task with its line number. `{NAME}` is the value in the header's column NAME."""
     lines = iterate_lines(path)
-    header_number, header_line = next((n, line) for n, line in enumerate(lines, start=1) if line.strip())
+    for header_number, header_line in enumerate(lines, start=1):  # noqa: B007
+        if header_line.strip() and not _DELIMITER_LINE.fullmatch(header_line):
+            break
     delimiter = _select_delimiter(header_line, template)
     reader = csv.reader(
         itertools.chain([header_line], lines), delimiter=delimiter, skipinitialspace=True, strict=True
@@ -57,9 +65,21 @@ def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskS
                 header = list(map(_normalize_name, values))
                 parts = _split_texts(template, values)
                 names = sorted({name for each in parts.values() for name in each[1::2]})
+                unwarned_names = list(names)
             elif any(values):
                 task_count += 1
-                yield line_number, _fill_template(template, parts, _parse_row(values, header, names))
+                fields = _parse_row(values, header, names)
+                for name in [name for name in unwarned_names if _LOCALIZED_NUMBER.fullmatch(fields[name])]:
+                    unwarned_names.remove(name)
+                    _logger.warning(
+                        "%s, line %d: the column %r has %r, which is passed as typed; most programs misread "
+                        "a number unless it is written like -1234.5",
+                        path,
+                        line_number,
+                        name,
+                        fields[name],
+                    )
+                yield line_number, _fill_template(template, parts, fields)
         except (csv.Error, ValueError) as error:
             raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
         line_number = header_number + reader.line_num
