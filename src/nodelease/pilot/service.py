@@ -35,6 +35,8 @@ from nodelease.transport.tls import Identity, create_context
 
 OUTPUT_TIMEOUT_S = 10.0
 CLIENT_IDLE_S = 60.0
+# After a longer `_advance`, as with thousands of shapes, calls and commits get as much time before the next.
+LONG_ADVANCE_S = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +59,7 @@ class PilotService(PilotDriver):
         self._agents = AgentLinks(
             self._task_group, self._context, self._handle_agent_connection, self._handle_agent_message
         )
+        self._next_advance_s = 0.0
         self._call_count = 0
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -115,14 +118,20 @@ class PilotService(PilotDriver):
     def _advance(self) -> None:
         if self.core.dispatcher is not None:
             self.core.dispatcher.unix_offset_s = time.time() - read_clock_s()
+        started_at_s = read_clock_s()
         super()._advance()
         self._agents.flush()
+        if (duration_s := read_clock_s() - started_at_s) > LONG_ADVANCE_S:
+            self._next_advance_s = started_at_s + 2 * duration_s
 
     def _evaluate_waiters(self) -> None:
         self._waiters.evaluate()
 
     def _call_soon(self, callback: Callable[[], None]) -> None:
-        asyncio.get_running_loop().call_soon(callback)
+        if (delay_s := self._next_advance_s - read_clock_s()) > 0:
+            asyncio.get_running_loop().call_later(delay_s, callback)
+        else:
+            asyncio.get_running_loop().call_soon(callback)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._task_group.create_task(coroutine)

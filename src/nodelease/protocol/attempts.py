@@ -106,6 +106,7 @@ class Outcome(Part, frozen=True):
     cpu_time_s: float | None = None  # User plus system time.
     peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
     saved_s: float = 0.0  # The part of `duration_s` before the latest checkpoint that the attempt reported.
+    is_directory_missing: bool = False  # The `node_error` is that the working directory does not exist.
 
     @property
     def output_error(self) -> str:

@@ -13,7 +13,7 @@ from nodelease.protocol.attempts import AttemptId, Authority, Launch
 from nodelease.result_directories import get_submitted_command, wrap_command
 
 # One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
-MAX_COMPARISON_COUNT = 40_000
+MAX_COMPARISON_COUNT = 20_000
 LAUNCH_COMPARISON_COUNT = 50  # What a launch counts as, and one more for each KiB of its command.
 
 

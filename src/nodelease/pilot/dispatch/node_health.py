@@ -97,7 +97,7 @@ class NodeHealth:
 
     def __init__(self) -> None:
         self.faults: dict[str, str] = {}  # The evidence against each faulty node, until its grant ends.
-        self._starts = _Series(MAX_START_DELAY_S)  # Its failures are the outcomes with a `node_error`.
+        self._starts = _Series(MAX_START_DELAY_S)  # Its failures stop any task from starting.
         self._programs: OrderedDict[Program, _Series] = OrderedDict()
 
     def accepts_tasks(self, node: str, now_s: float) -> bool:
@@ -112,6 +112,9 @@ class NodeHealth:
         """Return whether the latest start on `node`, or the latest attempt of `program` there, has failed."""
         series = self._programs.get(program)
         return node in self._starts.streaks or (series is not None and node in series.streaks)
+
+    def is_throttled(self, node: str, program: Program) -> bool:
+        return node in self._starts.streaks or self._find_improbable_streak(node, program) is not None
 
     def explain_throttle(self, node: str, program: Program) -> str | None:
         if node in self.faults:
@@ -140,7 +143,8 @@ class NodeHealth:
         node, task = session.record.node, attempt.task
         if session.grant is None or not (is_failure(outcome) or outcome.kind == "exited"):
             return
-        program = None if outcome.node_error else task.entry.program
+        # A missing working directory is the fault of the node only if other nodes have it.
+        program = None if outcome.node_error and not outcome.is_directory_missing else task.entry.program
         if program is not None:
             self._starts.record_success(node, attempt.started_at_s)
         if (series := self._starts if program is None else self._programs.get(program)) is None:

@@ -24,7 +24,12 @@ class RetryPolicy:
             if waited_s < delay_s:
                 return False
         failed_nodes = {record.node for record in task.history if is_failure(record.outcome)}
-        if node not in failed_nodes:
+
+        def rank_node(name: str) -> tuple[bool, bool]:
+            """A throttled node has free slots, so it would get the retries from all other nodes."""
+            return (self._health.is_throttled(name, task.entry.program), name in failed_nodes)
+
+        if not any(rank := rank_node(node)):
             return True
         is_last_attempt = task.count_own_failures() >= task.entry.spec.retries
         if waited_s >= OTHER_NODE_WAIT_S and not (
@@ -32,7 +37,7 @@ class RetryPolicy:
         ):
             return True
         return not any(
-            name not in failed_nodes
+            rank_node(name) < rank
             and name not in self._health.faults
             and other.is_held_indefinitely
             and other.capacity.count_tasks(task.entry.shape)

@@ -4,6 +4,7 @@ from nodelease.pilot.queue.entries import TaskStatus
 
 MAX_LOST_ATTEMPTS = 20
 MAX_NODE_ERROR_COUNT = 20
+MAX_MISSING_DIRECTORY_COUNT = 6  # It is more often a misspelled `working_directory` than a lost mount.
 MAX_OUTLASTED_HOLDER_COUNT = 3
 # For a task that handles the signal and exits, and so may have saved its work without reporting it.
 MAX_HANDLED_OUTLASTED_HOLDER_COUNT = 20
@@ -14,8 +15,10 @@ def explain_exhausted_attempts(task: TaskStatus) -> str | None:
     record = task.history[-1]
     if task.count_outcomes("lost") >= MAX_LOST_ATTEMPTS:
         return f"lost with its node {MAX_LOST_ATTEMPTS} times"
-    if task.count_node_errors() >= MAX_NODE_ERROR_COUNT:
-        return f"nodes failed to start it {MAX_NODE_ERROR_COUNT} times: {record.outcome.node_error}"
+    if (count := task.count_node_errors()) >= MAX_NODE_ERROR_COUNT or (
+        sum(each.outcome.is_directory_missing for each in task.history) >= MAX_MISSING_DIRECTORY_COUNT
+    ):
+        return f"{count} attempts did not start: {record.outcome.node_error}"
     if record.has_outlasted_holder:
         count = sum(each.has_outlasted_holder for each in task.history)
         # A shell reports the signal N that has killed its child as the exit code 128 + N.

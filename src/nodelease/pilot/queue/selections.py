@@ -66,10 +66,11 @@ async def list_output_files(queue: TaskQueue, id_ranges: list[IdRange]) -> list[
     for first, last in id_ranges:
         for bucket in range(first // BUCKET_SIZE, last // BUCKET_SIZE + 1):
             bucket_ids = get_bucket_ids(bucket)
-            for task_id in range(max(first, bucket_ids.start), min(last + 1, bucket_ids.stop)):
+            ids = range(max(first, bucket_ids.start), min(last + 1, bucket_ids.stop))
+            for task_id in ids if bucket in queue.results.buckets_with_files else queue.tasks.keys() & ids:
                 if (task := queue.tasks.get(task_id)) is not None:
                     paths += list_output_paths(task.history)
-                elif bucket in queue.results.buckets_with_files:
+                else:
                     paths += list_output_paths((await queue.results.load_row(task_id))[0])
             await queue.source.yield_control()
     return paths

@@ -4,7 +4,7 @@ import hashlib
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Raw
@@ -40,13 +40,14 @@ MAX_VARIABLE_COUNT = 10_000
 MAX_KEY_LENGTH = 1024
 MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 
-_JSON_DECODER = msgspec.json.Decoder(TaskSpec)
+ValueT = TypeVar("ValueT")
 
 
 class EncodedSubmission(Submission, frozen=True, kw_only=True):
     """A JSON body whose entries are decoded block by block. A million at once would stop the event loop."""
 
     tasks: list[Raw]  # type: ignore[assignment]
+    environment: Raw = Raw(b"{}")  # type: ignore[assignment]
 
 
 class Chunk(NamedTuple):
@@ -85,6 +86,7 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
         raise InvalidInputError("tasks=[] is empty; submit at least one task")
     if (entry_count := len(submission.tasks)) > MAX_SUBMISSION_ENTRIES:
         raise RefusedError(f"tasks has {entry_count=}, above {MAX_SUBMISSION_ENTRIES=}; split the submission")
+    submission = _decode_environment(submission)
     _require_few_variables("", submission.environment)
     if not submission.working_directory.startswith("/"):
         raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
@@ -138,7 +140,7 @@ def _split_entries(submission: Submission, validated: ValidatedSubmission) -> It
     entries: list[NewEntry] = []
     size = BlockSize()
     for index, item in enumerate(submission.tasks):
-        spec = _decode_spec(index, item)
+        spec = item if isinstance(item, TaskSpec) else _decode_value(f"tasks[{index}]", item, TaskSpec)
         _validate_spec(f"tasks[{index}].", spec, shared_length)
         if (shape := compute_shape(spec)) not in validated.shapes:
             validated.shapes[shape] = index
@@ -152,23 +154,27 @@ def _split_entries(submission: Submission, validated: ValidatedSubmission) -> It
     yield entries
 
 
-def _decode_spec(index: int, item: TaskSpec | Raw) -> TaskSpec:
-    if isinstance(item, TaskSpec):
-        return item
+def _decode_environment(submission: Submission) -> Submission:
+    if not isinstance(submission, EncodedSubmission):
+        return submission
+    fields = msgspec.structs.asdict(submission)
+    fields["environment"] = _decode_value("environment", submission.environment, dict[str, str])
+    return Submission(**fields)
+
+
+def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT:
     if (byte_count := len(item)) > MAX_ENTRY_BYTES:
-        raise RefusedError(f"tasks[{index}] has {byte_count=}, above {MAX_ENTRY_BYTES=}")
+        raise RefusedError(f"{parameter} has {byte_count=}, above {MAX_ENTRY_BYTES=}")
     try:
-        return _JSON_DECODER.decode(item)
+        return msgspec.json.decode(item, type=value_type)
     except msgspec.ValidationError as error:
         try:
             document = msgspec.json.decode(item)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             document = msgspec.UNSET
-        raise InvalidInputError(
-            describe_validation_error(error, document, TaskSpec, f"tasks[{index}]")
-        ) from None
+        raise InvalidInputError(describe_validation_error(error, document, value_type, parameter)) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InvalidInputError(f"tasks[{index}] is not valid JSON: {error}") from None
+        raise InvalidInputError(f"{parameter} is not valid JSON: {error}") from None
 
 
 def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
