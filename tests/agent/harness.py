@@ -198,3 +198,11 @@ async def open_site(agent_user=CURRENT_USER):
             for path in (directory, *directory.rglob("*")):
                 os.chown(path, pwd.getpwnam(agent_user).pw_uid, -1)
         yield site
+
+
+@contextlib.asynccontextmanager
+async def open_patched_site(prologue):
+    """Yield a site whose agent has run the Python code `prologue` before its start."""
+    async with open_site() as site:
+        await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
+        yield site

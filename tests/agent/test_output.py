@@ -1,7 +1,6 @@
 """The way of output from a pipe through the staging directory to a file system that is full or hangs."""
 
 import asyncio
-import contextlib
 import os
 import signal
 import subprocess
@@ -25,7 +24,14 @@ from nodelease.protocol.attempts import (
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand
-from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, QUEUE_ID, list_children, open_site, wait_until
+from tests.agent.harness import (
+    AGENT_SCRIPT,
+    CURRENT_USER,
+    QUEUE_ID,
+    list_children,
+    open_patched_site,
+    wait_until,
+)
 
 FULL_DISK_SCRIPT = """
 import os
@@ -52,13 +58,6 @@ def wait_for_server(_):
 os.fsync = wait_for_server
 """
 NUMBERS = subprocess.check_output(["seq", "10000"])
-
-
-@contextlib.asynccontextmanager
-async def open_patched_site(prologue):
-    async with open_site() as site:
-        await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
-        yield site
 
 
 def list_staged_files(site):

@@ -1,0 +1,135 @@
+"""Who gets the signal of a notice, and which attempts count as reclaimed, on a real agent."""
+
+import asyncio
+import sys
+
+import pytest
+
+from nodelease.agent.containment.process_table import has_ended
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.node import NodeReport, Probe, Revoke
+from tests.agent.harness import list_children, open_patched_site, wait_until
+from tests.agent.test_containment import find_containment
+from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
+
+# Its handler is slow, so that a signalled helper or wrapper has died before the checkpoint is written.
+HANDLER_PROGRAM = """
+import pathlib, signal, subprocess, sys, time
+helper = None
+if len(sys.argv) > 1:
+    helper = subprocess.Popen(sys.argv[1], shell=True, stdin=subprocess.PIPE)
+def write_checkpoint(*_):
+    time.sleep(0.3)
+    helper.communicate(b"state") if helper else print("state", end="")
+    sys.exit()
+signal.signal(signal.SIGTERM, write_checkpoint)
+time.sleep(0.3)
+pathlib.Path("ready").touch()
+time.sleep(600)
+"""
+FUSE_SCRIPT = """
+sleep 600 3<>/dev/fuse &
+trap 'sleep 0.3; grep -q "^State:.S" /proc/$server/status && printf state > checkpoint; exit' TERM
+server=$!; until [ -e /proc/$server/fd/3 ]; do sleep 0.01; done
+touch ready; sleep 600
+"""
+CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
+    "wrapper_without_handler": ("$PYTHON handler.py > checkpoint; true", "all"),
+    "shell_pipeline": ("$PYTHON handler.py | cat | cat > checkpoint", "all"),
+    "child_on_a_pipe": ("exec $PYTHON handler.py 'cat > checkpoint'", "all"),
+    "foreground_child": (
+        "trap 'printf state > checkpoint; exit' TERM; echo | (touch ready; sleep 600)",
+        "all",
+    ),
+    "other_session": ("setsid -w $PYTHON handler.py > checkpoint; true", "all"),
+    "main_only": ("exec $PYTHON handler.py 'exec 3<&0 </dev/null; cat <&3 > checkpoint'", "main"),
+    "fuse_server": pytest.param(
+        FUSE_SCRIPT, "all", marks=pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+    ),
+}
+# The init stalls between the start of the notice and the first signal, as on an overloaded machine.
+STALLED_NOTICE_SCRIPT = """
+import os, pathlib, sys, time
+from nodelease.agent.containment.process_table import ProcessTable, has_ended
+list_processes = ProcessTable.list_processes
+def list_slowly(self):
+    processes = list_processes(self)
+    pathlib.Path(f"{sys.argv[1]}/work/finish").touch()
+    while not has_ended(int(pathlib.Path(f"{sys.argv[1]}/work/pid").read_text())):
+        time.sleep(0.01)
+    return processes
+ProcessTable.list_processes = list_slowly
+"""
+
+
+@pytest.mark.parametrize(("script", "signal_target"), CHECKPOINT_CASES.values(), ids=CHECKPOINT_CASES)
+def test_handler_writes_its_checkpoint_and_the_node_is_handed_over_right_after(script, signal_target):
+    async def run_task():
+        async with open_patched_site("") as site:
+            (site.work_directory / "handler.py").write_text(HANDLER_PROGRAM)
+            pilot = await site.grant_to_pilot(1, signal_target=signal_target)
+            pilot.launch(1, script, environment={"PYTHON": sys.executable})
+            await site.wait_for_files("ready")
+            await site.revoke(2, grace_s=500)
+            assert (site.work_directory / "checkpoint").read_bytes() == b"state"
+            assert (await pilot.receive_outcome(1)).kind == "reclaimed"
+
+    asyncio.run(run_task())
+
+
+def test_attempt_that_finishes_while_the_notice_is_being_sent_has_exited():
+    async def run_tasks():
+        async with open_patched_site(STALLED_NOTICE_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "touch other; exec sleep 600")
+            pilot.launch(2, "echo $$ > pid; touch ready; until [ -e finish ]; do sleep 0.01; done")
+            await site.wait_for_files("other", "ready")
+            await site.revoke(2, grace_s=500)
+            outcomes = [await pilot.receive_outcome(task_id) for task_id in (1, 2)]
+            assert [(each.kind, each.exit_code) for each in outcomes] == [("reclaimed", -15), ("exited", 0)]
+
+    asyncio.run(run_tasks())
+
+
+@pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+@pytest.mark.parametrize("grace_s", [0.0, 0.2])
+def test_exit_that_outlasts_the_init_keeps_its_result_while_the_node_drains(tmp_path, grace_s):
+    """Each exit waits for the close of a file, for longer than `CLOSE_TIMEOUT_S`."""
+    program = "import os, sys, time; os.open(sys.argv[1], os.O_WRONLY); open(sys.argv[2], 'w'); {}"
+
+    async def run_tasks(file_system):
+        (file_system.backing_directory / "file").touch()
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1)
+            for task_id, statement in (
+                (1, "print('partial', flush=True); time.sleep(600)"),
+                (2, "os._exit(3)"),
+            ):
+                argv = (
+                    sys.executable,
+                    "-c",
+                    program.format(statement),
+                    f"{tmp_path}/mount/file",
+                    str(task_id),
+                )
+                pilot.launch(task_id, argv)
+                await site.wait_for_files(str(task_id))
+            await wait_until(lambda: is_any_task_exiting(site))
+            site.scheduler.send(Revoke(2, read_clock_s(), read_clock_s() + grace_s))
+            await asyncio.sleep(CLOSE_TIMEOUT_S + 1)
+            site.scheduler.messages.clear()
+            site.scheduler.send(Probe())
+            assert (await site.scheduler.receive(NodeReport)).state == "draining"
+            file_system.kill_server()
+            await site.scheduler.receive(NodeReport, state="clean")
+            killed, finished = [await pilot.receive_outcome(task_id) for task_id in (1, 2)]
+            assert (killed.kind, killed.stdout.inline) == ("reclaimed", b"partial\n")
+            assert (finished.kind, finished.exit_code) == ("exited", 3)
+
+    with mount_slow_file_system(tmp_path / "mount", flush_delay_s=600) as file_system:
+        asyncio.run(run_tasks(file_system))
+
+
+def is_any_task_exiting(site):
+    return any(map(has_ended, list_children(find_containment(site)["init"])))

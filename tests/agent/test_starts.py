@@ -1,0 +1,202 @@
+"""Starts that block or that the node fails, on a real agent."""
+
+import asyncio
+import os
+import sys
+
+import pytest
+
+from nodelease.agent.containment.posix_spawn import spawn_process
+from nodelease.protocol.attempts import AttemptId, Cancel
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import NodeReport, RankCommand
+from tests.agent.harness import open_patched_site, open_site
+from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
+
+# A lookup waits while the file `hung` exists, and fails while the file `failed` does.
+LOOKUP_SCRIPT = """
+import os, pwd, sys, time
+def patch_lookup(name):
+    look_up = getattr(pwd, name)
+    def wait_for_directory(key):
+        while os.getpid() == 1 and os.path.exists(f"{sys.argv[1]}/run/hung"):
+            time.sleep(0.01)
+        if os.getpid() == 1 and os.path.exists(f"{sys.argv[1]}/run/failed"):
+            raise KeyError(key)
+        return look_up(key)
+    setattr(pwd, name, wait_for_directory)
+patch_lookup("getpwnam")
+patch_lookup("getpwuid")
+"""
+# The call fails in the init for as long as the file `failed` exists.
+FAILED_CALL_SCRIPT = """
+import os, sys
+from nodelease.agent.containment import spawner
+call = {0}
+def fail_call(*arguments):
+    if os.getpid() == 1 and os.path.exists(f"{{sys.argv[1]}}/run/failed"):
+        raise OSError({1}, os.strerror({1}))
+    return call(*arguments)
+{0} = fail_call
+"""
+NO_CLOSE_TIMEOUT_SCRIPT = """
+from nodelease.agent import ownership
+ownership.CLOSE_TIMEOUT_S = 600
+"""
+NODE_FAULTS = {  # Test ID: (prologue, expected_cause)
+    "fork": (FAILED_CALL_SCRIPT.format("spawner.spawn_process", 11), "Resource temporarily unavailable"),
+    "descriptors": (FAILED_CALL_SCRIPT.format("os.pipe", 24), "Too many open files"),
+    "account": pytest.param(
+        LOOKUP_SCRIPT,
+        "its lookup has failed",
+        marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
+    ),
+}
+
+requires_fuse = pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+
+
+@pytest.mark.parametrize(("prologue", "expected_cause"), NODE_FAULTS.values(), ids=NODE_FAULTS)
+def test_fault_of_the_node_is_flagged_and_does_not_outlast_its_cause(prologue, expected_cause):
+    async def run_tasks():
+        async with open_patched_site(prologue) as site:
+            (site.directory / "run/failed").touch()
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "true")
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.kind, outcome.exit_code) == ("exited", 127)
+            assert expected_cause in outcome.node_error
+            assert expected_cause in outcome.stderr.inline.decode()
+            (site.directory / "run/failed").unlink()
+            pilot.launch(2, "exit 127")
+            pilot.launch(3, ("no-such-program",))
+            pilot.launch(4, ("/etc/passwd",))
+            pilot.launch(5, "true", working_directory="/etc/passwd")
+            for task_id in (2, 3, 4, 5):
+                outcome = await pilot.receive_outcome(task_id)
+                assert (outcome.exit_code, outcome.node_error) == (127, "")
+
+    asyncio.run(run_tasks())
+
+
+def test_hung_account_lookup_delays_neither_a_time_limit_nor_a_handoff():
+    async def run_tasks():
+        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT + LOOKUP_SCRIPT) as site:
+            (site.directory / "run/hung").touch()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "touch started", time_limit_s=0.05)
+            pilot.launch(2, "touch started")
+            assert (await pilot.receive_outcome(1)).kind == "timed_out"
+            await site.revoke(2, grace_s=500)
+            (site.directory / "run/hung").unlink()
+            await site.grant_to_pilot(3)
+            assert (await pilot.receive_outcome(2)).kind == "reclaimed"
+            assert not (site.work_directory / "started").exists()
+
+    asyncio.run(run_tasks())
+
+
+def list_blocked_launches(path):
+    """Return the options of starts that need `path` at each of their steps."""
+    return [
+        {"script": ("/bin/true",), "working_directory": str(path)},
+        {"script": (f"{path}/program",)},
+        {"script": ("program",), "environment": {"PATH": str(path)}},
+        {"script": ("/bin/true",), "stale_directories": (str(path),)},
+    ]
+
+
+@requires_fuse
+def test_hung_starts_delay_no_task_time_limit_cancellation_or_handoff(tmp_path):
+    async def run_tasks(file_system):
+        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "trap 'echo handled; exit' TERM; touch started; sleep 600 & wait")
+            await site.wait_for_files("started")
+            file_system.pause_server()
+            for task_id, options in enumerate(list_blocked_launches(tmp_path / "mount"), 10):
+                pilot.launch(task_id, **options, time_limit_s=0.1)
+                assert (await pilot.receive_outcome(task_id)).kind == "timed_out"
+                pilot.launch(task_id + 10, **options)
+                pilot.send(Cancel(pilot.create_authority(), AttemptId(task_id + 10, 1)))
+                assert (await pilot.receive_outcome(task_id + 10)).kind == "cancelled"
+                pilot.launch(task_id + 20, **options)
+            pilot.launch(2, "echo finished")
+            assert (await pilot.receive_outcome(2)).stdout.inline == b"finished\n"
+            await site.revoke(2, grace_s=500)
+            await site.grant_to_pilot(3)
+            assert (await pilot.receive_outcome(1)).stdout.inline == b"handled\n"
+            assert {(await pilot.receive_outcome(task_id)).kind for task_id in range(30, 34)} == {"reclaimed"}
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_tasks(file_system))
+
+
+@requires_fuse
+def test_blocked_starts_continue_with_their_file_system_and_fail_with_it_as_faults_of_the_node(tmp_path):
+    async def run_tasks(file_system):
+        (file_system.backing_directory / "program").write_text("#!/bin/sh\n")
+        (file_system.backing_directory / "program").chmod(0o755)
+        launches = list_blocked_launches(tmp_path / "mount")
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1)
+            for first_id, end_outage in ((10, file_system.resume_server), (20, file_system.kill_server)):
+                file_system.pause_server()
+                for task_id, options in enumerate(launches, first_id):
+                    pilot.launch(task_id, **options)
+                pilot.launch(first_id - 1, "true")
+                await pilot.receive_outcome(first_id - 1)
+                end_outage()
+                outcomes = [await pilot.receive_outcome(first_id + index) for index in range(len(launches))]
+                results = [(outcome.exit_code, bool(outcome.node_error)) for outcome in outcomes]
+                assert results == [(0, False) if first_id == 10 else (127, True)] * 3 + [(0, False)]
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_tasks(file_system))
+
+
+@requires_fuse
+def test_rank_whose_start_hangs_does_not_start_after_its_deadline(tmp_path):
+    async def run_rank(file_system):
+        async with open_patched_site("") as site:
+            file_system.pause_server()
+            command = Command(
+                ("/bin/sh", "-c", f"touch {site.work_directory}/started"), str(tmp_path / "mount")
+            )
+            rank = RankCommand(command, read_clock_s() + 1, str(site.directory / "output/0.log"))
+            site.send_grant(1, queue_id="", rank_command=rank)
+            assert not (await site.scheduler.receive(NodeReport, end_reason="start_missed")).is_started
+            file_system.resume_server()
+            await site.revoke(2)
+            assert not (site.work_directory / "started").exists()
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_rank(file_system))
+
+
+def test_outcome_has_the_cpu_time_and_the_peak_memory_of_its_own_attempt():
+    program = "import time; data = b'x' * 200 * 2**20\nwhile time.process_time() < 0.5: pass"
+
+    async def run_tasks():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("sh", "-c", '"$@"; true', "sh", sys.executable, "-c", program))
+            large = await pilot.receive_outcome(1)
+            pilot.launch(2, "sleep 0.5")
+            small = await pilot.receive_outcome(2)
+            assert small.cpu_time_s < 0.25 and large.cpu_time_s >= 0.49
+            assert small.peak_memory_bytes < 200 * 2**20 < large.peak_memory_bytes < 300 * 2**20
+
+    asyncio.run(run_tasks())
+
+
+def test_spawn_passes_bytes_that_are_not_utf_8(tmp_path):
+    text = os.fsdecode(b"caf\xe9")
+    (tmp_path / text).mkdir()
+    with (tmp_path / "output").open("wb") as file:
+        argv = ("sh", "-c", 'echo "$0" "$NAME" "${PWD##*/}"', text)
+        pid = spawn_process("/bin/sh", argv, {"NAME": text}, str(tmp_path / text), {1: file.fileno()})
+    assert os.waitpid(pid, 0)[1] == 0
+    assert (tmp_path / "output").read_bytes().split() == [b"caf\xe9"] * 3
