@@ -43,23 +43,27 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
         "all",
     ),
     "other_session": ("setsid -w $PYTHON handler.py > checkpoint; true", "all"),
+    "stopped_task": (
+        "trap 'printf state > checkpoint; exit' TERM; (sleep 0.2; touch ready) & kill -STOP $$",
+        "all",
+    ),
     "main_only": ("exec $PYTHON handler.py 'exec 3<&0 </dev/null; cat <&3 > checkpoint'", "main"),
     "fuse_server": pytest.param(
         FUSE_SCRIPT, "all", marks=pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
     ),
 }
-# The init stalls between the start of the notice and the first signal, as on an overloaded machine.
+# Task 2 finishes while the init is descheduled just before its first signal to that task.
 STALLED_NOTICE_SCRIPT = """
 import os, pathlib, sys, time
-from nodelease.agent.containment.process_table import ProcessTable, has_ended
-list_processes = ProcessTable.list_processes
-def list_slowly(self):
-    processes = list_processes(self)
-    pathlib.Path(f"{sys.argv[1]}/work/finish").touch()
-    while not has_ended(int(pathlib.Path(f"{sys.argv[1]}/work/pid").read_text())):
-        time.sleep(0.01)
-    return processes
-ProcessTable.list_processes = list_slowly
+from nodelease.agent.containment.process_table import has_ended
+kill, work_directory = os.kill, pathlib.Path(sys.argv[1], "work")
+def kill_late(pid, signal_number):
+    if os.getpid() == 1 and abs(pid) in (1, task_pid := int((work_directory / "pid").read_text())):
+        (work_directory / "finish").touch()
+        while not has_ended(task_pid):
+            time.sleep(0.01)
+    kill(pid, signal_number)
+os.kill = kill_late
 """
 
 

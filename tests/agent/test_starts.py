@@ -10,7 +10,7 @@ from nodelease.agent.containment.posix_spawn import spawn_process
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import NodeReport, RankCommand
+from nodelease.protocol.node import NodeReport, RankCommand, Revoke
 from tests.agent.harness import open_patched_site, open_site
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
@@ -100,7 +100,7 @@ def test_hung_account_lookup_delays_neither_a_time_limit_nor_a_handoff():
 def list_blocked_launches(path):
     """Return the options of starts that need `path` at each of their steps."""
     return [
-        {"script": ("/bin/true",), "working_directory": str(path)},
+        {"script": ("/bin/true",), "working_directory": f"{path}/work"},
         {"script": (f"{path}/program",)},
         {"script": ("program",), "environment": {"PATH": str(path)}},
         {"script": ("/bin/true",), "stale_directories": (str(path),)},
@@ -121,12 +121,14 @@ def test_hung_starts_delay_no_task_time_limit_cancellation_or_handoff(tmp_path):
                 pilot.launch(task_id + 10, **options)
                 pilot.send(Cancel(pilot.create_authority(), AttemptId(task_id + 10, 1)))
                 assert (await pilot.receive_outcome(task_id + 10)).kind == "cancelled"
-                pilot.launch(task_id + 20, **options)
+            for task_id, options in enumerate(list_blocked_launches(tmp_path / "mount"), 30):
+                pilot.launch(task_id, **options)
             pilot.launch(2, "echo finished")
             assert (await pilot.receive_outcome(2)).stdout.inline == b"finished\n"
-            await site.revoke(2, grace_s=500)
-            await site.grant_to_pilot(3)
+            site.scheduler.send(Revoke(2, read_clock_s(), read_clock_s() + 500))
             assert (await pilot.receive_outcome(1)).stdout.inline == b"handled\n"
+            await site.revoke(2)
+            await site.grant_to_pilot(3)
             assert {(await pilot.receive_outcome(task_id)).kind for task_id in range(30, 34)} == {"reclaimed"}
 
     with mount_slow_file_system(tmp_path / "mount") as file_system:
@@ -136,6 +138,7 @@ def test_hung_starts_delay_no_task_time_limit_cancellation_or_handoff(tmp_path):
 @requires_fuse
 def test_blocked_starts_continue_with_their_file_system_and_fail_with_it_as_faults_of_the_node(tmp_path):
     async def run_tasks(file_system):
+        (file_system.backing_directory / "work").mkdir()
         (file_system.backing_directory / "program").write_text("#!/bin/sh\n")
         (file_system.backing_directory / "program").chmod(0o755)
         launches = list_blocked_launches(tmp_path / "mount")

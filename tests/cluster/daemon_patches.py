@@ -62,6 +62,24 @@ def miss_daemons():
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
+def mark_attempts_before_their_signal():
+    """Bug: the init marks every attempt as reclaimed, and its kill(-1) then waits for a lock of the kernel."""
+    import time
+
+    from nodelease.agent.containment.init import _Init
+
+    def signal_late(self, command):
+        assert os.getpid() == 1
+        self._reap_children()
+        for attempt in self._running.values():
+            attempt.signal_kind = "reclaimed"
+        time.sleep(0.6)
+        if self._running:
+            os.kill(-1, command.signal_number)
+
+    _Init._begin_notice = signal_late
+
+
 def drop_reclaimed_tasks():
     """Bug: the pilot never dispatches a task again after its node was reclaimed."""
     from nodelease.pilot.queue.task_queue import TaskQueue

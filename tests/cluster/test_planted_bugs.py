@@ -65,3 +65,16 @@ def test_checker_detects_a_dropped_task(start_cluster, start_workload, patch_dae
     wait_until(lambda: workload.client.get_task_summary("a").counts["queued"] == 2, 60, "the other tasks")
     verdict = workload.finish(timeout_s=10)
     assert [violation.kind for violation in verdict.violations] == ["lost_task"] * 2
+
+
+def test_checker_detects_a_finished_task_that_a_notice_discards(start_cluster, start_workload, patch_daemons):
+    patch_daemons("mark_attempts_before_their_signal()")
+    workload = start_workload(start_cluster(1, 8, replicas=REPLICA_COUNT), task_duration_s=0.5)
+    workload.tasks_per_slot = 8
+    workload.start_pilot("a", 1)
+    workload.wait_until_busy(slot_fraction=0.5)
+
+    assert_granted(workload.request_urgent(1, grace_s=5))
+    verdict = workload.finish()
+    assert get_violation_kinds(verdict) == {"repeated_task"}
+    assert "exited before any signal" in verdict.format_summary()

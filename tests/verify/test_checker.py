@@ -5,7 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from nodelease.protocol.tasks import Task
+from nodelease.protocol.tasks import Attempt, Task
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence, Record
 from nodelease.verify.history import History, Interruption, LoanedNode, UrgentCall
@@ -68,6 +68,11 @@ def repeat_during_request(run, node, epoch, *, is_completed):
     run.history.accepted_task_ids[PILOT].append(3)
 
 
+def repeat_reclaimed_task(run, *, exit_code):
+    repeat_during_request(run, "n1", 2, is_completed=True)
+    run.history.repeated_attempts[PILOT, 3, 1] = Attempt(1, "n1", 2, "reclaimed", exit_code, 1.5)
+
+
 DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     "write_after_handoff": (
         lambda run: run.records.append(create_record("signal", 11.5, "n1", PILOT, 2, 2)),
@@ -101,6 +106,10 @@ DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     "completed_task_repeated": (repeat_completed_task, "repeated_task"),
     "completed_task_repeated_beside_reclaim": (
         lambda run: repeat_during_request(run, "n2", 1, is_completed=True),
+        "repeated_task",
+    ),
+    "finished_task_counted_as_reclaimed": (
+        lambda run: repeat_reclaimed_task(run, exit_code=0),
         "repeated_task",
     ),
     "task_killed_beside_reclaim": (
@@ -150,6 +159,12 @@ def test_repeat_with_a_cause_passes(tmp_path, node, epoch, is_completed):
     run = Run()
     repeat_during_request(run, node, epoch, is_completed=is_completed)
     run.history.interruptions.append(Interruption(frozenset(["n2"]), 10, 11))
+    assert check_gate(run.create_evidence(tmp_path), run.history).violations == []
+
+
+def test_signal_between_the_end_record_and_the_exit_explains_a_repeat(tmp_path):
+    run = Run()
+    repeat_reclaimed_task(run, exit_code=-15)
     assert check_gate(run.create_evidence(tmp_path), run.history).violations == []
 
 

@@ -165,6 +165,15 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
             elif completed_at_s is not None and not _is_kill_possible(history, attempt.node, completed_at_s):
                 detail = f"{attempt} completed undisturbed, but was run again as {successor}"
                 yield Violation("repeated_task", detail)
+            elif completed_at_s is not None and _has_own_exit_code(history, attempt):
+                detail = f"{attempt} exited before any signal, but was run again as {successor}"
+                yield Violation("repeated_task", detail)
+
+
+def _has_own_exit_code(history: History, execution: Execution) -> bool:
+    """After its end record a probe handles no signal, so one that came before its exit sets its exit code."""
+    attempt = history.repeated_attempts.get((execution.owner, execution.task_id, execution.attempt))
+    return attempt is not None and attempt.exit_code == execution.exit_code
 
 
 def _get_completion_time(execution: Execution) -> float | None:

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from nodelease.protocol.identifiers import format_owner
-from nodelease.protocol.tasks import Task
+from nodelease.protocol.tasks import Attempt, Task
 
 
 @dataclass
@@ -54,6 +54,8 @@ class History:
     # By owner: every listing of its tasks, oldest first. The last is taken after all tasks have ended.
     task_listings: dict[str, list[list[Task]]] = field(default_factory=dict)
     task_outputs: dict[tuple[str, int], bytes] = field(default_factory=dict)  # Of a sample of the tasks.
+    # By owner, task and attempt: what the task's details say of each attempt that completed and ran again.
+    repeated_attempts: dict[tuple[str, int, int], Attempt] = field(default_factory=dict)
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     loaned_nodes: dict[tuple[str, int], LoanedNode] = field(default_factory=dict)  # By node and epoch.
     interruptions: list[Interruption] = field(default_factory=list)

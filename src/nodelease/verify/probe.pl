@@ -69,5 +69,6 @@ until (-e "$directory/finished" or (my $remaining_s = $end_s - read_clock_s()) <
 }
 my $exit_code = $variant eq "fails" ? 3 : 0;
 syswrite STDOUT, "result $owner $task_id $attempt\n";
+$SIG{TERM} = "DEFAULT";    # The exit code then shows a signal that comes after the end record.
 write_record("end", $exit_code);
 exit $exit_code;

@@ -186,6 +186,7 @@ class Workload:
                 self.client.wait_for_tasks(pilot, timeout_s=max(deadline_s - read_clock_s(), 0.1))
         self.record_task_listings()
         self._record_task_outputs()
+        self._record_repeated_attempts()
         for call in self.history.urgent_calls:
             try:
                 call.final_status = self.client.get_urgent(call.id).status
@@ -207,6 +208,14 @@ class Workload:
             ]
             for task in heapq.nlargest(OUTPUT_SAMPLE_SIZE, tasks, key=lambda task: task.attempt_count):
                 self.history.task_outputs[owner, task.id] = self.client.read_task_logs(pilot, task.id)
+
+    def _record_repeated_attempts(self) -> None:
+        self.evidence.read_new_records()
+        pilots = {format_owner("pilot", pilot): pilot for pilot in self.pilots}
+        for (owner, task_id), executions in self.evidence.group_attempts().items():
+            if owner in pilots and any(execution.ended_at_s is not None for execution in executions[:-1]):
+                for attempt in self.client.get_task(pilots[owner], task_id).attempts:
+                    self.history.repeated_attempts[owner, task_id, attempt.attempt] = attempt
 
     def _raise_refill_errors(self) -> None:
         for refill in self._refills:

@@ -26,7 +26,7 @@ class Attempt:
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
-    awaited_pidfds: set[int] = field(default_factory=set)  # Of `NoticePlan.awaited_pids`.
+    awaited_pidfds: set[int] = field(default_factory=set)  # Of processes that may still write a checkpoint.
     signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process before its end.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None

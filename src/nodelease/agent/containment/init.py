@@ -28,7 +28,7 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.namespaces import Namespaces
-from nodelease.agent.containment.notice import NoticePlan, plan_notice
+from nodelease.agent.containment.notice import STOP_TIMEOUT_S, Notice
 from nodelease.agent.containment.pipes import BACKLOG_POLL_INTERVAL_S, OutputPipes
 from nodelease.agent.containment.process_table import (
     Process,
@@ -128,6 +128,7 @@ class _Init:
         self._timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
         self._worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
         self._awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
+        self._notice: Notice | None = None  # Until each main process has stopped, or `STOP_TIMEOUT_S`.
         self._is_closed = False
         self._batch_end_s: float | None = None  # Set for `CLOSE_BATCH_S` after the close.
         self._poller = select.poll()
@@ -169,7 +170,8 @@ class _Init:
         if events != self._channel_events:
             self._channel_events = events
             self._poller.register(self._channel.socket, events)
-        times_s = (self._batch_end_s, *(attempt.start_by_s for attempt in self._timed_starts))
+        notice_end_s = self._notice.timeout_at_s if self._notice and self._notice.stopping_pids else None
+        times_s = (self._batch_end_s, notice_end_s, *(attempt.start_by_s for attempt in self._timed_starts))
         timeout_s = min(
             (time_s - read_clock_s() for time_s in times_s if time_s is not None), default=math.inf
         )
@@ -208,7 +210,7 @@ class _Init:
                 if (attempt := self._attempts.get(command.attempt_id)) is not None:
                     self._kill_attempt(attempt, command.kind)
             case SignalProcesses():
-                self._send_notice(command)
+                self._begin_notice(command)
             case CloseContainment():
                 self._is_closed, self._batch_end_s = True, read_clock_s() + CLOSE_BATCH_S
                 for attempt in list(self._attempts.values()):
@@ -234,9 +236,15 @@ class _Init:
                     self._report_start(attempt, is_started=True)
                 else:
                     self._miss_start(attempt)
+        if self._notice is not None and now_s >= self._notice.timeout_at_s:
+            self._end_notice()
         if self._batch_end_s is not None and now_s >= self._batch_end_s:
             self._batch_end_s = None
             self._spool_expected_outcomes()
+            if self._threads.has_blocked_calls:
+                # Only this ends a blocked thread, whose lock on a directory can keep a process from dying.
+                self._channel.flush()
+                os._exit(0)
 
     def _handle_account(self, account: Account) -> None:
         bind_to_keeper(self._keeper_socket)
@@ -340,21 +348,37 @@ class _Init:
             self._detach_worker(attempt)
             worker.close()
 
-    def _send_notice(self, notice: SignalProcesses) -> None:
-        """An attempt becomes `reclaimed` only if its main process is still running just before its signal."""
-        processes = self._group_processes() if notice.target == "all" else {}
+    def _begin_notice(self, command: SignalProcesses) -> None:
+        """Stop each main process. One that then exits instead of stopping had finished before its signal."""
+        self._end_notice()
+        stopping_pids = set()
         for attempt in list(self._attempts.values()):
             if not self._has_executed(attempt):
                 self._kill_attempt(attempt, "reclaimed")
-            elif attempt.pid in self._running and not attempt.kill_kind:
-                plan = NoticePlan([attempt.pid], [])
-                if attempt.tag in processes:
-                    plan = plan_notice(attempt.pid, processes[attempt.tag], notice.signal_number)
-                proc_pid = self._process_table.get_proc_pid(attempt.pid)
-                if not self._collect_answer(attempt) and not has_ended(proc_pid):
-                    plan.send_signals(notice.signal_number)
-                    attempt.signal_kind = "reclaimed"
-                    self._await_processes(attempt, plan.awaited_pids)
+            elif attempt.pid in self._running:
+                send_signal(attempt.pid, signal.SIGSTOP)
+                stopping_pids.add(attempt.pid)
+        processes = self._group_processes() if command.target == "all" else {}
+        self._notice = Notice(
+            command.signal_number, stopping_pids, processes, read_clock_s() + STOP_TIMEOUT_S
+        )
+
+    def _end_notice(self) -> None:
+        """A process that has not stopped is blocked in the kernel, was stopped before, or is exiting."""
+        if self._notice is not None:
+            for pid in list(self._notice.stopping_pids):
+                if not has_ended(self._process_table.get_proc_pid(pid)):
+                    self._signal_attempt(self._notice, pid)
+            self._notice = None
+
+    def _signal_attempt(self, notice: Notice, pid: int) -> None:
+        notice.stopping_pids.remove(pid)
+        attempt = self._running.get(pid)
+        if attempt is None or attempt.kill_kind or self._collect_answer(attempt):
+            send_signal(pid, signal.SIGCONT)  # A worker that has answered.
+        else:
+            attempt.signal_kind = "reclaimed"
+            self._await_processes(attempt, notice.signal_processes(pid, attempt.tag))
 
     def _group_processes(self) -> dict[int | None, list[Process]]:
         """Return the processes by attempt tag."""
@@ -396,8 +420,14 @@ class _Init:
 
     def _reap_children(self) -> None:
         with contextlib.suppress(ChildProcessError):
-            while (child := os.wait4(-1, os.WNOHANG))[0]:
+            while (child := os.wait4(-1, os.WNOHANG | os.WUNTRACED))[0]:
                 pid, status, usage = child
+                if (notice := self._notice) is not None and pid in notice.stopping_pids:
+                    if os.WIFSTOPPED(status):
+                        self._signal_attempt(notice, pid)
+                    notice.stopping_pids.discard(pid)
+                if os.WIFSTOPPED(status):
+                    continue
                 self._workers.discard_worker(pid)
                 if (attempt := self._running.pop(pid, None)) is None:
                     continue

@@ -1,31 +1,46 @@
-"""Which of an attempt's processes get the signal of a notice whose target is "all".
+"""Which of an attempt's processes get the signal of a notice.
 
-A handler needs its helpers to write a checkpoint, so two kinds get no signal: the server of a FUSE mount,
-such as that of a container's image, and a process without a handler that reads a handler's pipe.
+A handler needs its helpers to write a checkpoint, so even the target "all" spares two kinds: the server of a
+FUSE mount, such as that of a container's image, and a process without a handler that reads a handler's pipe.
 """
 
 import contextlib
 import os
+import signal
 import stat
 from dataclasses import dataclass
 
 from nodelease.agent.containment.process_table import Process, send_signal
 
+STOP_TIMEOUT_S = 0.1
+
 _FUSE_DEVICE = "/dev/fuse"
+_STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
 
 
 @dataclass(frozen=True, slots=True)
-class NoticePlan:
-    signalled_pids: list[int]  # A negative one is a process group.
-    awaited_pids: list[int]  # They may still write the checkpoint after the main process has ended.
+class Notice:
+    signal_number: int
+    stopping_pids: set[int]  # Main processes that have been sent SIGSTOP, and not yet the signal.
+    processes: dict[int | None, list[Process]]  # By attempt tag. Empty for the target "main".
+    timeout_at_s: float
 
-    def send_signals(self, signal_number: int) -> None:
-        for pid in self.signalled_pids:
+    def signal_processes(self, main_pid: int, tag: int) -> list[int]:
+        """Signal and continue one attempt. Return the pids that may write a checkpoint after its main one."""
+        signalled_pids, awaited_pids = _select_processes(
+            main_pid, self.processes.get(tag, []), self.signal_number
+        )
+        signals = [(pid, self.signal_number) for pid in signalled_pids]
+        signals.insert(0 if self.signal_number in _STOP_SIGNALS else len(signals), (main_pid, signal.SIGCONT))
+        for pid, signal_number in signals:
             send_signal(pid, signal_number)
+        return awaited_pids
 
 
-def plan_notice(main_pid: int, processes: list[Process], signal_number: int) -> NoticePlan:
-    """`processes` are those of one attempt."""
+def _select_processes(
+    main_pid: int, processes: list[Process], signal_number: int
+) -> tuple[list[int], list[int]]:
+    """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
     targets = {each.pid: _read_descriptor_targets(each) for each in processes if len(processes) > 1}
     spared_pids = {pid for pid in targets if pid != main_pid and _FUSE_DEVICE in targets[pid].values()}
     candidates = [each for each in processes if each.pid not in spared_pids]
@@ -44,7 +59,7 @@ def plan_notice(main_pid: int, processes: list[Process], signal_number: int) -> 
         signalled_pids = [-main_pid, *(pid for pid in other_pids if pid not in members)]
     else:
         signalled_pids = [main_pid, *other_pids]
-    return NoticePlan(signalled_pids, [each.pid for each in writers if each.pid != main_pid])
+    return signalled_pids, [each.pid for each in writers if each.pid != main_pid]
 
 
 def _read_descriptor_targets(process: Process) -> dict[str, str]:
