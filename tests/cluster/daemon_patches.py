@@ -63,7 +63,7 @@ def miss_daemons():
 
 
 def mark_attempts_before_their_signal():
-    """Bug: the init marks every attempt as reclaimed, and its kill(-1) then waits for a lock of the kernel."""
+    """Bug: the init marks every attempt as reclaimed, and its kill(-1) then waits for a kernel lock."""
     import time
 
     from nodelease.agent.containment.init import _Init
