@@ -24,15 +24,15 @@ from nodelease.client.config import load_client_config
 from nodelease.verify.workload import Workload
 
 BLOCK_REQUEST_COUNT = 25
-# Draws the present overview with a full history of samples, and returns the milliseconds of each frame.
+# Parses the present overview and draws its map, and returns the milliseconds of each frame.
 DRAW_SCRIPT = """async () => {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const text = await (await fetch("v1/overview", { headers })).text();
-  while (samples.length < MAX_SAMPLE_COUNT) samples.push(samples[0]);
+  const text = await (await fetch("dashboard/v1/overview", { headers })).text();
+  const { updateMap } = await import("./node_map.js");
   const times = [];
   for (let index = 0; index < 30; index++) {
     const start = performance.now();
-    drawOverview(JSON.parse(text));
+    updateMap(JSON.parse(text).nodes);
     document.body.offsetHeight;
     times.push(performance.now() - start);
     await new Promise(requestAnimationFrame);
@@ -51,7 +51,7 @@ def open_pages(config_path: Path) -> Iterator[list[Page]]:
         for page, endpoint in zip(pages, config.endpoints, strict=True):
             page.goto(endpoint)
             page.fill("#token", config.token)
-            page.click("button")
+            page.get_by_role("button", name="Sign in").click()
             page.locator("#pilots td").first.wait_for()
         yield pages
 
@@ -120,7 +120,7 @@ def main() -> bool:
     if verdict.is_passed:
         for title, values_s in times_s.items():
             print(f"seconds until the grant, {title}, of {len(values_s)}: {summarize_times(values_s)}")
-        print(f"seconds to parse and draw an overview: {summarize_times(draw_times_s)}")
+        print(f"seconds to parse an overview and draw its map: {summarize_times(draw_times_s)}")
     return verdict.is_passed
 
 

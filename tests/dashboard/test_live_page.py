@@ -203,5 +203,5 @@ def test_browser_that_trusts_the_authority_outlives_its_replica(
         if replica is not leader:
             os.kill(replica.pid, signal.SIGKILL)
     expect(page.locator("#alerts .error")).to_contain_text("does not answer")
-    expect(page.locator("#alerts a")).to_have_text([url for url in config.endpoints if url not in page.url])
+    expect(page.locator("#alerts a")).to_have_text(sorted(set(config.endpoints) - {config.endpoints[index]}))
     assert all(url.startswith(tuple(config.endpoints)) for url in urls)

@@ -75,7 +75,7 @@ def test_each_endpoint_refuses_the_roles_below_its_documented_one(site, server):
         for lower_role in ROLES[: ROLES.index(role)]:
             headers = {"Authorization": f"Bearer {site.secrets[lower_role]}"}
             response = site.session.request(operation.method, target, headers=headers)
-            assert f"needs role='{role}'" in response.json()["message"]
+            assert f"needs the role {role}" in response.json()["message"]
 
 
 def test_generated_requests_get_documented_answers(site, server, create_settings):

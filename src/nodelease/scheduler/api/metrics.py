@@ -11,7 +11,6 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.resources import NodeState, PilotState, RunState, Status, UrgentRequest
 from nodelease.protocol.tasks import TaskState
 from nodelease.scheduler.api.health import Health
@@ -57,24 +56,21 @@ class Metrics(Collector):
         ledger = leader.scheduler.ledger
         inherited_events = (e for e in reversed(ledger.events) if e.time_s < ledger.elected_time_s)
         sequence = next((event.sequence for event in inherited_events), 0)
-        unstarted_ids: set[str] = set()
+        unstarted_owners: set[str] = set()
         while self._replica.leader is leader:
             view = leader.create_view()
             for event in view.list_events(sequence, len(ledger.events), None):
-                kind, _, request_id = (event.owner or "").partition(":")
-                if kind == "urgent" and event.kind == "refused":
+                sequence, owner = event.sequence, event.owner or ""
+                if owner.startswith("urgent:") and event.kind == "refused":
                     self._refusals.inc()
-                elif kind == "urgent" and event.kind in ("granted", "transferred"):
-                    unstarted_ids.add(request_id)
-                sequence = event.sequence
-            unstarted_ids = {id for id in unstarted_ids if not self._observe_start(leader, id)}
+                elif owner.startswith("urgent:") and event.kind in ("granted", "transferred"):
+                    unstarted_owners.add(owner)
+            unstarted_owners = {owner for owner in unstarted_owners if not self._observe_start(leader, owner)}
             await asyncio.sleep(OBSERVATION_INTERVAL_S)
 
-    def _observe_start(self, leader: Leader, request_id: str) -> bool:
+    def _observe_start(self, leader: Leader, owner: str) -> bool:
         """Return False while the request's command may still start."""
-        try:
-            run = leader.scheduler.get_run("urgent", request_id)
-        except NotFoundError:
+        if (run := leader.scheduler.ledger.runs.get(owner)) is None:
             return True
         request = cast(UrgentRequest, leader.create_view().build_run(run, with_ranks=False))
         if "started" in request.timeline:

@@ -91,7 +91,7 @@ async function fetchValue(path) {
     if (response.status === 503 && path.startsWith("overview")) switchReplica(askedOrigin);
     throw Object.assign(new Error(value.message), { status: response.status });
   }
-  if (value.endpoints) otherOrigins = value.endpoints.filter((endpoint) => endpoint !== location.origin);
+  if (value.endpoints) otherOrigins = value.endpoints.filter((endpoint) => endpoint !== location.origin).sort();
   return value;
 }
 

@@ -46,7 +46,7 @@ export function renderNodePage({ segments: [, name] }) {
 function createOwnershipTable({ ownerships }) {
   return createTable("ownerships", [...ownerships].reverse(), {
     "From": (ownership) => formatTime(ownership.start_time),
-    "Owner": (ownership) => createOwnerLink(ownership.owner),
+    "Owner": (ownership) => createOwnerLink(ownership.owner, ownership.user),
     "User": (ownership) => ownership.user,
     "Why it started": (ownership) => ownership.start_reason.replaceAll("_", " "),
     "Until": (ownership) => formatTime(ownership.end_time),
@@ -63,7 +63,7 @@ function createEventTable(events) {
     "Number": (event) => event.sequence,
     "Time": (event) => formatTime(event.time),
     "Event": (event) => createState(event.kind),
-    "Owner": (event) => createOwnerLink(event.owner),
+    "Owner": (event) => createOwnerLink(event.owner, event.user),
     "Nodes": ({ nodes }) => (nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes))),
     "Detail": (event) => createProse(event.detail),
   });

@@ -21,10 +21,12 @@ export const createState = (state) => createElement("span", { class: `state-${st
 /** A table cell's text that may wrap. */
 export const createProse = (text) => text && createElement("span", { class: "prose" }, text);
 
-export function createOwnerLink(owner) {
+/** Each user has their own ids of runs. Without `user`, the link prefers the viewer's run of that id. */
+export function createOwnerLink(owner, user) {
   if (!owner) return null;
   const [kind] = owner.split(":");
-  return createLink(owner, createPath(OWNER_PAGES[kind], owner.slice(kind.length + 1)));
+  const suffix = user && kind !== "pilot" && !owner.includes("@") ? `@${user}` : "";
+  return createLink(owner, createPath(OWNER_PAGES[kind], owner.slice(kind.length + 1) + suffix));
 }
 
 export function createSwatch(color) {

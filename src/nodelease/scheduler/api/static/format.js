@@ -1,7 +1,7 @@
 // Values as people read them. Every time is Unix time in seconds, and a missing value gives null.
 
 const DURATION_UNITS = [["d", 86400], ["h", 3600], ["m", 60], ["s", 1]];
-const MAX_HOST_LIST_RANGE_COUNT = 200;
+const MAX_HOST_LIST_LENGTH = 2000;
 
 const dateFormat = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" };
 const formatThisYear = new Intl.DateTimeFormat(undefined, dateFormat).format;
@@ -52,17 +52,21 @@ export function formatCommand(argv) {
   return argv.map(quote).join(" ");
 }
 
-/** Folds consecutive names into ranges such as `node[001-300]`. */
+/** Folds names into a host list such as `node[001-300,307]`. */
 export function formatHostList(names) {
-  const ranges = [];
+  const rangesByPrefix = new Map();
   for (const name of [...names].sort()) {
     const [, prefix, digits] = name.match(/^(.*?)(\d*)$/);
-    const range = ranges.at(-1);
-    const isNext = range?.prefix === prefix && range.last.length === digits.length && digits - range.last === 1;
-    if (isNext) range.last = digits;
-    else ranges.push({ prefix, first: digits, last: digits });
+    const key = digits ? `${prefix}[` : name;
+    if (!rangesByPrefix.has(key)) rangesByPrefix.set(key, []);
+    const ranges = rangesByPrefix.get(key);
+    const last = ranges.at(-1)?.[1];
+    if (last?.length === digits.length && digits - last === 1) ranges.at(-1)[1] = digits;
+    else ranges.push([digits, digits]);
   }
-  const texts = ranges.map(({ prefix, first, last }) => prefix + (first === last ? first : `[${first}-${last}]`));
-  const omittedCount = texts.splice(MAX_HOST_LIST_RANGE_COUNT).length;
-  return texts.join(",") + (omittedCount ? ` and ${formatCount(omittedCount)} more ranges` : "");
+  const items = [...rangesByPrefix].map(([key, ranges]) => {
+    const text = ranges.map(([first, last]) => (first === last ? first : `${first}-${last}`)).join(",");
+    return /[,-]/.test(text) ? `${key}${text}]` : key.replace("[", "") + text;
+  });
+  return truncateText(items.join(","), MAX_HOST_LIST_LENGTH);
 }

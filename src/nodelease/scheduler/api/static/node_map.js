@@ -6,7 +6,7 @@ import { getElement, updateElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
 const TARGET_HEIGHT_PX = 260;
-const MAX_CELL_PX = 40;
+const MAX_CELL_PX = 56;
 const MIN_SELECTABLE_CELL_PX = 14;
 const MIN_MARKER_PX = 4;
 const ZOOM_FACTOR = 16;

@@ -18,8 +18,10 @@ const USAGE_COLUMNS = {
   "Peak memory": (row) => row.peak_memory_mb != null && `${formatCount(row.peak_memory_mb)} MB`,
 };
 
-/** Whether it holds nodes without a connected process, so that its task counts are not current. */
-export const isPilotSilent = (pilot) => ["running", "stopping"].includes(pilot.state) && pilot.endpoint === null;
+/** Whether it has reported task counts that are no longer current, because no process is connected. */
+export function isPilotSilent({ state, endpoint, task_counts: taskCounts }) {
+  return ["running", "stopping"].includes(state) && endpoint === null && "running" in taskCounts;
+}
 
 function createPilotState(pilot) {
   return isPilotSilent(pilot) ? createElement("span", { class: "error" }, "no process") : createState(pilot.state);

@@ -29,7 +29,7 @@ function createSummary(run) {
 
 export function createRequestTable(requests, rowCount) {
   const columns = {
-    "Id": (request) => createLink(request.id, createPath("urgent", request.id)),
+    "Id": (request) => createLink(request.id, createPath("urgent", `${request.id}@${request.user}`)),
     "State": (request) => createState(request.state),
     "Nodes": (request) => `${request.secured_node_count} of ${request.requested_node_count}`,
     "User": (request) => request.user,
@@ -43,7 +43,7 @@ export function createRequestTable(requests, rowCount) {
 
 export function createJobTable(jobs, rowCount) {
   const columns = {
-    "Id": (job) => createLink(job.id, createPath("jobs", job.id)),
+    "Id": (job) => createLink(job.id, createPath("jobs", `${job.id}@${job.user}`)),
     "State": (job) => createState(job.state),
     "Nodes": (job) => job.requested_node_count,
     "User": (job) => job.user,
@@ -73,7 +73,7 @@ export function renderRunPage({ segments: [kind, id], query }) {
       createSection("Ranks", createRankTable(path, run.ranks)),
       createSection(
         `Output of rank ${rank}`,
-        renderOutput(`${path}/logs?rank=${rank}`, `${isUrgent ? "urgent" : "job"} logs ${run.id} --rank ${rank}`),
+        renderOutput(`${path}/logs?rank=${rank}`, `${isUrgent ? "urgent" : "job"} logs ${id} --rank ${rank}`),
       ),
     ],
   ]);
@@ -87,6 +87,8 @@ function createRunFields(run, isUrgent) {
     "Command": formatCommand(run.argv),
     "Requested nodes": formatCount(run.requested_node_count),
     "Nodes": formatHostList(run.nodes),
+    "Ranks on each node": run.is_once ? "one, on the first node only" : run.ranks_per_node,
+    "Restarts": run.restart_count || null,
     "Walltime": formatDuration(run.walltime_s),
     "Submitted": formatTime(run.submit_time),
     "Started": formatTime(run.start_time),
@@ -105,7 +107,7 @@ function listRequestFields(request) {
     "Batch job": request.batch_job_id,
     "Timeline": steps.join(", "),
     "Work lost": formatLoss(request),
-    "Loss estimated beforehand": `${formatCount(request.estimated_waste_slot_s)} slot-s, with idle slots`,
+    "Estimate": `${formatCount(request.estimated_waste_slot_s)} slot-s of lost work and idle slots`,
   };
 }
 
