@@ -19,9 +19,15 @@ _STAT_FIELDS = ("st_mode", "st_nlink", "st_uid", "st_gid", "st_size")
 
 
 class SlowFileSystem:
-    def __init__(self, server, backing_directory):
+    def __init__(self, server, mount_point, backing_directory):
+        self.mount_point = mount_point
         self.backing_directory = backing_directory
         self._server = server
+
+    def replace_directory(self, path):
+        """Make the empty directory `path` a link to this file system."""
+        path.rmdir()
+        path.symlink_to(self.mount_point)
 
     def pause_server(self):
         """Block every operation, as on a hard NFS mount whose server is down."""
@@ -48,7 +54,7 @@ def mount_slow_file_system(mount_point, *, delay_s=0.0, flush_delay_s=0.0):
         os.chmod(backing_directory, 0o777)
         arguments = map(str, (mount_point, backing_directory, delay_s, flush_delay_s))
         file_system = SlowFileSystem(
-            subprocess.Popen([sys.executable, __file__, *arguments]), Path(backing_directory)
+            subprocess.Popen([sys.executable, __file__, *arguments]), Path(mount_point), Path(backing_directory)
         )
         try:
             wait_until(lambda: os.path.ismount(mount_point), 60, f"the mount at {mount_point}")

@@ -24,6 +24,22 @@ def record_launches(directory):
     Connection.send = record_and_send
 
 
+def fail_starts(node):
+    """Every start on `node` gets the error of a lost NFS mount."""
+    import errno
+
+    from nodelease.agent.containment import spawner
+
+    spawn_process = spawner.spawn_process
+
+    def spawn_unless_broken(path, argv, environment, *arguments):
+        if environment["NODELEASE_NODE"] == node:
+            raise OSError(errno.ESTALE, os.strerror(errno.ESTALE))
+        return spawn_process(path, argv, environment, *arguments)
+
+    spawner.spawn_process = spawn_unless_broken
+
+
 def disable_fence():
     """Bug: the agent starts a launch of an earlier epoch."""
     from nodelease.agent.fence import Fence
