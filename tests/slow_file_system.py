@@ -54,7 +54,9 @@ def mount_slow_file_system(mount_point, *, delay_s=0.0, flush_delay_s=0.0):
         os.chmod(backing_directory, 0o777)
         arguments = map(str, (mount_point, backing_directory, delay_s, flush_delay_s))
         file_system = SlowFileSystem(
-            subprocess.Popen([sys.executable, __file__, *arguments]), Path(mount_point), Path(backing_directory)
+            subprocess.Popen([sys.executable, __file__, *arguments]),
+            Path(mount_point),
+            Path(backing_directory),
         )
         try:
             wait_until(lambda: os.path.ismount(mount_point), 60, f"the mount at {mount_point}")

@@ -10,6 +10,7 @@ from nodelease.protocol.attempts import AttemptId, ConfirmOutcomes
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport, Revoke
 from tests.agent.harness import QUEUE_ID, list_children, open_site, wait_until
+from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 HOLDER_SCRIPT = """
 import sys
@@ -107,3 +108,21 @@ def test_agent_leaves_without_the_scheduler():
         await confirm_and_wait_for_exit(site, pilot)
 
     run_with_task(check_departure, WAIT_FOR_FILE.format(0), notice_s=0)
+
+
+@pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+def test_hung_log_delays_no_handoff(tmp_path):
+    prelude = f"import os\nwith open('{tmp_path}/mount/log', 'w') as log: os.dup2(log.fileno(), 2)"
+
+    async def hand_over(site, pilot):
+        file_system.pause_server()
+        for epoch in (2, 4):
+            await site.revoke(epoch)
+            pilot = await site.grant_to_pilot(epoch + 1)
+            pilot.launch(epoch, "true")
+            assert (await pilot.receive_outcome(epoch)).exit_code == 0
+        file_system.resume_server()
+        await wait_until(lambda: '"epoch":5' in (file_system.backing_directory / "log").read_text())
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        run_with_task(hand_over, WAIT_FOR_FILE.format(0), prelude=prelude)

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from nodelease import InvalidInputError
-from nodelease.agent.output.site_directory import require_writable_directory
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES
+from nodelease.agent.shared_paths import require_writable_directory
 from nodelease.pilot.output import read_output
 from nodelease.protocol.attempts import (
     AttemptId,

@@ -178,6 +178,21 @@ def test_rank_whose_start_hangs_does_not_start_after_its_deadline(tmp_path):
         asyncio.run(run_rank(file_system))
 
 
+@requires_fuse
+def test_agent_starts_while_its_output_directory_hangs(tmp_path):
+    async def run_task(file_system):
+        async with open_site() as site:
+            file_system.replace_directory(site.directory / "output")
+            file_system.pause_server()
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "echo result")
+            assert (await pilot.receive_outcome(1)).stdout.inline == b"result\n"
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_task(file_system))
+
+
 def test_outcome_has_the_cpu_time_and_the_peak_memory_of_its_own_attempt():
     program = "import time; data = b'x' * 200 * 2**20\nwhile time.process_time() < 0.5: pass"
 

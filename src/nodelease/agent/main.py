@@ -20,9 +20,9 @@ from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
 from nodelease.agent.logins import LoginGuard
-from nodelease.agent.output.site_directory import require_writable_directory
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
+from nodelease.agent.shared_paths import list_real_paths, relay_log, require_writable_directory
 from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
 from nodelease.agent.witness import Witness, run_with_witness
@@ -96,7 +96,8 @@ def run_agent(config: SiteConfig, options: AgentOptions) -> int:
         run_daemon(lambda: _serve_node(config, options, witness), raises_descriptor_limit=False)
 
     if options.is_in_batch_job:
-        return run_with_witness(serve_node)
+        with relay_log():
+            return run_with_witness(serve_node)
     serve_node(None)
     return 0
 
@@ -115,7 +116,7 @@ def _create_namespace_settings(
     paths = [*config.node.shared_paths, *own_paths, *os.get_exec_path()]
     return NamespaceSettings(
         storage,
-        tuple({*map(os.path.abspath, paths), *map(os.path.realpath, paths)}),
+        tuple({*map(os.path.abspath, paths), *list_real_paths(paths)}),
         host,
         select_device_variables(os.environ),
     )
