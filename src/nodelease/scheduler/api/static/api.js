@@ -20,7 +20,9 @@ export function signIn(text) {
   const index = token.search(/[^ -~]/);
   if (index >= 0) {
     const codePoint = token.codePointAt(index).toString(16).toUpperCase().padStart(4, "0");
-    signOut(`Character ${index + 1} of the token is U+${codePoint}, which no token has. Copy the token again.`);
+    signOut(
+      `Character ${index + 1} of the token is U+${codePoint}, which no token has. Copy the token again.`,
+    );
     return;
   }
   sessionStorage.setItem("token", token);
@@ -47,7 +49,8 @@ export function readResource(path, maxAgeMs = DEFAULT_MAX_AGE_MS) {
   const resource = resources.get(path);
   resource.isUsed = true;
   const intervalMs = resource.error ? Math.min(maxAgeMs, 2 * DEFAULT_MAX_AGE_MS) : maxAgeMs;
-  if (!resource.isLoading && performance.now() - resource.requestTimeMs >= intervalMs) refreshResource(path, resource);
+  if (!resource.isLoading && performance.now() - resource.requestTimeMs >= intervalMs)
+    refreshResource(path, resource);
   return resource;
 }
 
@@ -91,7 +94,8 @@ async function fetchValue(path) {
     if (response.status === 503 && path.startsWith("overview")) switchReplica(askedOrigin);
     throw Object.assign(new Error(value.message), { status: response.status });
   }
-  if (value.endpoints) otherOrigins = value.endpoints.filter((endpoint) => endpoint !== location.origin).sort();
+  if (value.endpoints)
+    otherOrigins = value.endpoints.filter((endpoint) => endpoint !== location.origin).sort();
   return value;
 }
 

@@ -53,7 +53,12 @@ export function drawChart(nodeCount) {
   const getX = (time) => Math.round((Math.max(time - start, 0) / durationS) * WIDTH);
   const svg = createElement(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": "Nodes by owner" },
+    {
+      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      preserveAspectRatio: "none",
+      role: "img",
+      "aria-label": "Nodes by owner",
+    },
     createHatching(),
     createSeries(periods, getX, HEIGHT / Math.max(nodeCount, 1)),
     createGaps(periods, getX, now),
@@ -61,18 +66,30 @@ export function drawChart(nodeCount) {
   const hasSum = periods.some(({ counts }) => counts.pilot);
   updateElement(
     getElement("chart"),
-    createAxis(`${formatCount(nodeCount)} nodes`, hasSum && [createSwatch(getOwnerColor("pilot")), SUM_LABELS.pilot]),
+    createAxis(
+      `${formatCount(nodeCount)} nodes`,
+      hasSum && [createSwatch(getOwnerColor("pilot")), SUM_LABELS.pilot],
+    ),
     svg,
     createAxis(formatTime(start), formatTime(start + durationS)),
   );
 }
 
 function createAxis(...labels) {
-  return createElement("div", { class: "axis note" }, labels.map((label) => createElement("span", {}, label)));
+  return createElement(
+    "div",
+    { class: "axis note" },
+    labels.map((label) => createElement("span", {}, label)),
+  );
 }
 
 function createHatching() {
-  const attributes = { width: 12, height: 12, patternUnits: "userSpaceOnUse", patternTransform: "rotate(45)" };
+  const attributes = {
+    width: 12,
+    height: 12,
+    patternUnits: "userSpaceOnUse",
+    patternTransform: "rotate(45)",
+  };
   const stripe = createElement("rect", { width: 3, height: 12, fill: "#b8c2cc" });
   return createElement("pattern", { id: "hatching", ...attributes }, stripe);
 }

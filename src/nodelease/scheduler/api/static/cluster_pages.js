@@ -1,8 +1,19 @@
 // Nodes, events, usage and the search.
 
 import { readResource } from "./api.js";
-import { createFields, createLink, createNodeLink, createNote, createOwnerLink, createPath } from "./components.js";
-import { createProse, createSection, createState, createTable, renderResource } from "./components.js";
+import {
+  createFields,
+  createLink,
+  createNodeLink,
+  createNote,
+  createOwnerLink,
+  createPath,
+  createProse,
+  createSection,
+  createState,
+  createTable,
+  renderResource,
+} from "./components.js";
 import { formatAssignments, formatCount, formatDueTime, formatHostList, formatTime } from "./format.js";
 
 const NODE_MAX_AGE_MS = 1000;
@@ -14,30 +25,37 @@ const SEARCHED_KINDS = { nodes: "Node", pilots: "Pilot", urgent: "Urgent request
 export function renderNodeList({ query }) {
   const state = query.get("state") ?? "quarantined";
   const path = `nodes?${new URLSearchParams({ state })}`;
-  return createSection(`Nodes that are ${state}`, renderResource(path, LIST_MAX_AGE_MS, (nodes) =>
-    createTable("nodes", nodes, {
-      "Name": (node) => createNodeLink(node.name),
-      "Owner": (node) => createOwnerLink(node.owner),
-      "Reason": (node) => createProse(node.reason),
-    })));
+  return createSection(
+    `Nodes that are ${state}`,
+    renderResource(path, LIST_MAX_AGE_MS, (nodes) =>
+      createTable("nodes", nodes, {
+        "Name": (node) => createNodeLink(node.name),
+        "Owner": (node) => createOwnerLink(node.owner),
+        "Reason": (node) => createProse(node.reason),
+      }),
+    ),
+  );
 }
 
 export function renderNodePage({ segments: [, name] }) {
   const path = createPath("nodes", name);
   const eventsPath = `events?${new URLSearchParams({ node: name, limit: EVENT_COUNT })}`;
   return renderResource(path, NODE_MAX_AGE_MS, (node) => [
-    createSection(`Node ${node.name}`, createFields({
-      "State": createState(node.state),
-      "Reason": node.reason,
-      "Owner": createOwnerLink(node.owner),
-      "Loan returns": formatDueTime(node.return_time),
-      "Epoch": node.epoch,
-      "Slots": node.slots,
-      "GPUs": node.gpus,
-      "Memory": node.memory_mb > 0 && `${formatCount(node.memory_mb)} MB`,
-      "Labels": formatAssignments(node.labels),
-      "Agent version": node.version,
-    })),
+    createSection(
+      `Node ${node.name}`,
+      createFields({
+        "State": createState(node.state),
+        "Reason": node.reason,
+        "Owner": createOwnerLink(node.owner),
+        "Loan returns": formatDueTime(node.return_time),
+        "Epoch": node.epoch,
+        "Slots": node.slots,
+        "GPUs": node.gpus,
+        "Memory": node.memory_mb > 0 && `${formatCount(node.memory_mb)} MB`,
+        "Labels": formatAssignments(node.labels),
+        "Agent version": node.version,
+      }),
+    ),
     createSection("Owners", renderResource(`${path}/history`, LIST_MAX_AGE_MS, createOwnershipTable)),
     createSection("Events", renderResource(eventsPath, LIST_MAX_AGE_MS, createEventTable)),
   ]);
@@ -55,7 +73,10 @@ function createOwnershipTable({ ownerships }) {
 }
 
 export function renderEventList() {
-  return createSection("Events", renderResource(`events?limit=${EVENT_COUNT}`, LIST_MAX_AGE_MS, createEventTable));
+  return createSection(
+    "Events",
+    renderResource(`events?limit=${EVENT_COUNT}`, LIST_MAX_AGE_MS, createEventTable),
+  );
 }
 
 function createEventTable(events) {
@@ -64,23 +85,27 @@ function createEventTable(events) {
     "Time": (event) => formatTime(event.time),
     "Event": (event) => createState(event.kind),
     "Owner": (event) => createOwnerLink(event.owner, event.user),
-    "Nodes": ({ nodes }) => (nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes))),
+    "Nodes": ({ nodes }) =>
+      nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes)),
     "Detail": (event) => createProse(event.detail),
   });
 }
 
 export function renderUsagePage() {
   const formatHours = (durationS) => (durationS / 3600).toFixed(2);
-  return createSection("Usage", renderResource("usage", USAGE_MAX_AGE_MS, (report) => [
-    createTable("usage", report.allocations, {
-      "User": (usage) => usage.user,
-      "Allocation": (usage) => (usage.pilot ? createOwnerLink(`pilot:${usage.pilot}`) : usage.kind),
-      "Node-hours": (usage) => formatHours(usage.node_s),
-      "Completed slot-hours": (usage) => formatHours(usage.completed_slot_s),
-      "Lost slot-hours": (usage) => formatHours(usage.killed_slot_s),
-    }),
-    createNote(`From ${formatTime(report.start_time)} to ${formatTime(report.end_time)}.`),
-  ]));
+  return createSection(
+    "Usage",
+    renderResource("usage", USAGE_MAX_AGE_MS, (report) => [
+      createTable("usage", report.allocations, {
+        "User": (usage) => usage.user,
+        "Allocation": (usage) => (usage.pilot ? createOwnerLink(`pilot:${usage.pilot}`) : usage.kind),
+        "Node-hours": (usage) => formatHours(usage.node_s),
+        "Completed slot-hours": (usage) => formatHours(usage.completed_slot_s),
+        "Lost slot-hours": (usage) => formatHours(usage.killed_slot_s),
+      }),
+      createNote(`From ${formatTime(report.start_time)} to ${formatTime(report.end_time)}.`),
+    ]),
+  );
 }
 
 export function renderSearchPage({ query }) {
@@ -94,7 +119,9 @@ export function renderSearchPage({ query }) {
   const isAbsent = results.every(({ error }) => error?.status === 404);
   return createSection(
     `Search for ${name}`,
-    matches.map(({ label, path, value }) => createNote(createLink(`${label} ${name}`, path), `: ${value.state}`)),
+    matches.map(({ label, path, value }) =>
+      createNote(createLink(`${label} ${name}`, path), `: ${value.state}`),
+    ),
     failures.map(({ label, error }) => createNote(`${label}: ${error.message}`)),
     isAbsent && createNote("No node, pilot, urgent request or batch job has this name."),
   );

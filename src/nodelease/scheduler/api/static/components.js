@@ -16,7 +16,8 @@ export const createPath = (...segments) => segments.map(encodeURIComponent).join
 export const createLink = (text, path) => createElement("a", { href: `#/${path}` }, text);
 export const createNodeLink = (name) => name && createLink(name, createPath("nodes", name));
 export const createNote = (...text) => createElement("p", { class: "note" }, text);
-export const createState = (state) => createElement("span", { class: `state-${state}` }, state.replace("_", " "));
+export const createState = (state) =>
+  createElement("span", { class: `state-${state}` }, state.replace("_", " "));
 
 /** A table cell's text that may wrap. */
 export const createProse = (text) => text && createElement("span", { class: "prose" }, text);
@@ -35,7 +36,12 @@ export function createSwatch(color) {
 }
 
 export function createSection(title, ...content) {
-  return createElement("section", { class: "wide", "data-key": title }, createElement("h2", {}, title), content);
+  return createElement(
+    "section",
+    { class: "wide", "data-key": title },
+    createElement("h2", {}, title),
+    content,
+  );
 }
 
 /** Lists names and values, omitting the empty values. */
@@ -63,7 +69,8 @@ export function createTable(id, rows, columns, rowCount = DEFAULT_ROW_COUNT) {
   const button = createElement("button", { type: "button", "data-table": id }, "Show more");
   return [
     createElement("div", { class: "scroller" }, table),
-    shownRows.length < rows.length && createNote(button, ` ${shownRows.length} of ${formatCount(rows.length)}`),
+    shownRows.length < rows.length &&
+      createNote(button, ` ${shownRows.length} of ${formatCount(rows.length)}`),
   ];
 }
 
@@ -85,6 +92,7 @@ export function renderResource(path, maxAgeMs, render) {
 export function renderOutput(path, command) {
   return renderResource(path, OUTPUT_MAX_AGE_MS, (text) => [
     text ? createElement("pre", { tabindex: 0 }, text.slice(0, MAX_OUTPUT_LENGTH)) : createNote("Empty."),
-    text.length > MAX_OUTPUT_LENGTH && createNote(`This is the start. \`nodelease ${command}\` prints all of it.`),
+    text.length > MAX_OUTPUT_LENGTH &&
+      createNote(`This is the start. \`nodelease ${command}\` prints all of it.`),
   ]);
 }

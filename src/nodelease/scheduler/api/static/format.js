@@ -1,6 +1,11 @@
 // Values as people read them. Every time is Unix time in seconds, and a missing value gives null.
 
-const DURATION_UNITS = [["d", 86400], ["h", 3600], ["m", 60], ["s", 1]];
+const DURATION_UNITS = [
+  ["d", 86400],
+  ["h", 3600],
+  ["m", 60],
+  ["s", 1],
+];
 const MAX_HOST_LIST_LENGTH = 2000;
 
 const dateFormat = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" };
@@ -38,7 +43,9 @@ export function formatDuration(durationS) {
 }
 
 export function formatAssignments(assignments) {
-  return Object.entries(assignments ?? {}).map(([key, value]) => `${key}=${value}`).join(", ");
+  return Object.entries(assignments ?? {})
+    .map(([key, value]) => `${key}=${value}`)
+    .join(", ");
 }
 
 export function formatCounts(counts) {

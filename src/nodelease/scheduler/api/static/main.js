@@ -1,9 +1,23 @@
 // Selects the page from the address, and renders it again whenever an answer or a second has come.
 
-import { deleteUnusedResources, getSignInError, isSignedIn, listOtherOrigins, readResource } from "./api.js";
-import { session, signIn, signOut } from "./api.js";
+import {
+  deleteUnusedResources,
+  getSignInError,
+  isSignedIn,
+  listOtherOrigins,
+  readResource,
+  session,
+  signIn,
+  signOut,
+} from "./api.js";
 import { recordSample } from "./chart.js";
-import { renderEventList, renderNodeList, renderNodePage, renderSearchPage, renderUsagePage } from "./cluster_pages.js";
+import {
+  renderEventList,
+  renderNodeList,
+  renderNodePage,
+  renderSearchPage,
+  renderUsagePage,
+} from "./cluster_pages.js";
 import { createLink, createSection, showMoreRows } from "./components.js";
 import { createElement, getElement, updateElement } from "./dom.js";
 import { formatTime } from "./format.js";
@@ -45,7 +59,10 @@ function setVisibility(selector, isVisible) {
 }
 
 function createOutageAlert({ error, answerTime }) {
-  const links = listOtherOrigins().map((origin) => [" ", createElement("a", { href: origin + location.hash }, origin)]);
+  const links = listOtherOrigins().map((origin) => [
+    " ",
+    createElement("a", { href: origin + location.hash }, origin),
+  ]);
   return createElement(
     "p",
     { class: "error", "data-key": "outage" },
@@ -62,7 +79,9 @@ function render() {
   const resource = isSignedIn() ? readResource("overview?with_nodes=false", OVERVIEW_MAX_AGE_MS) : {};
   const { value: overview, error, answerTime } = resource;
   const isStale = Boolean(error) || Date.now() / 1000 - answerTime > MAX_SILENCE_S;
-  const warnings = (overview?.status.warnings ?? []).map((text) => createElement("p", {}, `Warning: ${text}.`));
+  const warnings = (overview?.status.warnings ?? []).map((text) =>
+    createElement("p", {}, `Warning: ${text}.`),
+  );
   updateElement(getElement("alerts"), isStale && createOutageAlert(resource), warnings);
   document.querySelector("main").classList.toggle("stale", isStale);
 

@@ -39,7 +39,12 @@ function computeLayout(selectedIndex) {
   const isUnchanged = isShown && count === layout.endIndex - layout.firstIndex;
   const preferredIndex = isUnchanged ? layout.firstIndex : selectedIndex - Math.floor(count / 2);
   const firstIndex = Math.max(0, Math.min(preferredIndex, nodes.length - count));
-  return { firstIndex, endIndex: firstIndex + count, cellPx, columnCount: Math.max(1, Math.floor(width / cellPx)) };
+  return {
+    firstIndex,
+    endIndex: firstIndex + count,
+    cellPx,
+    columnCount: Math.max(1, Math.floor(width / cellPx)),
+  };
 }
 
 function getNodeColor([, state, owner]) {
@@ -48,7 +53,10 @@ function getNodeColor([, state, owner]) {
 
 function getPosition(index) {
   const offset = index - layout.firstIndex;
-  return [(offset % layout.columnCount) * layout.cellPx, Math.floor(offset / layout.columnCount) * layout.cellPx];
+  return [
+    (offset % layout.columnCount) * layout.cellPx,
+    Math.floor(offset / layout.columnCount) * layout.cellPx,
+  ];
 }
 
 function drawMap() {

@@ -3,8 +3,15 @@
 import { readResource } from "./api.js";
 import { drawChart } from "./chart.js";
 import { STATE_COLORS, getOwnerColor } from "./colors.js";
-import { createLink, createNote, createOwnerLink, createSection, createState } from "./components.js";
-import { createSwatch, createTable } from "./components.js";
+import {
+  createLink,
+  createNote,
+  createOwnerLink,
+  createSection,
+  createState,
+  createSwatch,
+  createTable,
+} from "./components.js";
 import { createElement, getElement, updateElement } from "./dom.js";
 import { formatCount, formatDueTime, sumValues } from "./format.js";
 import { updateMap } from "./node_map.js";
@@ -51,7 +58,8 @@ function createOmissionNote(count, path) {
 
 /** The task counts are sums over the rows of the pilots' table. */
 function createFigures({ status, pilots }) {
-  const countTasks = (state, isIncluded) => sumValues(pilots.filter(isIncluded).map((p) => p.task_counts[state]));
+  const countTasks = (state, isIncluded) =>
+    sumValues(pilots.filter(isIncluded).map((p) => p.task_counts[state]));
   const unknownCount = countTasks("running", isPilotSilent);
   const strandedCount = countTasks("queued", (pilot) => pilot.state === "ended");
   const figures = [
@@ -70,28 +78,40 @@ function createFigures({ status, pilots }) {
       strandedCount > 0 && `${formatCount(strandedCount)} in ended pilots`,
     ],
   ];
-  return figures.map(([name, count, note]) => createElement(
-    "div",
-    { "data-key": name },
-    createElement("dt", {}, name),
-    createElement("dd", {}, formatCount(count)),
-    note && createElement("dd", { class: "note" }, note),
-  ));
+  return figures.map(([name, count, note]) =>
+    createElement(
+      "div",
+      { "data-key": name },
+      createElement("dt", {}, name),
+      createElement("dd", {}, formatCount(count)),
+      note && createElement("dd", { class: "note" }, note),
+    ),
+  );
 }
 
 /** Urgent requests come first, so that many pilots do not hide them. */
 function createLegend({ status, owned_node_counts: ownedCounts }) {
   const isUrgent = (owner) => owner.startsWith("urgent:");
-  const owners = Object.keys(ownedCounts).sort((a, b) => isUrgent(b) - isUrgent(a) || ownedCounts[b] - ownedCounts[a]);
+  const owners = Object.keys(ownedCounts).sort(
+    (a, b) => isUrgent(b) - isUrgent(a) || ownedCounts[b] - ownedCounts[a],
+  );
   const omittedCount = owners.splice(MAX_LEGEND_OWNER_COUNT).length;
   const createItem = (key, color, label, count) =>
     createElement("li", { "data-key": key }, createSwatch(color), label, ` ${formatCount(count)}`);
   const states = Object.keys(STATE_COLORS).filter((state) => status.node_counts[state]);
   return [
-    owners.map((owner) => createItem(owner, getOwnerColor(owner), createOwnerLink(owner), ownedCounts[owner])),
+    owners.map((owner) =>
+      createItem(owner, getOwnerColor(owner), createOwnerLink(owner), ownedCounts[owner]),
+    ),
     omittedCount > 0 && createElement("li", {}, `${formatCount(omittedCount)} smaller owners`),
     states.map((state) =>
-      createItem(state, STATE_COLORS[state], createLink(state, `nodes?state=${state}`), status.node_counts[state])),
+      createItem(
+        state,
+        STATE_COLORS[state],
+        createLink(state, `nodes?state=${state}`),
+        status.node_counts[state],
+      ),
+    ),
     status.loaned_node_count > 0 && createElement("li", {}, "white dot: loan"),
   ];
 }

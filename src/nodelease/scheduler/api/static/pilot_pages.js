@@ -1,10 +1,30 @@
 // Pilots and their tasks.
 
-import { createFields, createLink, createNodeLink, createNote, createOwnerLink, createPath } from "./components.js";
-import { createProse, createSection, createState, createTable, renderOutput, renderResource } from "./components.js";
+import {
+  createFields,
+  createLink,
+  createNodeLink,
+  createNote,
+  createOwnerLink,
+  createPath,
+  createProse,
+  createSection,
+  createState,
+  createTable,
+  renderOutput,
+  renderResource,
+} from "./components.js";
 import { createElement } from "./dom.js";
-import { formatAssignments, formatCommand, formatCount, formatCounts, formatDueTime } from "./format.js";
-import { formatDuration, formatHostList, formatTime } from "./format.js";
+import {
+  formatAssignments,
+  formatCommand,
+  formatCount,
+  formatCounts,
+  formatDueTime,
+  formatDuration,
+  formatHostList,
+  formatTime,
+} from "./format.js";
 
 const LIST_MAX_AGE_MS = 5000;
 const PILOT_MAX_AGE_MS = 2000;
@@ -24,7 +44,9 @@ export function isPilotSilent({ state, endpoint, task_counts: taskCounts }) {
 }
 
 function createPilotState(pilot) {
-  return isPilotSilent(pilot) ? createElement("span", { class: "error" }, "no process") : createState(pilot.state);
+  return isPilotSilent(pilot)
+    ? createElement("span", { class: "error" }, "no process")
+    : createState(pilot.state);
 }
 
 function explainState(pilot) {
@@ -52,7 +74,10 @@ export function createPilotTable(pilots, rowCount) {
 }
 
 export function renderPilotList() {
-  return createSection("Pilots", renderResource("pilots", LIST_MAX_AGE_MS, (pilots) => createPilotTable(pilots)));
+  return createSection(
+    "Pilots",
+    renderResource("pilots", LIST_MAX_AGE_MS, (pilots) => createPilotTable(pilots)),
+  );
 }
 
 export function renderPilotPage({ segments: [, name], query, overview }) {
@@ -63,7 +88,9 @@ export function renderPilotPage({ segments: [, name], query, overview }) {
       createSection(`Pilot ${pilot.name}`, createPilotFields(pilot)),
       createSection(
         "Tasks",
-        canReadTasks ? renderTasks(path, pilot, query) : createNote(`Only ${pilot.user} and administrators see them.`),
+        canReadTasks
+          ? renderTasks(path, pilot, query)
+          : createNote(`Only ${pilot.user} and administrators see them.`),
       ),
     ];
   });
@@ -89,17 +116,24 @@ function createPilotFields(pilot) {
 
 function renderTasks(path, pilot, query) {
   const shownState = query.get("state") ?? (pilot.task_counts.failed ? "failed" : "running");
-  const tabs = TASK_STATES.map((state) => createElement(
-    "a",
-    { href: `#/${path}?state=${state}`, "aria-current": state === shownState && "true" },
-    `${state} ${formatCount(pilot.task_counts[state])}`,
-  ));
-  const parameters = new URLSearchParams({ state: shownState, after: query.get("after") ?? 0, limit: TASK_PAGE_SIZE });
+  const tabs = TASK_STATES.map((state) =>
+    createElement(
+      "a",
+      { href: `#/${path}?state=${state}`, "aria-current": state === shownState && "true" },
+      `${state} ${formatCount(pilot.task_counts[state])}`,
+    ),
+  );
+  const parameters = new URLSearchParams({
+    state: shownState,
+    after: query.get("after") ?? 0,
+    limit: TASK_PAGE_SIZE,
+  });
   return [
     createElement("nav", { "aria-label": "Task states" }, tabs),
     renderResource(`${path}/tasks?${parameters}`, PILOT_MAX_AGE_MS, ({ tasks, next_after: after }) => [
       createTaskTable(path, tasks),
-      after !== null && createNote(createLink("Next page", `${path}?${new URLSearchParams({ state: shownState, after })}`)),
+      after !== null &&
+        createNote(createLink("Next page", `${path}?${new URLSearchParams({ state: shownState, after })}`)),
     ]),
   ];
 }
@@ -120,16 +154,22 @@ function createTaskTable(path, tasks) {
 export function renderTaskPage({ segments: [, pilot, id] }) {
   const path = createPath("pilots", pilot, "tasks", id);
   const createOutputSection = (title, stream, option) =>
-    createSection(title, renderOutput(`${path}/logs?stream=${stream}`, `task logs ${id} --pilot ${pilot}${option}`));
+    createSection(
+      title,
+      renderOutput(`${path}/logs?stream=${stream}`, `task logs ${id} --pilot ${pilot}${option}`),
+    );
   return renderResource(path, PILOT_MAX_AGE_MS, (task) => [
-    createSection(`Task ${task.id}`, createFields({
-      "Pilot": createOwnerLink(`pilot:${pilot}`),
-      "Name": task.name,
-      "State": createState(task.state),
-      "Reason": task.explanation,
-      "Command": formatCommand(task.spec.command),
-      "Array index": task.array_index,
-    })),
+    createSection(
+      `Task ${task.id}`,
+      createFields({
+        "Pilot": createOwnerLink(`pilot:${pilot}`),
+        "Name": task.name,
+        "State": createState(task.state),
+        "Reason": task.explanation,
+        "Command": formatCommand(task.spec.command),
+        "Array index": task.array_index,
+      }),
+    ),
     task.attempts.length > 0 && [
       createSection("Attempts", createAttemptTable(task.attempts)),
       createOutputSection("Standard output", "stdout", ""),

@@ -1,9 +1,30 @@
 // Urgent requests and batch jobs. A page's `kind` is "urgent" or "jobs", as in the API's paths.
 
-import { createFields, createLink, createNodeLink, createNote, createOwnerLink, createPath } from "./components.js";
-import { createProse, createSection, createState, createTable, renderOutput, renderResource } from "./components.js";
-import { formatAssignments, formatCommand, formatCount, formatDueTime, formatDuration } from "./format.js";
-import { formatHostList, formatTime, sumValues, truncateText } from "./format.js";
+import {
+  createFields,
+  createLink,
+  createNodeLink,
+  createNote,
+  createOwnerLink,
+  createPath,
+  createProse,
+  createSection,
+  createState,
+  createTable,
+  renderOutput,
+  renderResource,
+} from "./components.js";
+import {
+  formatAssignments,
+  formatCommand,
+  formatCount,
+  formatDueTime,
+  formatDuration,
+  formatHostList,
+  formatTime,
+  sumValues,
+  truncateText,
+} from "./format.js";
 
 const LIST_MAX_AGE_MS = 10_000;
 const RUN_MAX_AGE_MS = 2000;
@@ -58,7 +79,10 @@ export function renderRunList({ segments: [kind] }) {
   const [title, createRunTable] =
     kind === "urgent" ? ["Urgent requests", createRequestTable] : ["Batch jobs", createJobTable];
   const compareRuns = (a, b) => isRunOpen(b) - isRunOpen(a) || b.submit_time - a.submit_time;
-  return createSection(title, renderResource(kind, LIST_MAX_AGE_MS, (runs) => createRunTable(runs.sort(compareRuns))));
+  return createSection(
+    title,
+    renderResource(kind, LIST_MAX_AGE_MS, (runs) => createRunTable(runs.sort(compareRuns))),
+  );
 }
 
 export function renderRunPage({ segments: [kind, id], query }) {
@@ -98,7 +122,9 @@ function createRunFields(run, isUrgent) {
 }
 
 function listRequestFields(request) {
-  const steps = Object.entries(request.timeline).map(([step, delayS]) => `${step} at ${formatDuration(delayS)}`);
+  const steps = Object.entries(request.timeline).map(
+    ([step, delayS]) => `${step} at ${formatDuration(delayS)}`,
+  );
   return {
     "Answer": `${request.status}, with ${request.secured_node_count} nodes secured`,
     "Earliest start": request.start_after_s > 0 && formatDueTime(request.submit_time + request.start_after_s),
@@ -133,12 +159,15 @@ function createVictimTable(request) {
 function renderReturns(path, request) {
   return renderResource(`${path}/returns`, RETURNS_MAX_AGE_MS, (returns) => {
     if (returns.length === 0) {
-      return createNote(isRunOpen(request) ? "It still holds them." : "The recent events name no next owner.");
+      return createNote(
+        isRunOpen(request) ? "It still holds them." : "The recent events name no next owner.",
+      );
     }
     return createTable("returns", returns, {
       "Next owner": (entry) => createOwnerLink(entry.owner),
       "Time": (entry) => formatTime(entry.time),
-      "After the end": (entry) => (entry.time >= request.end_time ? formatDuration(entry.time - request.end_time) : null),
+      "After the end": (entry) =>
+        entry.time >= request.end_time ? formatDuration(entry.time - request.end_time) : null,
       "Nodes": (entry) => createProse(formatHostList(entry.nodes)),
     });
   });
@@ -146,12 +175,18 @@ function renderReturns(path, request) {
 
 /** Failed ranks come first. */
 function createRankTable(path, ranks) {
-  const hasFailed = ({ state, exit_code: exitCode }) => !["starting", "running"].includes(state) && exitCode !== 0;
-  return createTable("ranks", [...ranks].sort((a, b) => hasFailed(b) - hasFailed(a)), {
-    "Rank": (rank) => createLink(rank.rank, `${path}?rank=${rank.rank}`),
-    "Node": (rank) => createNodeLink(rank.node),
-    "State": (rank) => createState(rank.state),
-    "Exit code": (rank) => rank.exit_code,
-    "Output error": (rank) => createProse(rank.output_error),
-  }, 10);
+  const hasFailed = ({ state, exit_code: exitCode }) =>
+    !["starting", "running"].includes(state) && exitCode !== 0;
+  return createTable(
+    "ranks",
+    [...ranks].sort((a, b) => hasFailed(b) - hasFailed(a)),
+    {
+      "Rank": (rank) => createLink(rank.rank, `${path}?rank=${rank.rank}`),
+      "Node": (rank) => createNodeLink(rank.node),
+      "State": (rank) => createState(rank.state),
+      "Exit code": (rank) => rank.exit_code,
+      "Output error": (rank) => createProse(rank.output_error),
+    },
+    10,
+  );
 }
