@@ -60,6 +60,7 @@ class StartProcess(Message):
     spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it for a task.
     stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
     cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
+    run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
 
 
 class KillAttempt(Message):

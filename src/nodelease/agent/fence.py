@@ -107,6 +107,11 @@ class Fence:
         return None if self._ownership is None else self._ownership.grant.owner
 
     @property
+    def active_grant(self) -> Grant | None:
+        """The latest Grant, until it ends or is revoked."""
+        return self._ownership.grant if self._ownership is not None and self._ownership.is_active else None
+
+    @property
     def has_unconfirmed_outcomes(self) -> bool:
         return bool(self._outcomes or self._unsaved)
 

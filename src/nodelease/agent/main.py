@@ -19,6 +19,7 @@ from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHos
 from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
+from nodelease.agent.launcher import LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.service import AgentService
@@ -142,6 +143,8 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
         description = replace(description, gpu_devices=gpu_devices, version=VERSION)
+        launch_listeners = LaunchListeners(options.address, options.run_directory)
+        description = replace(description, launch_port=launch_listeners.launch_port)
         departure = None
         if (holder := options.holder) is not None:
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
@@ -162,6 +165,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             description,
             config.timeouts,
             settings,
+            launch_listeners,
             witness=witness,
             departure=departure,
             hooks=config.hook,
@@ -170,6 +174,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         )
         await service.start()
         tasks = [asyncio.create_task(service.wait_for_departure(departure))] if departure else []
+        tasks.append(asyncio.create_task(service.launcher.serve()))
         tasks.append(asyncio.create_task(service.link.run(config.scheduler, client_context)))
         try:
             done, _ = await asyncio.wait((*tasks, service.failure), return_when=asyncio.FIRST_COMPLETED)

@@ -41,6 +41,7 @@ from nodelease.agent.effects import (
 from nodelease.agent.fence import Fence
 from nodelease.agent.health import HealthMonitor
 from nodelease.agent.hooks import HookRunner
+from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
@@ -73,6 +74,7 @@ class AgentService:
         description: NodeDescription,
         timeouts: Timeouts,
         settings: ContainmentSettings,
+        listeners: LaunchListeners,
         *,
         witness: Witness | None = None,
         departure: Departure | None = None,
@@ -98,6 +100,14 @@ class AgentService:
         self._saver = OutputSaver(self._spool.run_directory, self._handle_rank_error, self._finish_task)
         self._empty_memory_kib = 0  # At the start of the latest grant.
         self._exit_timer: asyncio.TimerHandle | None = None
+        self.launcher = Launcher(
+            name,
+            description.gpus,
+            listeners,
+            lambda: self._fence.active_grant,
+            lambda command: self._containment.send(command) if self._containment else None,
+            lambda: self._handle_scheduler(Probe()),
+        )
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
         self._logins = logins
         self._health = HealthMonitor(health_hooks, self._hook_runner, lambda: self._handle_scheduler(Probe()))
@@ -214,7 +224,7 @@ class AgentService:
 
     def _handle_init_messages(self, messages: list[InitToAgent]) -> None:
         endings = []
-        for message in messages:
+        for message in self.launcher.fold_messages(messages):
             if isinstance(message, AttemptEnded):
                 if self._witness is not None and is_killed_by_others(message.outcome):
                     self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_ending, message)
@@ -299,6 +309,7 @@ class AgentService:
             self._exit_timer.cancel()
         if self._logins is not None:
             self._logins.start_sweep()
+        self.launcher.handle_containment_end()
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
         is_running = partial(self._fence.is_running, grant.queue_id)
@@ -338,6 +349,9 @@ class AgentService:
                 case StartProcess() if self._grant is not None and self._grant.queue_id:
                     effect.spool_offset = self._spool.reserve_cell(self._grant.epoch, effect.attempt_id)
                     self._containment.send(effect)
+                case StartProcess():
+                    if not self.launcher.start_command(effect):
+                        self._loop.call_soon(lambda: self._handle_init_messages([RankStarted(True)]))
                 case CloseContainment():
                     self._containment.send(effect)
                     self._exit_timer = self._loop.call_later(
@@ -374,6 +388,7 @@ class AgentService:
         if self._departure is not None:
             report.leave_at_s = self._departure.leave_at_s
         report.health_error = self._health.error
+        self.launcher.complete_report(report)
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)

@@ -18,6 +18,7 @@ from nodelease.cli.connection import (
     parse_duration_option,
 )
 from nodelease.cli.display import format_nodes, format_time
+from nodelease.cli.exec import add_exec_verb
 from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
     AllRanksOption,
@@ -144,6 +145,9 @@ def cancel_job(job_id: IdArgument, config: ConfigOption = None) -> None:
     """Remove a queued job, or kill a running one."""
     with open_client(config) as client:
         print_run_state(client.cancel_job(job_id))
+
+
+add_exec_verb(app, Client.get_job_access)
 
 
 @app.command("logs")

@@ -22,6 +22,7 @@ NOUNS = {
     "urgent": "Take nodes by a deadline, and run a command on them.",
     "job": "Queue batch jobs.",
     "reservation": "Guarantee a user nodes for urgent requests during a period.",
+    "exec": "Start a step from inside an urgent request or a job.",
     "node": "List, drain and resume nodes.",
     "loan": "List the nodes that are lent to pilots.",
     "status": "Show the state of the cluster.",
@@ -36,7 +37,7 @@ NOUNS = {
     "scheduler": "Run a scheduler replica.",
     "agent": "Run the agent of a node or of a service host.",
 }
-_NOUNS_WITHOUT_VERBS = {"dashboard", "doctor", "demo", "status", "events", "usage", "simulate"}
+_NOUNS_WITHOUT_VERBS = {"dashboard", "doctor", "demo", "exec", "status", "events", "usage", "simulate"}
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 

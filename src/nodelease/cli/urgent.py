@@ -25,6 +25,7 @@ from nodelease.cli.display import (
     format_nodes,
     format_time,
 )
+from nodelease.cli.exec import add_exec_verb
 from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
     AllRanksOption,
@@ -207,6 +208,9 @@ def extend_request(
     if names := [rank.node for rank in request.ranks if rank.state not in OPEN_RANK_STATES]:
         text += f"; the command no longer runs on {format_nodes(names)}"
     print_result(request, text)
+
+
+add_exec_verb(app, Client.get_urgent_access)
 
 
 @app.command("logs")

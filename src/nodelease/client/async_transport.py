@@ -1,6 +1,7 @@
 """HTTPS keep-alive connections on an asyncio event loop."""
 
 import asyncio
+from collections.abc import Coroutine
 from http.client import HTTPException
 
 import aiohttp
@@ -9,6 +10,7 @@ from nodelease.client.config import ClientConfig
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
     Response,
+    ResultT,
     create_headers,
     create_tls_context,
     get_timeout,
@@ -51,6 +53,9 @@ class AsyncTransport:
 
     async def sleep(self, duration_s: float) -> None:
         await asyncio.sleep(duration_s)
+
+    async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+        return await coroutine
 
     async def close(self) -> None:
         pool, self._pool = self._pool, None

@@ -7,12 +7,14 @@ import socket
 import ssl
 import time
 from collections import defaultdict, deque
+from collections.abc import Coroutine
 
 from nodelease.client.config import ClientConfig
 from nodelease.client.resolver import Resolver
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
     Response,
+    ResultT,
     create_headers,
     create_tls_context,
     get_timeout,
@@ -48,6 +50,18 @@ class BlockingTransport:
 
     async def sleep(self, duration_s: float) -> None:
         time.sleep(duration_s)
+
+    async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+        """On a thread, because the caller's may already have a loop, as a notebook's does."""
+        import asyncio
+        from concurrent.futures import ThreadPoolExecutor
+
+        with contextlib.closing(asyncio.new_event_loop()) as loop, ThreadPoolExecutor(1) as executor:
+            task = loop.create_task(coroutine)
+            try:
+                return executor.submit(loop.run_until_complete, task).result()
+            finally:
+                loop.call_soon_threadsafe(task.cancel)  # After a KeyboardInterrupt.
 
     async def close(self) -> None:
         for idle in list(self._idle.values()):

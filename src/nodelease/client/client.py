@@ -126,3 +126,7 @@ class Client:
     create_reservation = _create_method(Methods.create_reservation)
     list_reservations = _create_method(Methods.list_reservations)
     delete_reservation = _create_method(Methods.delete_reservation)
+
+    get_urgent_access = _create_method(Methods.get_urgent_access)
+    get_job_access = _create_method(Methods.get_job_access)
+    run_step = _create_method(Methods.run_step)

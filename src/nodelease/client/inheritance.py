@@ -7,15 +7,15 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.inheritance import Inheritance, pack_variables
+from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, pack_variables
 
 Export = str | Sequence[str]  # "ALL", "NONE", or names as a list or separated by commas.
 
 # They describe the submitter's machine, session or run, so "ALL" omits them. docs/cli.md lists them.
 _LOCAL_VARIABLE_PATTERN = re.compile(
     rb"""
-    NODELEASE_(?!CONFIG$).* | SLURMD?_(?!CONF).* | (PBS|LSB|FLUX|PMI|OMPI_COMM_WORLD)_.* | PMIX_(?!MCA_).*
-    | (CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES | GPU_DEVICE_ORDINAL | ZE_AFFINITY_MASK
+    NODELEASE_(?!CONFIG$|MPI$).* | SLURMD?_(?!CONF).* | (PBS|LSB|FLUX|PMI|OMPI_COMM_WORLD)_.*
+    | PMIX_(?!MCA_).* | (CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES | GPU_DEVICE_ORDINAL | ZE_AFFINITY_MASK
     | HOSTNAME | HOME | USER | LOGNAME | PWD | OLDPWD | SHLVL | _
     | DISPLAY | SSH_(AUTH_SOCK|CLIENT|CONNECTION|TTY)
     | XDG_RUNTIME_DIR | XDG_SESSION_.* | DBUS_SESSION_BUS_ADDRESS | NOTIFY_SOCKET | LISTEN_(PID|FDS|FDNAMES)
@@ -52,11 +52,13 @@ def _parse_export(export: Export) -> tuple[str, ...]:
 
 @functools.lru_cache(maxsize=1)
 def _pack_selection(variables: tuple[tuple[bytes, bytes], ...], names: tuple[str, ...]) -> bytes:
+    run_names = dict(variables).get(RUN_NAMES_VARIABLE.encode(), b"").split(b",")
     return pack_variables(
         {
             name: value
             for name, value in variables
-            if os.fsdecode(name) in names or ("ALL" in names and name and not _is_local(name, value))
+            if os.fsdecode(name) in names
+            or ("ALL" in names and name and name not in run_names and not _is_local(name, value))
         }
     )
 

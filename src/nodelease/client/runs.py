@@ -148,7 +148,7 @@ class RunMethods:
         return await self._session.request("POST", "/v1/urgent/estimate", UrgentEstimate, spec, query=query)
 
     async def get_urgent(self, id: str) -> UrgentRequest:
-        return await self._session.request("GET", _format_path("urgent", id), UrgentRequest)
+        return await self._session.request("GET", format_run_path("urgent", id), UrgentRequest)
 
     async def list_urgent(self) -> list[UrgentRequest]:
         return await self._session.request("GET", "/v1/urgent", list[UrgentRequest])
@@ -161,11 +161,11 @@ class RunMethods:
         on_progress: Callable[[UrgentRequest], object] | None = None,
     ) -> UrgentRequest:
         """Wait until the request is refused or its command has ended on every node."""
-        return await self._wait_for_run(_format_path("urgent", id), UrgentRequest, timeout_s, on_progress)
+        return await self._wait_for_run(format_run_path("urgent", id), UrgentRequest, timeout_s, on_progress)
 
     async def release_urgent(self, id: str) -> UrgentRequest:
         """Kill the command, and give the nodes back. Returns when each rank is proven ended or is lost."""
-        return await self._stop_run(_format_path("urgent", id), "release", UrgentRequest)
+        return await self._stop_run(format_run_path("urgent", id), "release", UrgentRequest)
 
     async def extend_urgent(self, id: str, walltime_s: DurationLike) -> UrgentRequest:
         """Set a new total walltime, counted from the start of the command.
@@ -176,7 +176,7 @@ class RunMethods:
         extension = create_spec(Extension, walltime_s=walltime_s)
         return await self._session.request(
             "POST",
-            f"{_format_path('urgent', id)}/extend",
+            f"{format_run_path('urgent', id)}/extend",
             UrgentRequest,
             extension,
             wait_s=URGENT_LONG_POLL_S,
@@ -187,13 +187,13 @@ class RunMethods:
         self, id: str, *, rank: int = 0, offset: int = 0, restart: int | None = None
     ) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return await self._read_run_logs(_format_path("urgent", id), rank, offset, restart)
+        return await self._read_run_logs(format_run_path("urgent", id), rank, offset, restart)
 
     async def read_urgent_log_chunks(
         self, id: str, offsets: Mapping[int, int], *, restart: int | None = None
     ) -> dict[int, bytes]:
         """Return the next chunks of up to 512 ranks, from their `offsets`. The result is empty at the end."""
-        return await self._read_log_chunks(_format_path("urgent", id), offsets, restart)
+        return await self._read_log_chunks(format_run_path("urgent", id), offsets, restart)
 
     async def submit_job(
         self,
@@ -219,7 +219,7 @@ class RunMethods:
         return await self._session.request("POST", "/v1/jobs", Job, spec, is_ordered=True)
 
     async def get_job(self, id: str) -> Job:
-        return await self._session.request("GET", _format_path("jobs", id), Job)
+        return await self._session.request("GET", format_run_path("jobs", id), Job)
 
     async def list_jobs(self) -> list[Job]:
         return await self._session.request("GET", "/v1/jobs", list[Job])
@@ -231,23 +231,23 @@ class RunMethods:
         timeout_s: DurationLike | None = None,
         on_progress: Callable[[Job], object] | None = None,
     ) -> Job:
-        return await self._wait_for_run(_format_path("jobs", id), Job, timeout_s, on_progress)
+        return await self._wait_for_run(format_run_path("jobs", id), Job, timeout_s, on_progress)
 
     async def cancel_job(self, id: str) -> Job:
         """Remove a queued job, or kill a running one. Returns when each rank is proven ended or is lost."""
-        return await self._stop_run(_format_path("jobs", id), "cancel", Job)
+        return await self._stop_run(format_run_path("jobs", id), "cancel", Job)
 
     async def read_job_logs(
         self, id: str, *, rank: int = 0, offset: int = 0, restart: int | None = None
     ) -> bytes:
         """Return the next chunk of a rank's output from `offset`, or no bytes at its end."""
-        return await self._read_run_logs(_format_path("jobs", id), rank, offset, restart)
+        return await self._read_run_logs(format_run_path("jobs", id), rank, offset, restart)
 
     async def read_job_log_chunks(
         self, id: str, offsets: Mapping[int, int], *, restart: int | None = None
     ) -> dict[int, bytes]:
         """Return the next chunks of up to 512 ranks, from their `offsets`. The result is empty at the end."""
-        return await self._read_log_chunks(_format_path("jobs", id), offsets, restart)
+        return await self._read_log_chunks(format_run_path("jobs", id), offsets, restart)
 
     async def _send_urgent(
         self, spec: UrgentSpec, check_program: bool, on_progress: Callable[[UrgentRequest], object] | None
@@ -328,7 +328,7 @@ def has_ended(run: Run) -> bool:
     return run.state in ENDED_STATES and not any(rank.state in OPEN_RANK_STATES for rank in run.ranks)
 
 
-def _format_path(collection: Collection, id: str) -> str:
+def format_run_path(collection: Collection, id: str) -> str:
     """`id` may be `ID@USER`, for the run of another user."""
     run_id, separator, user = id.partition("@")
     return f"/v1/{collection}/{validate_name('id', run_id)}{separator}{quote(user, safe='')}"

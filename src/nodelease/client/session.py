@@ -56,7 +56,7 @@ class _Call:
 class Session:
     def __init__(self, config: ClientConfig, transport: Transport, timeout_s: DurationLike | None) -> None:
         self.timeout_s = config.timeout_s if timeout_s is None else parse_duration("timeout_s", timeout_s)
-        self._transport = transport
+        self.transport = transport
         self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
         self._leader = self._replicas[0]
         self._pilot_addresses: dict[str, str] = {}
@@ -119,10 +119,10 @@ class Session:
 
     async def sleep_until(self, time_s: float) -> None:
         if (duration_s := time_s - read_clock_s()) > 0:
-            await self._transport.sleep(duration_s)
+            await self.transport.sleep(duration_s)
 
     async def close(self) -> None:
-        await self._transport.close()
+        await self.transport.close()
 
     async def _get_replica(self, first_address: str, attempt_index: int) -> str:
         addresses = list(dict.fromkeys([first_address, *self._replicas]))
@@ -191,7 +191,7 @@ class Session:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
         try:
-            response = await self._transport.send_request(address, call.method, target, call.body, deadline_s)
+            response = await self.transport.send_request(address, call.method, target, call.body, deadline_s)
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, ConnectionRefusedError):
                 self._refused_since_s = min(self._refused_since_s, now_s)

@@ -1,7 +1,8 @@
 """The only part of the SDK that differs between `Client` and `AsyncClient`."""
 
 import ssl
-from typing import NamedTuple, Protocol
+from collections.abc import Coroutine
+from typing import NamedTuple, Protocol, TypeVar
 from urllib.parse import urlsplit
 
 from nodelease.client.config import ClientConfig
@@ -9,6 +10,8 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError
 
 MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
+
+ResultT = TypeVar("ResultT")
 
 
 class Response(NamedTuple):
@@ -24,6 +27,9 @@ class Transport(Protocol):
         """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
 
     async def sleep(self, duration_s: float) -> None: ...
+
+    async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+        """Complete a coroutine that needs asyncio."""
 
     async def close(self) -> None:
         """Close the idle connections. A later request opens new ones."""

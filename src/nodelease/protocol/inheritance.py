@@ -11,6 +11,8 @@ from msgspec import Meta, Struct
 from nodelease.protocol.errors import InvalidInputError
 
 MAX_INHERITED_BYTES = 2**20  # Before compression.
+# In a run, it names further variables that describe the run. What the run submits does not inherit them.
+RUN_NAMES_VARIABLE = "NODELEASE_RUN_VARIABLES"
 _VARIABLES_PATTERN = re.compile(rb"(?:[^=\0]++=[^\0]*+\0)*+")
 
 

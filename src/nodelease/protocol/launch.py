@@ -16,6 +16,13 @@ class RunAccess(Struct, frozen=True):
     ranks_per_node: int = 1
 
 
+class StepResult(Struct):
+    exit_code: int  # 0 if every rank succeeded, and otherwise that of the first failure; -N for signal N.
+    failure: str | None = None  # The first cause, such as "rank 5 on n3: exit code 3".
+    stdout: bytes = b""  # Of all ranks, as is the next.
+    stderr: bytes = b""
+
+
 def get_parent_index(node_index: int) -> int | None:
     return (node_index - 1) // TREE_FANOUT if node_index else None
 

@@ -265,6 +265,8 @@ class _Init:
             writers = self._pipes.open_pipes(attempt)
             if account_error is not None:
                 raise account_error
+            if start.run_command is not None:
+                self._namespaces.prepare_command(start.run_command)
             command = self._namespaces.prepare_command(start.command)
             descriptors = {1: writers[0], 2: writers[1]}
             if command.worker_request is not None and self._grant.queue_id:

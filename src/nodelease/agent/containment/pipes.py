@@ -89,7 +89,8 @@ class OutputPipes:
                 pass
         if self._grant.queue_id:
             return attempt.list_unsaved_files(self.owner)
-        has_exited = attempt.get_kind() == "exited"
+        # Also after the run's own notice, or a kill because its world has failed.
+        has_exited = attempt.get_kind() == "exited" or attempt.kill_kind in (None, "cancelled")
         self._rank_log.append(b"", requires_file=has_exited)  # A missing log would count as a lost one.
         self._report_rank_error()
         if not has_exited or (file := self._rank_log.file) is None:

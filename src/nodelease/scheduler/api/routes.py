@@ -39,6 +39,7 @@ from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
+from nodelease.scheduler.api.step_routes import get_run_access
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.pacing import iterate_paced
@@ -94,6 +95,7 @@ class SchedulerRoutes:
             ("POST", "urgent/{id}/extend", "urgent", _extend_urgent),
             ("GET", "urgent", "viewer", _list_urgent),
             ("GET", "urgent/{id}", "viewer", _get_urgent),
+            ("GET", "urgent/{id}/access", "user", get_run_access),
             ("GET", "urgent/{id}/returns", "viewer", history.list_returns),
             ("GET", "urgent/{id}/logs", "viewer", read_run_log),
             ("POST", "urgent/{id}/logs", "viewer", read_run_logs),
@@ -101,6 +103,7 @@ class SchedulerRoutes:
             ("POST", "jobs/{id}/cancel", "user", _cancel_job),
             ("GET", "jobs", "viewer", _list_jobs),
             ("GET", "jobs/{id}", "viewer", _get_job),
+            ("GET", "jobs/{id}/access", "user", get_run_access),
             ("GET", "jobs/{id}/logs", "viewer", read_run_log),
             ("POST", "jobs/{id}/logs", "viewer", read_run_logs),
             ("POST", "reservations", "admin", reservation_routes.create_reservation),

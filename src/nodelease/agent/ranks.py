@@ -1,0 +1,112 @@
+"""The sans-I/O state of a run's processes on one node: its ranks, and its step server.
+
+The fence knows one attempt for a run. `RankGroup` expands its start, and folds the ends into one outcome.
+"""
+
+import itertools
+import signal
+import sys
+
+from msgspec.structs import replace
+
+from nodelease.agent.effects import RANK_ATTEMPT_ID, KillAttempt, StartProcess
+from nodelease.launch.control import RankExited, ServerToAgent, WorldStarted
+from nodelease.launch.environment import create_rank_variables, get_python_path
+from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
+from nodelease.protocol.attempts import AttemptId, Outcome
+from nodelease.protocol.inheritance import unpack_variables
+from nodelease.protocol.message import Command
+
+_SERVER_TASK_ID = 1  # Local rank N is `AttemptId(0, N)`.
+
+
+class RankGroup:
+    def __init__(self, context: RunContext, epoch: int) -> None:
+        self.context = context
+        self.epoch = epoch
+        self.is_world = False
+        self.failure = ""
+        self.exits: list[RankExited] = []  # In the order of their ends.
+        self.server_id: AttemptId | None = None  # While the step server runs.
+        self.is_ended = False
+        self.commands: list[StartProcess | KillAttempt] = []  # For the init. The caller sends them.
+        step = context.command_step
+        self._rank_count = step.ranks_per_node if not context.is_once else int(step.node_index == 0)
+        self._running = set(range(self._rank_count))
+        self._unstarted_count = self._rank_count
+        self._server_numbers = itertools.count()
+        self._exit_code = 0
+        self._outcome: Outcome | None = None  # Of the latest rank, or of one that a handoff has ended.
+
+    @property
+    def has_ranks(self) -> bool:
+        return self._rank_count > 0
+
+    def start_ranks(self, start_by_s: float | None) -> None:
+        context, step, command = self.context, self.context.command_step, self.context.command
+        environment = unpack_variables(command.inheritance) | command.environment
+        for local_rank in range(self._rank_count):
+            variables = create_rank_variables(
+                context, step, local_rank, environment, is_launcher=context.is_once
+            )
+            rank_command = replace(command, environment=command.environment | variables)
+            start = StartProcess(AttemptId(0, local_rank), rank_command, start_by_s)
+            start.cpu_indices = select_cpus(context.cores, local_rank, self._rank_count)
+            self.commands.append(start)
+
+    def start_server(self, variables: dict[str, str]) -> None:
+        self.server_id = AttemptId(_SERVER_TASK_ID, next(self._server_numbers))
+        argv = (sys.executable, "-S", "-P", "-m", "nodelease.launch")
+        environment = variables | {"PYTHONPATH": get_python_path()}
+        command = Command(argv, "/", environment)
+        self.commands.append(StartProcess(self.server_id, command, run_command=self.context.command))
+
+    def handle_rank_start(self) -> bool:
+        """Return whether every rank has started."""
+        self._unstarted_count -= 1
+        return self._unstarted_count <= 0
+
+    def handle_server_message(self, message: ServerToAgent) -> None:
+        self.is_world = True
+        if not isinstance(message, WorldStarted):
+            # MPI_Abort with code 0 is a failure too.
+            self._fail(
+                message.cause, self._exit_code if message.exit_code is None else message.exit_code or 1
+            )
+
+    def handle_outcome(self, outcome: Outcome, *, is_granted: bool, has_waiting_rank: bool) -> Outcome | None:
+        """Return the outcome for the fence once the last process has ended.
+
+        While `is_granted`, "reclaimed" means the notice of `--signal`. "cancelled" is `_fail`'s kill.
+        """
+        exit_code = -signal.SIGKILL if outcome.exit_code is None else outcome.exit_code
+        if outcome.attempt_id != self.server_id:
+            self._running.discard(outcome.attempt_id.attempt)
+            self.exits.append(RankExited(outcome.attempt_id.attempt, exit_code))
+        if outcome.attempt_id == self.server_id:
+            self.server_id = None
+            if is_granted and self._running and (self.is_world or has_waiting_rank):
+                reason = f"{describe_exit(exit_code)}; the log of that node has the details"
+                self._fail(f"the step server on {self.context.node_name}: {reason}", self._exit_code)
+        elif outcome.kind in ("exited", "cancelled") or (outcome.kind == "reclaimed" and is_granted):
+            self._handle_rank_exit(outcome.attempt_id.attempt, exit_code)
+            self._outcome = self._outcome or replace(outcome, kind="exited")
+        else:
+            self._outcome = outcome
+        if self._running or self.server_id is not None or self._outcome is None:
+            return None
+        self.is_ended = True
+        exit_code = self._exit_code or int(bool(self.failure))
+        return replace(self._outcome, attempt_id=RANK_ATTEMPT_ID, exit_code=exit_code)
+
+    def _handle_rank_exit(self, local_rank: int, exit_code: int) -> None:
+        self._exit_code = self._exit_code or exit_code
+        if exit_code == 0 or (self.is_world and self.server_id is not None):
+            return  # The nodes of a world agree on the cause, and the step server reports it.
+        rank = describe_rank(self.context.command_step.get_rank(local_rank), self.context.node_name)
+        self.failure = self.failure or f"{rank}: {describe_exit(exit_code)}"
+
+    def _fail(self, cause: str, exit_code: int) -> None:
+        if not self.failure:
+            self.failure, self._exit_code = cause, exit_code
+        self.commands += (KillAttempt(AttemptId(0, local_rank), "cancelled") for local_rank in self._running)

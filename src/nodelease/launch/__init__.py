@@ -1,0 +1,1 @@
+"""Worlds and steps: what runs inside a run's containments besides the user's processes."""

@@ -1,0 +1,122 @@
+"""The variables by which ranks, MPI libraries and other launchers find the run."""
+
+import os
+import sys
+
+from nodelease.launch.layout import RunContext, Step, derive_key, select_share
+from nodelease.protocol.identifiers import split_address
+from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE
+
+MPI_VARIABLE = "NODELEASE_MPI"  # With the value "none", each MPI program is a world of its own.
+SOCKET_VARIABLE = "NODELEASE_LAUNCH_SOCKET"
+TOKEN_VARIABLE = "NODELEASE_SERVER_TOKEN"
+MASTER_PORTS = range(20_000, 30_000)  # Below the kernel's ephemeral ports.
+
+_REMOTE_SHELL_PATH = os.path.join(os.path.dirname(__file__), "nodelease-rsh")
+_MPI_DEFAULTS = {
+    "OMPI_MCA_schizo": "^orte,slurm",  # These components of Open MPI 4 would declare the rank a singleton.
+    "MPIR_CVAR_PMI_VERSION": "1",  # MPICH 5 refuses to choose if it finds the variables of both protocols.
+}
+_HANDSHAKE_TIMEOUT_S = "600"  # After it, Open MPI 5 would continue as a singleton.
+
+
+def get_python_path() -> str:
+    return os.pathsep.join(filter(None, sys.path))
+
+
+def derive_first_pmi_id(secret: bytes, step_id: str) -> int:
+    """Return the `PMI_ID` of local rank 0, a C int. Other accounts reach the PMI port, but do not know it."""
+    return int.from_bytes(derive_key(secret, f"pmi {step_id}".encode())) % (2**31 - 2**16)
+
+
+def derive_pmix_namespace(secret: bytes, step_id: str) -> str:
+    return f"nodelease-{derive_key(secret, f'pmix {step_id}'.encode())[:16].hex()}"
+
+
+def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_once: bool) -> dict[str, str]:
+    """`step` is the run's command."""
+    variables = {
+        "NODELEASE_NODE_RANK": str(step.node_index),
+        "NODELEASE_HOSTFILE": hostfile_path,
+        "NODELEASE_RSH": _REMOTE_SHELL_PATH,
+        "NODELEASE_PYTHON": sys.executable,
+        "NODELEASE_PYTHONPATH": get_python_path(),
+    }
+    if first_address := step.addresses.get(0):
+        port_index = int.from_bytes(derive_key(secret, b"master port")) % len(MASTER_PORTS)
+        variables["MASTER_ADDR"] = split_address(first_address)[0]
+        variables["MASTER_PORT"] = str(MASTER_PORTS[port_index])
+    if is_once:
+        variables |= {
+            "HYDRA_HOST_FILE": hostfile_path,
+            "HYDRA_RMK": "user",
+            "HYDRA_LAUNCHER": "rsh",
+            "HYDRA_LAUNCHER_EXEC": _REMOTE_SHELL_PATH,
+            "I_MPI_HYDRA_HOST_FILE": hostfile_path,
+            "I_MPI_HYDRA_BOOTSTRAP": "rsh",
+            "I_MPI_HYDRA_BOOTSTRAP_EXEC": _REMOTE_SHELL_PATH,
+            "OMPI_MCA_orte_default_hostfile": hostfile_path,
+            "OMPI_MCA_plm_rsh_agent": _REMOTE_SHELL_PATH,
+            "OMPI_MCA_plm": "^slurm",
+            "OMPI_MCA_ras": "^slurm",
+            "PRTE_MCA_prte_default_hostfile": hostfile_path,
+            "PRTE_MCA_plm_ssh_agent": _REMOTE_SHELL_PATH,
+            "PRTE_MCA_plm": "^slurm",
+            "PRTE_MCA_ras": "^slurm",
+        }
+    return variables
+
+
+def create_rank_variables(
+    context: RunContext, step: Step, local_rank: int, environment: dict[str, str], *, is_launcher: bool
+) -> dict[str, str]:
+    """Return what the rank gets on top of the user's `environment`. With `is_launcher`, it joins no world."""
+    variables = context.node_variables | {
+        "NODELEASE_RANK": str(step.get_rank(local_rank)),
+        "NODELEASE_LOCAL_RANK": str(local_rank),
+        "NODELEASE_RANK_COUNT": str(step.rank_count),
+    }
+    defaults = {}
+    if (
+        variables.get("MASTER_ADDR", "").startswith("127.")
+        and "OMPI_MCA_btl_tcp_if_exclude" not in environment
+    ):
+        # The nodes share a machine. Open MPI 5 finds no route between two ranks with one external address.
+        defaults["OMPI_MCA_btl_tcp_if_include"] = "lo"
+    if not is_launcher:
+        if context.gpus:
+            gpus = select_share(context.gpus, local_rank, step.ranks_per_node)
+            variables["CUDA_VISIBLE_DEVICES"] = ",".join(gpus)
+        if step.node_count > 1 and "MASTER_ADDR" in variables:  # torchrun's options default to these.
+            defaults["PET_NNODES"], defaults["PET_NODE_RANK"] = str(step.node_count), str(step.node_index)
+            defaults["PET_MASTER_ADDR"] = split_address(step.addresses[0])[0]
+            defaults["PET_MASTER_PORT"] = variables["MASTER_PORT"]
+        if step.rank_count > 1 and environment.get(MPI_VARIABLE, "").lower() != "none":
+            variables |= _create_mpi_variables(context, step, local_rank)
+            defaults |= _MPI_DEFAULTS
+    variables |= {name: value for name, value in defaults.items() if name not in environment}
+    names = (name for name in variables if not name.startswith(("NODELEASE_", "PMI_", "PMIX_SERVER_")))
+    variables[RUN_NAMES_VARIABLE] = ",".join(names)
+    return variables
+
+
+def _create_mpi_variables(context: RunContext, step: Step, local_rank: int) -> dict[str, str]:
+    rank, address = str(step.get_rank(local_rank)), f"127.0.0.1:{context.pmi_port}"
+    server_uris = {
+        f"PMIX_SERVER_URI{version}": f"nodelease.0;tcp4://{address}" for version in (2, 21, 3, 4, 41)
+    }
+    return {
+        "PMI_PORT": address,
+        "PMI_ID": str(derive_first_pmi_id(context.secret, step.id) + local_rank),
+        "PMI_RANK": rank,
+        "PMI_SIZE": str(step.rank_count),
+        "MPI_LOCALRANKID": str(local_rank),
+        "MPI_LOCALNRANKS": str(step.ranks_per_node),
+        "PMIX_NAMESPACE": derive_pmix_namespace(context.secret, step.id),
+        "PMIX_RANK": rank,
+        "PMIX_HOSTNAME": context.node_name,
+        "PMIX_SECURITY_MODE": "native",
+        "PMIX_GDS_MODULE": "hash",
+        "PMIX_MCA_ptl_base_handshake_wait_time": _HANDSHAKE_TIMEOUT_S,
+        **server_uris,
+    }

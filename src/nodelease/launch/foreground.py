@@ -1,0 +1,109 @@
+"""Runs a step as if it were the calling process: with its streams, its signals and its terminal."""
+
+import asyncio
+import contextlib
+import os
+import select
+import signal
+import termios
+import threading
+import tty
+from concurrent.futures import Future
+
+from nodelease.launch.messages import ResizeTerminal, SendSignal
+from nodelease.launch.step_client import StepClient
+from nodelease.protocol.launch import RunAccess, StepResult
+from nodelease.protocol.message import Command
+
+_FORWARDED_SIGNALS = {signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
+_DEFAULT_TERMINAL_SIZE = (24, 80)
+_READ_BYTES = 2**16
+
+
+def get_shell_exit_code(exit_code: int) -> int:
+    return 128 - exit_code if exit_code < 0 else exit_code % 256 or int(exit_code != 0)
+
+
+def run_in_foreground(
+    access: RunAccess,
+    node_indices: list[int],
+    ranks_per_node: int,
+    command: Command,
+    *,
+    has_terminal: bool = False,
+    is_remote_shell: bool = False,
+) -> StepResult:
+    """It leaves threads and blocked signals, so the process must exit afterwards."""
+
+    async def run_step() -> StepResult:
+        client = StepClient(access, node_indices, ranks_per_node, _write_output)
+        arguments = (client, asyncio.get_running_loop(), has_terminal)
+        threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
+        return await client.run(
+            command,
+            read_input=_read_input if has_terminal or not os.isatty(0) or _is_in_foreground() else None,
+            terminal_size=_read_terminal_size() if has_terminal else None,
+            is_remote_shell=is_remote_shell,
+        )
+
+    signal.signal(signal.SIGPIPE, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_BLOCK, _FORWARDED_SIGNALS | {signal.SIGWINCH})
+    with contextlib.ExitStack() as stack:
+        if has_terminal and os.isatty(0):
+            stack.callback(termios.tcsetattr, 0, termios.TCSADRAIN, termios.tcgetattr(0))
+            tty.setraw(0, termios.TCSADRAIN)
+        try:
+            return asyncio.run(run_step())
+        except BrokenPipeError:  # As in `nodelease exec -- yes | head`.
+            return StepResult(-signal.SIGPIPE)
+
+
+def _is_in_foreground() -> bool:
+    """A read from the terminal would stop a background process."""
+    try:
+        return os.tcgetpgrp(0) == os.getpgrp()
+    except OSError:
+        return True
+
+
+def _read_terminal_size() -> tuple[int, int]:
+    return termios.tcgetwinsize(0) if os.isatty(0) else _DEFAULT_TERMINAL_SIZE
+
+
+def _write_output(descriptor: int, data: bytes) -> None:
+    while data:
+        select.select([], [descriptor], [])  # Hydra passes non-blocking pipes.
+        data = data[os.write(descriptor, data) :]
+
+
+async def _read_input() -> bytes:
+    """An event loop cannot watch a regular file, and an executor's thread would delay the exit."""
+    future: Future[bytes] = Future()
+    future.set_running_or_notify_cancel()
+
+    def read_chunk() -> None:
+        try:
+            select.select([0], [], [])
+            future.set_result(os.read(0, _READ_BYTES))
+        except OSError:
+            future.set_result(b"")
+
+    threading.Thread(target=read_chunk, daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+def _forward_signals(client: StepClient, loop: asyncio.AbstractEventLoop, has_terminal: bool) -> None:
+    """A second SIGINT kills the step. One that arrives before the step has started ends this process."""
+    interrupt_count = 0
+    with contextlib.suppress(RuntimeError):  # The loop has closed.
+        while information := signal.sigwaitinfo(_FORWARDED_SIGNALS | {signal.SIGWINCH}):
+            number = information.si_signo
+            if number == signal.SIGWINCH:
+                if has_terminal:
+                    loop.call_soon_threadsafe(client.send_to_nodes, ResizeTerminal(_read_terminal_size()))
+            elif not client.is_started:
+                os._exit(get_shell_exit_code(-number))
+            elif information.si_pid != 1:  # The init signals every process of the run, on every node.
+                interrupt_count += number == signal.SIGINT
+                number = signal.SIGKILL if interrupt_count > 1 else number
+                loop.call_soon_threadsafe(client.send_to_nodes, SendSignal(number))

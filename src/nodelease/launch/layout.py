@@ -1,0 +1,107 @@
+"""Which ranks a step has, and which cores and GPUs each of them gets. The agent imports this module."""
+
+import hmac
+import itertools
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from nodelease.protocol.message import Command
+
+COMMAND_STEP_ID = "command"  # The run's own command. The init starts its ranks.
+
+_Item = TypeVar("_Item")
+
+
+class Step(Struct, frozen=True):
+    """One node's view of a step. Its indices count the step's nodes, which may be fewer than the run's."""
+
+    id: str
+    node_index: int
+    node_count: int
+    node_list: str
+    ranks_per_node: int
+    addresses: dict[int, str]  # By node index. It has at least this node's neighbors in the tree.
+
+    @property
+    def rank_count(self) -> int:
+        return self.node_count * self.ranks_per_node
+
+    def get_rank(self, local_rank: int) -> int:
+        return self.node_index * self.ranks_per_node + local_rank
+
+
+class RunContext(Struct, frozen=True):
+    """One node's view of a run."""
+
+    node_name: str
+    secret: bytes
+    command_step: Step
+    command: Command  # As it was submitted.
+    node_variables: dict[str, str]  # What every process of the run gets on this node.
+    is_once: bool
+    pmi_port: int  # On the loopback interface.
+    cores: list[list[int]]  # The CPUs of each physical core.
+    gpus: list[str]  # The items of CUDA_VISIBLE_DEVICES.
+
+
+def derive_key(secret: bytes, purpose: bytes) -> bytes:
+    return hmac.digest(secret, purpose, "sha256")
+
+
+def expand_node_list(node_list: str) -> list[str]:
+    """Invert `format_ordered_host_list`. ClusterShell would sort the names, and is too slow for a handoff."""
+    names: list[str] = []
+    for pattern in re.findall(r"(?:[^,\[]|\[[^\]]*\])+", node_list):
+        parts = re.split(r"\[([^\]]*)\]", pattern)
+        choices = [_expand_ranges(part) if index % 2 else [part] for index, part in enumerate(parts)]
+        names += map("".join, itertools.product(*choices))
+    return names
+
+
+def _expand_ranges(ranges: str) -> list[str]:
+    numbers: list[str] = []
+    for first, _, last in (item.partition("-") for item in ranges.split(",")):
+        numbers += (str(number).zfill(len(first)) for number in range(int(first), int(last or first) + 1))
+    return numbers
+
+
+def read_cores() -> list[list[int]]:
+    """Group the CPUs of this process by physical core, in the order of their packages."""
+    cores: dict[tuple[int, int], list[int]] = {}
+    for cpu_index in sorted(os.sched_getaffinity(0)):
+        topology = Path(f"/sys/devices/system/cpu/cpu{cpu_index}/topology")
+        try:
+            package_id = int((topology / "physical_package_id").read_text())
+            first_sibling = int(re.split("[,-]", (topology / "thread_siblings_list").read_text())[0])
+        except OSError:  # A container may hide the topology.
+            package_id, first_sibling = 0, cpu_index
+        cores.setdefault((package_id, first_sibling), []).append(cpu_index)
+    return [cores[key] for key in sorted(cores)]
+
+
+def select_share(items: Sequence[_Item], local_rank: int, ranks_per_node: int) -> Sequence[_Item]:
+    """Return a contiguous block of `items`. With more ranks than items, adjacent ranks share one."""
+    start = local_rank * len(items) // ranks_per_node
+    return items[start : max(start + 1, (local_rank + 1) * len(items) // ranks_per_node)]
+
+
+def select_cpus(cores: list[list[int]], local_rank: int, ranks_per_node: int) -> tuple[int, ...]:
+    """Return the rank's affinity, or nothing if it has the whole node."""
+    if ranks_per_node == 1:
+        return ()
+    if ranks_per_node > len(cores):
+        cores = [[cpu_index] for core in cores for cpu_index in core]
+    return tuple(itertools.chain.from_iterable(select_share(cores, local_rank, ranks_per_node)))
+
+
+def describe_rank(rank: int, node_name: str) -> str:
+    return f"rank {rank} on {node_name}"
+
+
+def describe_exit(exit_code: int) -> str:
+    return f"exit code {exit_code}" if exit_code >= 0 else f"killed by signal {-exit_code}"

@@ -1,0 +1,29 @@
+"""`nodelease-rsh [OPTION]... NODE WORD...`: ssh's calling convention for a step, which mpirun uses."""
+
+import asyncio
+import itertools
+import sys
+
+from nodelease.launch.foreground import get_shell_exit_code, run_in_foreground
+from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.message import Command
+
+
+def run_remote_shell(arguments: list[str]) -> int:
+    words = list(itertools.dropwhile(lambda argument: argument.startswith("-"), arguments))
+    try:
+        if len(words) < 2:
+            raise InvalidInputError(f"{arguments=} is not of the form NODE COMMAND...")
+        access = asyncio.run(fetch_own_access())
+        node_indices = select_node_indices(access, words[0], all_nodes=False)
+        command = Command(("/bin/sh", "-c", " ".join(words[1:])))
+        result = run_in_foreground(access, node_indices, 1, command, is_remote_shell=True)
+    except NodeleaseError as error:
+        print(f"nodelease-rsh: {error}", file=sys.stderr)
+        return LOST_NODE_EXIT_CODE
+    return get_shell_exit_code(result.exit_code)
+
+
+if __name__ == "__main__":
+    sys.exit(run_remote_shell(sys.argv[1:]))

@@ -1,0 +1,215 @@
+"""Starts one step on nodes of a run, and follows it to its end."""
+
+import asyncio
+import contextlib
+import io
+import os
+import secrets
+import signal
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from nodelease.launch.channel import Channel, connect_channel
+from nodelease.launch.control import MAX_PACKET_BYTES
+from nodelease.launch.environment import SOCKET_VARIABLE
+from nodelease.launch.layout import Step
+from nodelease.launch.messages import (
+    Access,
+    GetAccess,
+    Input,
+    InputConsumed,
+    Output,
+    SendSignal,
+    StartStep,
+    StepEnded,
+    StepFailed,
+    StepInput,
+)
+from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from nodelease.protocol.launch import RunAccess, StepResult, list_neighbor_indices
+from nodelease.protocol.message import Command
+from nodelease.protocol.resources import MAX_RANKS_PER_NODE
+
+LOST_NODE_EXIT_CODE = 255  # As ssh's.
+MAX_LINE_BYTES = 2**16  # A longer line may be interleaved with other ranks' output.
+
+
+async def fetch_own_access() -> RunAccess:
+    """Return the access to the run that the calling process belongs to."""
+    if not (name := os.environ.get(SOCKET_VARIABLE)):
+        raise InvalidInputError(
+            f"{SOCKET_VARIABLE} is not set, so this is no process of an urgent request or a job; "
+            "from outside, use `nodelease urgent exec ID` or `nodelease job exec ID`"
+        )
+    try:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+            connection.connect(f"\0{name}")
+            connection.send(b"access")
+            if not (packet := connection.recv(MAX_PACKET_BYTES)):
+                raise ConnectionError("the run of this process has ended, or its step server cannot start")
+        secret, first_address = msgspec.msgpack.decode(packet, type=tuple[bytes, str])
+        with contextlib.closing(await connect_channel(first_address, secret)) as channel:
+            channel.send(GetAccess())
+            if not isinstance(answer := await channel.receive(), Access):
+                raise ConnectionError("the run has ended there")
+    except OSError as error:
+        raise ConflictError(f"cannot get the addresses from the run's first node: {error}") from None
+    return answer.access
+
+
+def select_node_indices(access: RunAccess, node: str | None, *, all_nodes: bool) -> list[int]:
+    """Return all nodes that the run still holds, `node`, or by default the first."""
+    if node is not None and all_nodes:
+        raise InvalidInputError(f"{node=} and all_nodes=True exclude each other; remove one")
+    if node is None:
+        indices = [index for index, address in enumerate(access.addresses) if address] or [0]
+        return indices if all_nodes else indices[:1]
+    if node not in access.nodes:
+        raise NotFoundError(f"{node=} is not a node of the run, whose first nodes are {access.nodes[:10]}")
+    if not access.addresses[index := access.nodes.index(node)]:
+        raise ConflictError(f"{node=} has left the run, or its agent is too old to start a step")
+    return [index]
+
+
+def select_ranks_per_node(access: RunAccess, ranks_per_node: int | None, *, all_nodes: bool) -> int:
+    if ranks_per_node is None:
+        return access.ranks_per_node if all_nodes else 1
+    if not 1 <= ranks_per_node <= MAX_RANKS_PER_NODE:
+        raise InvalidInputError(f"{ranks_per_node=} is not between 1 and {MAX_RANKS_PER_NODE}")
+    return ranks_per_node
+
+
+async def capture_step(
+    access: RunAccess, node_indices: list[int], ranks_per_node: int, command: Command, input_data: bytes
+) -> StepResult:
+    outputs = {1: bytearray(), 2: bytearray()}
+    stream = io.BytesIO(input_data)
+
+    async def read_input() -> bytes:
+        return stream.read(MAX_LINE_BYTES)
+
+    client = StepClient(access, node_indices, ranks_per_node, lambda key, data: outputs[key].extend(data))
+    result = await client.run(command, read_input=read_input)
+    result.stdout, result.stderr = bytes(outputs[1]), bytes(outputs[2])
+    return result
+
+
+class StepClient:
+    """`write_output` gets a descriptor, 1 or 2, and data. With several ranks, the data are whole lines."""
+
+    def __init__(
+        self,
+        access: RunAccess,
+        node_indices: list[int],
+        ranks_per_node: int,
+        write_output: Callable[[int, bytes], None],
+    ) -> None:
+        self._secret, self._ranks_per_node = access.secret, ranks_per_node
+        self._names = [access.nodes[index] for index in node_indices]
+        self._addresses = [access.addresses[index] for index in node_indices]
+        self._write_output = write_output
+        self._channels: list[Channel] = []
+        self._result = StepResult(0)
+        self._input_consumed = asyncio.Event()
+        self._is_killed = False
+
+    async def run(
+        self,
+        command: Command,
+        *,
+        read_input: Callable[[], Awaitable[bytes]] | None = None,
+        terminal_size: tuple[int, int] | None = None,
+        is_remote_shell: bool = False,
+    ) -> StepResult:
+        """The step starts on all of its nodes or on none. The first rank gets the input."""
+        with contextlib.ExitStack() as stack:
+            await self._connect_nodes(stack)
+            for channel, step in zip(self._channels, self._create_steps(), strict=True):
+                has_input = read_input is not None and step.node_index == 0
+                channel.send(StartStep(step, command, has_input, terminal_size, is_remote_shell))
+            if read_input is not None:
+                stack.callback(asyncio.create_task(self._copy_input(read_input)).cancel)
+            await asyncio.gather(*map(self._follow_node, self._names, self._channels))
+        if self._result.failure is not None:
+            self._result.exit_code = self._result.exit_code or 1
+        return self._result
+
+    @property
+    def is_started(self) -> bool:
+        return bool(self._channels)
+
+    def send_to_nodes(self, message: StepInput) -> None:
+        for channel in self._channels:
+            channel.send(message)
+
+    async def _connect_nodes(self, stack: contextlib.ExitStack) -> None:
+        async def connect_node(name: str, address: str) -> Channel:
+            try:
+                return stack.enter_context(contextlib.closing(await connect_channel(address, self._secret)))
+            except OSError as error:
+                raise ConflictError(f"cannot start a step on {name}: {error}") from None
+
+        tasks = [
+            asyncio.create_task(connect_node(*item))
+            for item in zip(self._names, self._addresses, strict=True)
+        ]
+        for task in tasks:
+            stack.callback(task.cancel)
+        self._channels = await asyncio.gather(*tasks)
+
+    def _create_steps(self) -> list[Step]:
+        node_list, step_id, count = self._names[0], secrets.token_hex(8), len(self._names)
+        if count > 1:
+            from nodelease.protocol.host_lists import format_ordered_host_list  # mpirun starts many clients.
+
+            node_list = format_ordered_host_list(self._names)
+        return [
+            Step(
+                step_id,
+                index,
+                count,
+                node_list,
+                self._ranks_per_node,
+                {peer: self._addresses[peer] for peer in (0, *list_neighbor_indices(index, count))},
+            )
+            for index in range(count)
+        ]
+
+    async def _copy_input(self, read_input: Callable[[], Awaitable[bytes]]) -> None:
+        while data := await read_input():
+            self._input_consumed.clear()
+            self._channels[0].send(Input(data))
+            await self._input_consumed.wait()
+        self._channels[0].send(Input(b""))
+
+    async def _follow_node(self, name: str, channel: Channel) -> None:
+        partial_lines: defaultdict[tuple[int, int], bytes] = defaultdict(bytes)  # By rank and descriptor.
+        has_one_rank = len(self._names) * self._ranks_per_node == 1
+        while not isinstance(message := await channel.receive(), StepEnded | None):
+            if isinstance(message, Output):
+                key = message.local_rank, message.descriptor
+                data = partial_lines[key] + message.data
+                end = len(data) if has_one_rank or len(data) > MAX_LINE_BYTES else data.rfind(b"\n") + 1
+                partial_lines[key] = data[end:]
+                self._write_output(message.descriptor, data[:end])
+            elif isinstance(message, InputConsumed):
+                self._input_consumed.set()
+            elif isinstance(message, StepFailed):
+                self._record_failure(message.cause, message.exit_code, ends_step=message.is_world)
+        channel.close()  # The node goes back once its last step has ended.
+        for (_, descriptor), data in partial_lines.items():
+            self._write_output(descriptor, data)
+        if message is None:
+            cause = f"the connection to {name} has closed: the run has ended, or the node is lost"
+            self._record_failure(cause, LOST_NODE_EXIT_CODE, ends_step=True)
+
+    def _record_failure(self, cause: str, exit_code: int, *, ends_step: bool) -> None:
+        """In a world, all nodes report the same cause, and only the node that it names has an exit code."""
+        if self._result.failure in (None, cause):
+            self._result.failure, self._result.exit_code = cause, self._result.exit_code or exit_code
+        if ends_step and not self._is_killed:
+            self._is_killed = True
+            self.send_to_nodes(SendSignal(signal.SIGKILL))

@@ -1,0 +1,217 @@
+"""The processes of one step on one node, whose streams are a `Channel`."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import resource
+import signal
+import subprocess
+import termios
+from collections.abc import Callable
+
+from nodelease import linux
+from nodelease.launch.channel import Channel
+from nodelease.launch.environment import create_rank_variables
+from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
+from nodelease.launch.messages import (
+    Input,
+    InputConsumed,
+    Output,
+    ResizeTerminal,
+    SendSignal,
+    StartStep,
+    StepEnded,
+    StepFailed,
+)
+from nodelease.launch.world import World
+from nodelease.launch.world_service import WorldService
+from nodelease.protocol.inheritance import unpack_variables
+
+EXEC_FAILURE_EXIT_CODE = 127
+INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)  # The server raises its own.
+_READ_BYTES = 2**16
+_MAX_REMAINDER_READS = 16  # After a rank's exit. A daemon that it has left may never stop writing.
+
+
+class StepProcesses:
+    def __init__(
+        self, context: RunContext, account_environment: dict[str, str], request: StartStep, channel: Channel
+    ) -> None:
+        self._account_environment = account_environment
+        self.service = WorldService(request.step, context.secret, lambda: None, self._handle_world_failure)
+        self._context, self._request, self._channel = context, request, channel
+        self._pids: set[int] = set()  # Of the unreaped ranks, each of which leads a process group.
+        self._input_descriptor: int | None = None
+        self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
+
+    async def run(self) -> None:
+        request_task = asyncio.create_task(self._serve_requests())
+        input_task = asyncio.create_task(self._write_input())
+        await asyncio.gather(*map(self._run_rank, range(self._request.step.ranks_per_node)))
+        input_task.cancel()
+        await asyncio.wait([input_task])
+        self._close_input()
+        await self.service.run()
+        self._channel.send(StepEnded())
+        await request_task  # Until the client has read everything and closed the channel.
+
+    async def _serve_requests(self) -> None:
+        while (message := await self._channel.receive()) is not None:
+            if isinstance(message, Input):
+                self._inputs.put_nowait(message.data)
+            elif isinstance(message, SendSignal):
+                self._signal_ranks(message.signal_number)
+            elif isinstance(message, ResizeTerminal) and self._input_descriptor is not None:
+                termios.tcsetwinsize(self._input_descriptor, message.size)
+        self._channel.close()
+        await asyncio.sleep(0)  # The ranks have started by now.
+        self._signal_ranks(signal.SIGKILL)
+
+    async def _write_input(self) -> None:
+        loop = asyncio.get_running_loop()
+        while data := await self._inputs.get():
+            while data and (descriptor := self._input_descriptor) is not None:
+                await _wait_for_descriptor(descriptor, loop.add_writer, loop.remove_writer)
+                try:
+                    data = data[os.write(descriptor, data) :]
+                except BlockingIOError:
+                    pass
+                except OSError:
+                    return
+            self._channel.send(InputConsumed())
+        if self._request.terminal_size is None:
+            self._close_input()
+
+    def _close_input(self) -> None:
+        if self._input_descriptor is not None:
+            os.close(self._input_descriptor)
+            self._input_descriptor = None
+
+    def _signal_ranks(self, signal_number: int) -> None:
+        for pid in self._pids:
+            with contextlib.suppress(OSError):
+                os.killpg(pid, signal_number)
+
+    def _handle_world_failure(self, world: World) -> None:
+        exit_codes = (world.abort_code, *world.exit_codes.values())
+        self._channel.send(StepFailed(world.cause or "", next(filter(None, exit_codes), 0), is_world=True))
+        self._signal_ranks(signal.SIGKILL)
+
+    async def _run_rank(self, local_rank: int) -> None:
+        with contextlib.ExitStack() as stack:
+            try:
+                process, readers = self._start_rank(local_rank, stack)
+            except (OSError, ValueError, subprocess.SubprocessError) as error:
+                notice = f"nodelease: cannot start the command on {self._context.node_name}: {error}\n"
+                self._channel.send(Output(local_rank, 2, notice.encode(errors="replace")))
+                self._handle_exit(local_rank, EXEC_FAILURE_EXIT_CODE)
+                return
+            self._pids.add(process.pid)
+            stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
+            tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
+            await _wait_until_readable(pidfd)
+            with contextlib.suppress(OSError):
+                os.killpg(process.pid, signal.SIGKILL)
+            self._pids.remove(process.pid)
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            for stream, reader in readers.items():
+                for _ in range(_MAX_REMAINDER_READS):
+                    self._copy_chunk(local_rank, stream, reader)
+            self._handle_exit(local_rank, process.wait())
+
+    def _handle_exit(self, local_rank: int, exit_code: int) -> None:
+        world = self.service.world
+        if exit_code != 0 and not world.is_started:
+            rank = describe_rank(world.step.get_rank(local_rank), self._context.node_name)
+            self._channel.send(StepFailed(f"{rank}: {describe_exit(exit_code)}", exit_code, is_world=False))
+        with self.service.update() as now_s:
+            world.handle_exit(local_rank, exit_code, now_s)
+
+    def _start_rank(
+        self, local_rank: int, stack: contextlib.ExitStack
+    ) -> tuple["subprocess.Popen[bytes]", dict[int, int]]:
+        """Return the process and the descriptors from which its streams are read, which `stack` closes."""
+        request = self._request
+        command = self._context.command if request.is_remote_shell else request.command
+        umask = command.inheritance.umask if command.inheritance else None
+        environment = self._account_environment | unpack_variables(command.inheritance) | command.environment
+        environment |= create_rank_variables(
+            self._context, request.step, local_rank, environment, is_launcher=request.is_remote_shell
+        )
+        cpu_indices = select_cpus(self._context.cores, local_rank, request.step.ranks_per_node)
+
+        def prepare_child() -> None:
+            resource.setrlimit(resource.RLIMIT_NOFILE, INHERITED_DESCRIPTOR_LIMITS)
+            if cpu_indices:
+                os.sched_setaffinity(0, cpu_indices)
+            if request.terminal_size is not None:
+                os.setsid()
+                fcntl.ioctl(0, termios.TIOCSCTTY, 0)
+
+        with contextlib.ExitStack() as child_stack:
+            readers, child_ends = self._open_streams(local_rank, stack, child_stack)
+            process = subprocess.Popen(
+                request.command.argv,
+                stdin=child_ends.get(0, subprocess.DEVNULL),
+                stdout=child_ends[1],
+                stderr=child_ends.get(2, subprocess.STDOUT),
+                cwd=command.working_directory,
+                env=environment,
+                umask=-1 if umask is None else umask,
+                process_group=0 if request.terminal_size is None else None,
+                preexec_fn=prepare_child,
+            )
+        return process, readers
+
+    def _open_streams(
+        self, local_rank: int, stack: contextlib.ExitStack, child_stack: contextlib.ExitStack
+    ) -> tuple[dict[int, int], dict[int, int]]:
+        """Return this process's readers and the child's descriptors, by the number of the stream."""
+        readers, child_ends = {}, {}
+        for stream in (1, 2) if self._request.terminal_size is None else (1,):
+            readers[stream], child_ends[stream] = os.openpty() if self._request.terminal_size else os.pipe()
+            stack.callback(os.close, readers[stream])
+            child_stack.callback(os.close, child_ends[stream])
+            os.set_blocking(readers[stream], False)
+        if self._request.terminal_size is not None:
+            termios.tcsetwinsize(readers[1], self._request.terminal_size)
+            child_ends[0], self._input_descriptor = child_ends[1], os.dup(readers[1])
+        elif self._request.has_input and local_rank == 0:
+            child_ends[0], self._input_descriptor = os.pipe()
+            child_stack.callback(os.close, child_ends[0])
+            os.set_blocking(self._input_descriptor, False)
+        return readers, child_ends
+
+    async def _copy_output(self, local_rank: int, stream: int, reader: int) -> None:
+        while self._copy_chunk(local_rank, stream, reader):
+            await self._channel.drain()
+            await _wait_until_readable(reader)
+
+    def _copy_chunk(self, local_rank: int, stream: int, reader: int) -> bool:
+        """Return whether more output can follow."""
+        try:
+            data = os.read(reader, _READ_BYTES)
+        except OSError as error:  # A pseudo-terminal ends with EIO.
+            return isinstance(error, BlockingIOError)
+        if data:
+            self._channel.send(Output(local_rank, stream, data))
+        return bool(data)
+
+
+async def _wait_until_readable(descriptor: int) -> None:
+    loop = asyncio.get_running_loop()
+    await _wait_for_descriptor(descriptor, loop.add_reader, loop.remove_reader)
+
+
+async def _wait_for_descriptor(
+    descriptor: int, add: Callable[[int, Callable[[], None]], None], remove: Callable[[int], bool]
+) -> None:
+    is_ready = asyncio.Event()
+    add(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        remove(descriptor)

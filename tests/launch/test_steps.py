@@ -1,0 +1,183 @@
+"""Steps from inside and outside a run, on a real cluster."""
+
+import asyncio
+import json
+import os
+import pty
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from nodelease import AsyncClient, Client, ConflictError, ForbiddenError, NotFoundError
+from nodelease.client.config import load_client_config
+from nodelease.launch import channel
+from nodelease.verify.waiting import start_thread, wait_until
+from tests.launch.support import (
+    NODELEASE,
+    TIMEOUT_S,
+    list_expected_lines,
+    read_logs,
+    run_request,
+    select_world_lines,
+    start_request,
+)
+
+WAIT_SCRIPT = "until [ -e stop ]; do sleep 0.1; done"
+
+
+def run_script(client, script, *arguments, **options):
+    argv = ["sh", "-c", f'PATH="{Path(NODELEASE).parent}:$PATH"; {script}', *arguments]
+    return run_request(client, argv, 3, is_once=True, **options)
+
+
+def run_cli(*arguments, **options):
+    return subprocess.run([NODELEASE, *arguments], capture_output=True, timeout=TIMEOUT_S, **options)
+
+
+def wait_for_file(name):
+    wait_until(Path(name).exists, TIMEOUT_S, name)
+
+
+def test_script_runs_once_and_starts_steps(client):
+    script = """
+        echo script $NODELEASE_NODE
+        export SCAN=7
+        nodelease exec -- sh -c 'echo all $NODELEASE_NODE $NODELEASE_RANK/$NODELEASE_RANK_COUNT $SCAN'
+        last=$(tail -n 1 $NODELEASE_HOSTFILE)
+        echo input | nodelease exec --node $last -- sh -c 'echo $(cat) $NODELEASE_NODE'
+        nodelease exec --all --ranks-per-node 1 -- sh -c '[ $NODELEASE_RANK != 1 ] || exit 5'
+        echo status $?
+    """
+    request, output = run_script(client, script, ranks_per_node=2)
+    nodes, lines = request.nodes, output.splitlines()
+    assert request.state == "succeeded"
+    assert sorted(lines[1:7]) == [f"all {nodes[rank // 2]} {rank}/6 7" for rank in range(6)]
+    assert [lines[0], *lines[7:]] == [
+        f"script {nodes[0]}",
+        f"input {nodes[2]}",
+        f"nodelease: the step has failed: rank 1 on {nodes[1]}: exit code 5",
+        "status 5",
+    ]
+
+
+def test_script_survives_a_failed_world_and_starts_another(client, mpi, program):
+    script = (
+        'nodelease exec -- "$0" abort > /dev/null; echo status $?; nodelease exec --ranks-per-node 2 -- "$0"'
+    )
+    request, output = run_script(client, script, program, environment=mpi.environment)
+    assert request.state == "succeeded", output
+    assert f"rank 1 on {request.nodes[1]}: MPI_Abort with code 7\nstatus 7\n" in output
+    assert select_world_lines(output) == list_expected_lines(3, 2)
+
+
+def test_stock_mpirun_uses_all_nodes(client, mpi, program):
+    argv = [mpi.launcher, program]
+    request, output = run_request(
+        client, argv, 3, is_once=True, ranks_per_node=2, environment=mpi.environment
+    )
+    assert request.state == "succeeded", output
+    assert select_world_lines(output) == list_expected_lines(3, 2)
+
+
+def test_step_from_outside_through_each_interface(client):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 2)
+    access, argv = client.get_urgent_access(request.id), ["sh", "-c", "echo $NODELEASE_NODE; echo e >&2"]
+    result = client.run_step(access, argv, all_nodes=True)
+    assert (result.exit_code, sorted(result.stdout.decode().split())) == (0, request.nodes)
+    assert result.stderr == b"e\ne\n"
+
+    async def run_async_step():
+        async with AsyncClient() as async_client:
+            return await async_client.run_step(access, argv, node=request.nodes[1])
+
+    assert asyncio.run(run_async_step()).stdout.decode().split() == request.nodes[1:]
+    data = os.urandom(3 * 2**20)
+    assert run_cli("urgent", "exec", request.id, "--", "cat", input=data).stdout == data
+    process = run_cli("urgent", "exec", request.id, "--json", "--", "missing-program")
+    assert (process.returncode, json.loads(process.stdout)["exit_code"]) == (127, 127)
+    assert "missing-program" in json.loads(process.stdout)["stderr"]
+    with pytest.raises(NotFoundError, match="node='elsewhere'"):
+        client.run_step(access, argv, node="elsewhere")
+    assert run_cli("exec", "--", "true").returncode == 2
+
+
+def test_terminal_in_a_job(client):
+    job = client.submit_job(["sh", "-c", f"touch started; {WAIT_SCRIPT}"], nodes=1, walltime_s=TIMEOUT_S)
+    wait_for_file("started")
+    terminal, child_end = pty.openpty()
+    argv = [NODELEASE, "job", "exec", job.id, "--pty", "--", "sh", "-i"]
+    with subprocess.Popen(argv, stdin=child_end, stdout=subprocess.PIPE) as process:
+        os.write(terminal, b"tty > tty; sh -c 'touch sleeping; exec sleep 600'\n")
+        wait_for_file("sleeping")
+        os.write(terminal, b"\x03")  # Ctrl-C reaches the foreground process, and not the shell.
+        wait_until(
+            lambda: os.write(terminal, b"exit 4\n") and process.poll() is not None, TIMEOUT_S, "the exit"
+        )
+    for descriptor in (terminal, child_end):
+        os.close(descriptor)
+    assert (process.returncode, Path("tty").read_text()[:9]) == (4, "/dev/pts/")
+    client.cancel_job(job.id)
+
+
+@pytest.mark.parametrize(("signal_number", "exit_code"), [(signal.SIGTERM, 143), (signal.SIGKILL, -9)])
+def test_step_ends_with_its_client(client, signal_number, exit_code):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
+    argv = [NODELEASE, "urgent", "exec", request.id, "--", "sh", "-c", "touch started; exec sleep 600"]
+    with subprocess.Popen(argv, stdin=subprocess.DEVNULL) as process:
+        wait_for_file("started")
+        Path("stop").touch()
+        with pytest.raises(TimeoutError):  # The step holds the node.
+            client.wait_for_urgent(request.id, timeout_s=1)
+        process.send_signal(signal_number)
+    assert process.returncode == exit_code
+    assert client.wait_for_urgent(request.id).state == "succeeded"
+
+
+def test_step_does_not_outlive_its_epoch(client):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 4)
+    access = client.get_urgent_access(request.id)
+    script = "trap '' TERM; setsid flock -s lock sleep 600 & "
+    script += "flock -s lock sh -c 'touch $NODELEASE_NODE; sleep 600'"
+    step = start_thread(lambda: client.run_step(access, ["sh", "-c", script], all_nodes=True))
+    for node in request.nodes:
+        wait_for_file(node)
+    client.release_urgent(request.id)
+    successor = start_request(client, ["sh", "-c", WAIT_SCRIPT], 4)
+    assert subprocess.run(["flock", "-n", "lock", "true"]).returncode == 0
+    assert "the run has ended" in step.result(TIMEOUT_S).failure
+    with pytest.raises(ConflictError, match="the run has ended there"):
+        client.run_step(access, ["touch", "late"], all_nodes=True)
+    with pytest.raises(ConflictError, match="cancelled"):
+        client.get_urgent_access(request.id)
+    assert not Path("late").exists()
+    assert client.get_urgent(successor.id).state == "running"
+
+
+def test_only_the_user_starts_steps(client, cluster, tmp_path, monkeypatch):
+    request = start_request(client, ["sh", "-c", f"echo $NODELEASE_LAUNCH_SOCKET; {WAIT_SCRIPT}"], 1)
+    config = load_client_config(cluster.client_config_path)
+    for role in ("urgent", "admin"):
+        token, _ = client.create_token("other", role)
+        text = f"endpoints = {config.endpoints}\ntoken = {token!r}\nca_file = {config.ca_file!r}"
+        (tmp_path / "other.toml").write_text(text)
+        with Client(tmp_path / "other.toml") as other_client, pytest.raises(ForbiddenError):
+            other_client.get_urgent_access(f"{request.id}@{request.user}")
+
+    socket_name = wait_until(lambda: read_logs(client, request)[0].strip(), TIMEOUT_S, "the socket's name")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:  # From outside the containment.
+        connection.connect(f"\0{socket_name}")
+        connection.send(b"access")
+        assert connection.recv(4096) == b""
+
+    access = client.get_urgent_access(request.id)
+    tag = channel.derive_run_tag(access.secret)  # It is visible on the network.
+    monkeypatch.setattr(channel, "derive_run_tag", lambda _: tag)
+    assert (
+        client.run_step(msgspec.structs.replace(access, secret=b"wrong"), ["touch", "forged"]).exit_code
+        == 255
+    )
+    assert client.run_step(access, ["test", "!", "-e", "forged"]).exit_code == 0
