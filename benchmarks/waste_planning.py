@@ -4,11 +4,12 @@ import random
 import statistics
 import time
 
+from nodelease.scheduler.victims import select_victims
+
 from nodelease.protocol.allocation import NodeCost
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.records import NodeRecord
-from nodelease.scheduler.victims import select_victims
 
 PILOT_COUNT = NODES_PER_PILOT = 100
 VICTIM_COUNT = 300

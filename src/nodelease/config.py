@@ -116,7 +116,12 @@ class Timeouts(Section, frozen=True, kw_only=True):
 
 class Policy(Section, frozen=True, kw_only=True):
     urgent_headroom_nodes: Annotated[int, Meta(ge=0)] | None = None  # Default: 10% of the nodes.
-    headroom_limits_jobs: bool = False  # Apply the headroom to batch jobs and pilots' minimums too.
+    # Apply the headroom to batch jobs and pilots' minimums too. Default: true, unless there is a [pool].
+    headroom_limits_jobs: bool | None = None
+    # The next three limit every role but `admin`.
+    max_walltime_s: Seconds = 7 * 86_400.0
+    max_priority: int = 100
+    max_user_min_nodes_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.5  # Over all pilots of one user.
     max_pilot_min_nodes: Annotated[int, Meta(ge=0)] | None = None
     reclaim_grace_s: Duration = 30.0  # For every reclaim but an urgent request's.
     idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
@@ -124,6 +129,7 @@ class Policy(Section, frozen=True, kw_only=True):
     refuses_oversized_tasks: bool = True  # Those that fit no registered node.
     lends_nodes: bool = True
     min_loan_s: Seconds = 3.0
+    max_loan_s: Seconds = 900.0  # A loan is extended while its job still waits.
     urgent_estimate_s: Seconds = 60.0  # Loans assume this run time of a young urgent command.
     history_record_count: Annotated[int, Meta(ge=1)] = 2_000  # Ended requests and jobs that are kept.
     run_log_retention_s: Duration = 90 * 86_400.0  # After a run's end. With 0, no log is deleted.
@@ -179,6 +185,15 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     pool: Pool | None = None
     hook: tuple[Hook, ...] = ()
     health_hook: tuple[HealthHook, ...] = ()
+
+    @property
+    def headroom_limits_jobs(self) -> bool:
+        """A pool has only the nodes that its owners ask for, so by default it keeps none beside them."""
+        return (
+            self.pool is None
+            if self.policy.headroom_limits_jobs is None
+            else self.policy.headroom_limits_jobs
+        )
 
     @property
     def hook_timeout_s(self) -> float:

@@ -59,7 +59,7 @@ def start_pending_request(client, request_id):
 def test_label_restricts_the_nodes(client, run_json, run_text):
     request = (*REQUEST, "--walltime=1m", "--label=gpu=a100")
     refusal = run_json(*request, "--nodes=2", "--", "true", exit_code=3)
-    assert refusal["secured_node_count"] == 1 and "1 with labels={'gpu': 'a100'}" in refusal["reason"]
+    assert refusal["secured_node_count"] == 1 and "1 with the label gpu=a100" in refusal["reason"]
     assert run_json(*request, "--nodes=1", "--id=gpu", "--", "true")["nodes"] == ["gpu1"]
     assert "gpu=a100" in run_text("urgent", "show", "gpu")
     run_json("urgent", "wait", "gpu")

@@ -11,6 +11,7 @@ from nodelease.protocol.attempts import Launch
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.node import Grant, RenewNode, Revoke
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ownership.transitions import TRANSITIONS, FenceNode, GrantNode
 from nodelease.scheduler.records import CounterRecord
 from nodelease.scheduler.service import cluster_time
 from nodelease.scheduler.service.cluster_time import ClusterClock
@@ -134,6 +135,12 @@ def lose_the_epoch_counter(monkeypatch):
     def __init__(original, scheduler, config, term, records, *arguments):
         records = [replace(r, epoch=0) if isinstance(r, CounterRecord) else r for r in records]
         original(scheduler, config, term, records, *arguments)
+
+    # The ledger's own checks would stop the leader first.
+    monkeypatch.setattr("nodelease.scheduler.core.check_invariants", lambda ledger: None)
+    for key in TRANSITIONS:
+        if key[1] in (FenceNode, GrantNode):
+            monkeypatch.setitem(TRANSITIONS, key, lambda state, event: event.state)
 
 
 def ignore_the_clock_id(monkeypatch):

@@ -20,7 +20,7 @@ OUTAGES = [("store_stall", 2.5), ("store_stall", 6.0), ("cut_from_nodes", 4.0), 
 # The leader reads the FIFO to its end before it commits the grant.
 COMMIT_PATCH = """import sys
 if any(argument.startswith("scheduler") for argument in sys.orig_argv):
-    from nodelease.scheduler import runs
+    from nodelease.scheduler.owners import runs
     track_ranks = runs._track_ranks
     def wait_and_track_ranks(ledger, run):
         if os.path.exists({path!r}):

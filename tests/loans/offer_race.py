@@ -197,6 +197,7 @@ async def _run_race(pilot: ScriptedPilot, client: Client, order: Order, lag_s: f
             ["sleep", "600"],
             nodes=node_count,
             deadline_s=30,
+            is_immediate=True,
             walltime_s=600,
             grace_s=0,
         )

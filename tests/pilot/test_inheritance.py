@@ -17,7 +17,7 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.inheritance import MAX_INHERITED_BYTES, Inheritance, pack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import Submission, TaskSpec
-from nodelease.scheduler.submissions import validate_command
+from nodelease.scheduler.owners.submissions import validate_command
 
 TASK = TaskSpec(command=("true",))
 

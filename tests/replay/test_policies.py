@@ -37,7 +37,7 @@ def test_loans_fill_reserved_nodes_without_delaying_the_job():
     assert loans.batch_wait_percentiles_s[100] == pytest.approx(DURATION_S - 10, abs=0.1)
     assert loans.killed_task_node_hours == pytest.approx(reclaim.killed_task_node_hours)
 
-    with_headroom = run_replay("loans", jobs, headroom_node_count=9, **options)
+    with_headroom = run_replay("loans", jobs, headroom_node_count=9, headroom_limits_jobs=False, **options)
     assert 0.24 < with_headroom.usage["loaned_tasks"] < 0.25
     assert run_replay("loans", jobs, task_duration_s=DURATION_S, **options).usage["loaned_tasks"] == 0
 

@@ -10,6 +10,7 @@ from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeRepo
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
 
@@ -132,6 +133,7 @@ class Cluster:
 
     def _run_step(self):
         output = self.scheduler.run_step(self.now_s)
+        check_invariants(self.scheduler.ledger)
         assert {record.key for record in output.records}.isdisjoint(output.deleted_keys)
         for key in output.deleted_keys:
             self.store.pop(key, None)
@@ -167,10 +169,12 @@ class Cluster:
             for offer in message.offers if self.accepts_offers else ():
                 self.send_as_pilot(name, Accept(offer.id, offer.nodes))
 
-    def start_pilot(self, name, nodes, demand=None, **fields):
+    def start_pilot(self, name, nodes, demand=None, is_admin=True, **fields):
         spec = PilotSpec(name=name, nodes=nodes, **fields)
         self.demands[name] = spec.node_limit if demand is None else demand
-        pilot = self.scheduler.submit_pilot(spec, "user", name.encode().ljust(16), self.now_s)
+        pilot = self.scheduler.submit_pilot(
+            spec, "user", name.encode().ljust(16), self.now_s, is_admin=is_admin
+        )
         self.advance_time(0.1)
         return pilot
 
@@ -183,18 +187,18 @@ class Cluster:
             costs.append(NodeCost(node, 1, start_time_s, 0.0, ends))
         self.send_as_pilot(name, Renew(0.0, self.demands[name], costs))
 
-    def request_urgent(self, nodes, **fields):
+    def request_urgent(self, nodes, user="user", **fields):
         fields = {"id": f"u{next(self._ids)}", "deadline_s": 60, "walltime_s": 100, "grace_s": 0} | fields
         spec = UrgentSpec(nodes=nodes, command=COMMAND, **fields)
-        self.scheduler.request_urgent(spec, Principal("user", "admin"), self.now_s)
+        self.scheduler.request_urgent(spec, Principal(user, "admin"), self.now_s)
         self.advance_time(0)
         return spec.id
 
-    def submit_job(self, nodes, walltime_s, **fields):
+    def submit_job(self, nodes, walltime_s, is_admin=True, **fields):
         spec = JobSpec(
             id=f"j{next(self._ids)}", nodes=nodes, walltime_s=walltime_s, command=COMMAND, **fields
         )
-        self.scheduler.submit_job(spec, "user", self.now_s)
+        self.scheduler.submit_job(spec, "user", self.now_s, is_admin=is_admin)
         self.advance_time(0.1)
         return spec.id
 

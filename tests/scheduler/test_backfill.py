@@ -1,5 +1,3 @@
-from unittest.mock import Mock
-
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -7,8 +5,9 @@ from msgspec.structs import replace
 
 from nodelease.config import Timeouts
 from nodelease.protocol.allocation import Propose
+from nodelease.protocol.errors import ForbiddenError
 from nodelease.protocol.resources import NodeSelection
-from nodelease.scheduler import backfill
+from nodelease.scheduler.ledger import REJOIN_WAIT_S
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 NODE_COUNT = 10
@@ -54,20 +53,31 @@ def test_shrunk_pilot_regrows_before_a_waiting_job():
     assert cluster.list_nodes_of("pilot:a") == ["n00", "n01"]
 
 
-@pytest.mark.parametrize(("limits_jobs", "state"), [(False, "running"), (True, "queued")])
-def test_headroom_can_limit_jobs(limits_jobs, state):
+@pytest.mark.parametrize(("limits_jobs", "state"), [(False, "running"), (None, "queued")])
+def test_headroom_limits_jobs_by_default(limits_jobs, state):
     cluster = Cluster(4, urgent_headroom_nodes=2, headroom_limits_jobs=limits_jobs)
-    assert cluster.get_run(cluster.submit_job(3, 100)).state == state
+    cluster.submit_job(2, 100)
+    assert cluster.get_run(cluster.submit_job(1, 100)).state == state
 
 
-def test_entry_that_never_fits_beside_the_headroom_is_told_why_and_blocks_no_other():
-    cluster = Cluster(4, urgent_headroom_nodes=2, headroom_limits_jobs=True)
-    large_id = cluster.submit_job(3, 100)
-    cluster.start_pilot("large", 3, min_nodes=3)
-    assert cluster.get_run(cluster.submit_job(2, 100)).state == "running"
+def test_only_an_administrator_can_exceed_the_headroom():
+    cluster = Cluster(4, urgent_headroom_nodes=2)
+    with pytest.raises(ForbiddenError, match="nodes=3 exceeds the cluster's 4 nodes minus the 2"):
+        cluster.submit_job(3, 100, is_admin=False)
+    with pytest.raises(ForbiddenError, match="min_nodes=3 exceeds"):
+        cluster.start_pilot("large", 3, min_nodes=3, is_admin=False)
+    assert cluster.get_run(cluster.submit_job(4, 100)).state == "running"
+
+
+def test_entry_that_no_longer_fits_beside_the_headroom_is_told_why_and_blocks_no_other():
+    cluster = Cluster(4, urgent_headroom_nodes=2)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    large_id = cluster.submit_job(2, 100, is_admin=False)
+    assert cluster.get_run(cluster.submit_job(1, 100, is_admin=False)).state == "running"
     assert cluster.get_run(large_id).planned_start_time is None
-    assert cluster.get_run(large_id).reason.startswith("nodes=3 exceeds the cluster's 4 nodes minus")
-    assert cluster.view.build_pilot(cluster.scheduler.get_pilot("large")).reason.startswith("min_nodes=3")
+    assert cluster.get_run(large_id).reason.startswith(
+        "2 firm nodes exceed the 3 nodes in service minus the 2"
+    )
 
 
 def test_forward_step_of_cluster_time_at_a_failover_kills_no_command():
@@ -93,14 +103,16 @@ def test_command_of_an_earlier_term_is_lost_after_its_walltime_on_a_silent_node(
     assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["lost"]
 
 
-def test_no_job_waits_for_a_silent_node_whose_walltime_has_ended():
+def test_job_waits_for_a_silent_node_only_while_it_may_rejoin():
     cluster = Cluster(2)
     [name] = cluster.get_run(cluster.submit_job(1, 5)).nodes
     cluster.agents[name].is_muted = True
     cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
     cluster.submit_job(2, 100)
     small_id = cluster.submit_job(1, 10)
-    cluster.advance_time(6)
+    cluster.advance_time(REJOIN_WAIT_S - 1)
+    assert cluster.get_run(small_id).state == "queued"
+    cluster.advance_time(1)
     assert cluster.get_run(small_id).state == "running"
 
 
@@ -180,18 +192,14 @@ def test_new_leader_backfills_nothing_before_the_nodes_have_reported():
     assert cluster.get_run(big_job).planned_start_time == planned_start_time
 
 
-def test_jobs_that_exceed_the_usable_nodes_cost_one_search(monkeypatch):
+def test_jobs_that_exceed_the_usable_nodes_block_no_other():
     cluster = Cluster(4)
     cluster.scheduler.drain_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
     for _ in range(20):
         cluster.submit_job(4, 100)
     cluster.submit_job(3, 100)
     waiting_id = cluster.submit_job(3, 100)
-    reserve_nodes = Mock(wraps=backfill._reserve_nodes)
-    monkeypatch.setattr(backfill, "_reserve_nodes", reserve_nodes)
-    backfill.plan_queue(cluster.scheduler.ledger)
-    assert reserve_nodes.call_count == 2
-    assert cluster.scheduler.ledger.reservation.owner == f"job:{waiting_id}"
+    assert cluster.get_run(waiting_id).planned_start_time is not None
 
 
 def test_open_handoff_of_a_backfilled_job_admits_no_longer_job():

@@ -1,7 +1,6 @@
 import pytest
 from msgspec.structs import replace
 
-from nodelease.config import Hook
 from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotResize
@@ -48,7 +47,7 @@ def test_free_nodes_go_before_pilots_nodes():
 def test_pilot_minimum_limits_a_request(min_nodes, status, node_count):
     cluster = Cluster(5)
     cluster.start_pilot("a", 5, min_nodes=2)
-    request = cluster.get_run(cluster.request_urgent(4, min_nodes=min_nodes))
+    request = cluster.get_run(cluster.request_urgent(4, min_nodes=min_nodes, is_immediate=True))
     assert (request.status, request.secured_node_count) == (status, 3)
     assert len(cluster.list_nodes_of("pilot:a")) == 5 - node_count
 
@@ -57,21 +56,27 @@ def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
     cluster = Cluster(2)
     cluster.submit_job(2, walltime_s=20)
     request_id = cluster.request_urgent(2, deadline_s=30)
-    assert cluster.get_run(cluster.request_urgent(1, deadline_s=30)).status == "refused"
+    assert cluster.get_run(cluster.request_urgent(1, deadline_s=30, is_immediate=True)).status == "refused"
     cluster.advance_time(19)
     assert cluster.get_run(request_id).status == "pending"
     cluster.advance_time(1)
     assert cluster.get_run(request_id).status == "granted"
 
 
-@pytest.mark.parametrize("fault", ["is_muted", "has_unkillable_process"])
-def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault):
+@pytest.mark.parametrize(
+    ("fault", "delay_s", "node_state"),
+    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.5, "draining")],
+)
+def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault, delay_s, node_state):
+    """A node that answers has half of the time until the cutoff."""
     setattr(cluster.agents["n00"], fault, True)
     request_id = cluster.request_urgent(2)
+    cluster.advance_time(delay_s - 0.05)
     assert cluster.get_run(request_id).status == "pending"
-    cluster.advance_time(0.8)
+    assert "n02" in cluster.list_nodes_of("pilot:a")
+    cluster.advance_time(0.1)
     assert cluster.get_run(request_id).nodes == ["n01", "n02"]
-    assert cluster.view.list_nodes()[0].state == "quarantined"
+    assert cluster.view.list_nodes()[0].state == node_state
     setattr(cluster.agents["n00"], fault, False)
     cluster.connect_agent("n00")
     cluster.advance_time(0.1)
@@ -95,7 +100,7 @@ def test_silent_substitute_costs_no_second_timeout():
         ("is_muted", 2, 0.0, 0.5),
         ("is_muted", 2, 0.4, 0.65),  # The others are slow too.
         ("is_muted", 3, 0.0, 0.75),  # The cause may be overload.
-        ("has_unkillable_process", 2, 0.0, 0.75),  # Its agent has answered.
+        ("has_unkillable_process", 2, 0.0, 29.5),  # Its agent has answered.
     ],
 )
 def test_only_a_small_silent_minority_gets_early_substitutes(
@@ -111,7 +116,7 @@ def test_only_a_small_silent_minority_gets_early_substitutes(
     cluster.advance_time(proof_delay_s)
     cluster.agents["n09"].has_unkillable_process = False
     cluster.send_report("n09")
-    cluster.advance_time(1)
+    cluster.advance_time(30)
     assert cluster.get_run(request_id).timeline["started"] == pytest.approx(expected_start_s)
 
 
@@ -236,25 +241,6 @@ def test_command_that_exceeds_a_commit_is_rejected(cluster):
         cluster.scheduler.submit_job(spec, "user", cluster.now_s)
 
 
-@pytest.mark.parametrize(("hook_timeout_s", "expected_delay_s"), [(5.0, 5.0), (600.0, 29.5)])
-def test_node_that_runs_its_hooks_is_late_only_after_their_timeout_or_half_of_the_time(
-    hook_timeout_s, expected_delay_s
-):
-    cluster = Cluster(2)
-    cluster.config = replace(
-        cluster.config, hook=(Hook(name="a", command=("true",), timeout_s=hook_timeout_s),)
-    )
-    cluster.elect_leader()
-    cluster.start_pilot("tomo", 2)
-    cluster.publish_costs("tomo", {"n00": 1.0, "n01": 100.0})
-    cluster.agents["n00"].has_unkillable_process = True
-    run_id = cluster.request_urgent(1, deadline_s=60)
-    cluster.advance_time(expected_delay_s)
-    assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])
-    cluster.advance_time(2.0)
-    assert cluster.get_run(run_id).nodes == ["n01"]
-
-
 @pytest.mark.parametrize("node_count", [1, 4])
 def test_starting_pilot_gets_the_size_of_a_resize(node_count):
     cluster = Cluster(6)
@@ -314,7 +300,7 @@ def test_walltime_counts_from_a_late_start_also_after_an_extension(monkeypatch):
         cluster.scheduler.extend_run(run, walltime_s, cluster.now_s)
         cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
         expected_end_time_s = pytest.approx(run.record.start_time_s + 4.5 + walltime_s)
-        assert [node.record.end_time_s for node in run.nodes.values()] == 2 * [expected_end_time_s]
+        assert [node.end_time_s for node in run.nodes.values()] == 2 * [expected_end_time_s]
     for agent in cluster.agents.values():
         agent.is_muted = True
     cluster.advance_time(15 + 11)

@@ -5,14 +5,23 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
-from nodelease.scheduler import core
+from nodelease.scheduler import planner
+from nodelease.scheduler.ledger import REJOIN_WAIT_S
 from nodelease.scheduler.nodes import build_node_message
+from nodelease.scheduler.planning.backfill import QueuePlanner
 from tests.scheduler.harness import Cluster
 
 
-def create_waiting_cluster(*demands, headroom=0, accepts_offers=True, urgent_estimate_s=10_000):
+def create_waiting_cluster(
+    *demands, headroom=0, accepts_offers=True, urgent_estimate_s=10_000, max_loan_s=10_000
+):
     """Return a cluster in which a request holds one node for 1,000 s and six idle nodes wait for a job."""
-    cluster = Cluster(7 + len(demands), urgent_headroom_nodes=headroom, urgent_estimate_s=urgent_estimate_s)
+    cluster = Cluster(
+        7 + len(demands),
+        urgent_headroom_nodes=headroom,
+        urgent_estimate_s=urgent_estimate_s,
+        max_loan_s=max_loan_s,
+    )
     cluster.accepts_offers = accepts_offers
     cluster.blocker = cluster.request_urgent(1, walltime_s=1000)
     for index in range(len(demands)):
@@ -56,7 +65,7 @@ def test_loan_stays_firm_when_the_blocker_ends_early():
     cluster = create_waiting_cluster(7)
     loans, planned_start_time = cluster.get_loans(), cluster.get_run(cluster.big_job).planned_start_time
     cluster.finish_run(cluster.blocker)
-    assert cluster.get_run(cluster.request_urgent(2)).secured_node_count == 1
+    assert cluster.get_run(cluster.request_urgent(2, is_immediate=True)).secured_node_count == 1
     cluster.advance_time(990)
     assert loans.items() <= cluster.get_loans().items()
     cluster.advance_time(12)
@@ -102,7 +111,7 @@ def test_brief_failure_of_a_waiting_node_extends_no_loan():
     loans = cluster.get_loans()
     idle_node = next(node.name for node in cluster.view.list_nodes() if node.state == "reserved")
     cluster.scheduler.handle_agent_disconnect(idle_node, cluster.now_s)
-    cluster.advance_time(60)
+    cluster.advance_time(REJOIN_WAIT_S - 1)
     assert len(loans) == 2
     assert cluster.get_loans() == loans
 
@@ -208,13 +217,16 @@ TestOfferMachine.settings = TestShortLoanMachine.settings = settings(
 
 
 def test_regrowth_does_not_wait_for_the_plan_of_a_waiting_job(monkeypatch):
-    monkeypatch.setattr(core, "QUEUE_PLAN_INTERVAL_PER_NODE_S", core.MAX_PLAN_INTERVAL_S)
     cluster = Cluster(4)
     cluster.start_pilot("a", 4)
     cluster.submit_job(4, 100)
     request_id = cluster.request_urgent(2)
     assert len(cluster.list_nodes_of("pilot:a")) == 2
-    monkeypatch.setattr(core.backfill, "plan_queue", lambda _: pytest.fail("the plan interval has not ended"))
+    monkeypatch.setattr(planner, "PLAN_INTERVAL_PER_OWNER_S", planner.MAX_PLAN_INTERVAL_S)
+    cluster.submit_job(4, 100)
+    monkeypatch.setattr(
+        QueuePlanner, "plan_entries", lambda *_: pytest.fail("the plan interval has not ended")
+    )
     cluster.finish_run(request_id)
     assert len(cluster.list_nodes_of("pilot:a")) == 4
 

@@ -11,7 +11,7 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.node import Holder
 from nodelease.protocol.pool import PoolReport, TransferReport
 from nodelease.protocol.resources import NodeSelection
-from nodelease.scheduler.pool import build_pool_state
+from nodelease.scheduler.batch_pool.pool import build_pool_state
 from tests.scheduler.harness import DESCRIPTION, Cluster, ModelAgent
 
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=8)

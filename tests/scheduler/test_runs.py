@@ -11,8 +11,8 @@ from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.nodes import build_node_message
+from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.records import decode_records
-from nodelease.scheduler.submissions import check_urgent_quota
 from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
 from tests.scheduler.test_pool import PoolCluster
 
@@ -94,9 +94,9 @@ def test_quota_counts_only_the_nodes_that_a_running_request_still_has():
     spec = UrgentSpec(id="next", nodes=1, deadline_s=5, walltime_s=5, command=COMMAND)
     principal = Principal("user", "urgent", urgent_node_quota=2)
     with pytest.raises(ForbiddenError, match="the 2 nodes"):
-        check_urgent_quota(cluster.scheduler.ledger, spec, principal)
+        check_urgent_limits(cluster.scheduler.ledger, spec, principal)
     cluster.advance_time(6)
-    check_urgent_quota(cluster.scheduler.ledger, spec, principal)
+    check_urgent_limits(cluster.scheduler.ledger, spec, principal)
 
 
 def test_command_is_not_extended_after_its_walltime():
@@ -118,7 +118,7 @@ def test_no_handoff_kills_a_command_that_was_silent_for_the_outage_limit(monkeyp
     agent.is_muted, agent.has_unkillable_process = False, True
     cluster.connect_agent("n00")
     cluster.advance_time(1)
-    assert cluster.scheduler.ledger.nodes["n00"].record.kill_time_s > cluster.now_s + 85_000
+    assert cluster.scheduler.ledger.nodes["n00"].state.kill_time_s > cluster.now_s + 85_000
     agent.has_unkillable_process = False
     cluster.send_report("n00")
     cluster.advance_time(1)
@@ -149,11 +149,11 @@ def test_node_list_of_names_with_two_numbers_starts_with_rank_0():
     assert cluster.agents["r1n04"].grant.rank_command.node_list == "r1n04,r2n[01-03]"
 
 
-def test_request_is_refused_at_once_behind_one_that_waits_for_a_walltime():
+def test_immediate_request_is_refused_at_once_behind_one_that_waits_for_a_walltime():
     cluster = Cluster(1)
     cluster.submit_job(1, 50)
     cluster.request_urgent(1, deadline_s=60, walltime_s=30)
-    assert cluster.get_run(cluster.request_urgent(1, deadline_s=60)).status == "refused"
+    assert cluster.get_run(cluster.request_urgent(1, deadline_s=60, is_immediate=True)).status == "refused"
 
 
 def test_grant_permits_no_start_after_an_outage_of_unverified_duration():

@@ -5,13 +5,29 @@ from collections import Counter
 import msgspec
 
 from nodelease.protocol.allocation import AllocationDelta
-from nodelease.scheduler import pilots
+from nodelease.scheduler.owners import pilots
+from nodelease.scheduler.ownership.invariants import check_invariants
+from nodelease.scheduler.planning.availability import Availability
 from nodelease.scheduler.views import LedgerView
 from tests.simulation.faults.runner import run_seed
 
 
 def sort_grants(allocation):
     return msgspec.structs.replace(allocation, nodes=sorted(allocation.nodes, key=lambda grant: grant.node))
+
+
+def describe_index(availability):
+    availability.refresh()
+    groups = {
+        group: nodes.by_kind for by_group in availability.groups.values() for group, nodes in by_group.items()
+    }
+    costs = {
+        (owner, busy_slots): entries
+        for owner, lists in availability.cost_lists.items()
+        for busy_slots, entries in lists.items()
+        if entries
+    }
+    return groups, costs, availability.all_nodes.by_kind, availability.drained_victims
 
 
 def test_deltas_and_indexes_match_a_full_scan(monkeypatch):
@@ -33,10 +49,11 @@ def test_deltas_and_indexes_match_a_full_scan(monkeypatch):
         compare(
             "allocation", sort_grants(allocation), sort_grants(pilots.build_allocation(ledger, pilot, nodes))
         )
-        compare("regular", pilot.list_regular_nodes(), [n for n in nodes if n.is_kept and n.is_usable])
-        compare("loaned", set(pilot.list_loaned_nodes()), {n for n in nodes if n.record.loan_id})
-        compare("reclaimed", set(pilot.list_reclaimed_nodes()), {n for n in nodes if n.record.reclaim_time_s})
-        compare("kept", pilot.count_kept_nodes(), len(pilot.list_kept_nodes()))
+        check_invariants(ledger)
+        scanned = Availability()
+        for node in ledger.nodes.values():
+            scanned.mark_node(node)
+        compare("availability", describe_index(ledger.availability), describe_index(scanned))
         view = LedgerView(ledger, 0.0)
         states = Counter(node.state for node in view.list_nodes())
         compare("node_counts", view.build_status("").node_counts, dict(states))

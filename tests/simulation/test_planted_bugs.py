@@ -13,9 +13,10 @@ from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.driver import PilotDriver
 from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.node import RenewNode
-from nodelease.scheduler import handoff
-from nodelease.scheduler.entities import Node
+from nodelease.scheduler import nodes
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership import transitions
+from nodelease.scheduler.planning.selection import NodeSelector
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
 from tests.simulation.faults import runner
@@ -38,15 +39,15 @@ async def return_at_once(process):
 def grant_before_clean(monkeypatch):
     """The scheduler takes a draining node for a clean one, and the agent applies its Grant."""
 
-    def is_fenced(node):
-        return node.report is not None and node.report.epoch == node.record.epoch and not node.record.owner
+    def apply_proof(original, ledger, node, report):
+        original(ledger, node, replace(report, state="clean"))
 
     def apply_grant(original, fence, grant, now_s):
         if grant.epoch > fence.epoch:
             fence._ownership = None
         original(fence, grant, now_s)
 
-    monkeypatch.setattr(Node, "is_clean", property(is_fenced))
+    wrap_function(monkeypatch, nodes, "_apply_proof", apply_proof)
     wrap_function(monkeypatch, Fence, "_apply_grant", apply_grant)
 
 
@@ -113,13 +114,10 @@ def omit_return_margin(monkeypatch):
 
 
 def recall_loan_early(monkeypatch):
-    def set_node_timer(original, ledger, node, pilot):
-        original(ledger, node, pilot)
-        if node.record.loan_id is not None:
-            time_s = node.record.end_time_s - 2.0
-            ledger.set_timer(f"node/{node.name}", time_s, lambda: ledger.fence_node(node, ledger.now_s))
+    def track_loan(original, ledger, node, grant):
+        original(ledger, node, replace(grant, end_time_s=grant.end_time_s - 2.0))
 
-    wrap_function(monkeypatch, Ledger, "set_node_timer", set_node_timer)
+    wrap_function(monkeypatch, transitions, "track_loan", track_loan)
 
 
 def renew_node_leases_only_from_pilot(monkeypatch):
@@ -131,12 +129,12 @@ def renew_node_leases_only_from_pilot(monkeypatch):
 
 
 def refuse_when_victims_need_time(monkeypatch):
-    def select_nodes(original, *args):
-        selection = original(*args)
-        selection.nodes = [node for node in selection.nodes if node.record.owner is None]
-        return selection
-
-    wrap_function(monkeypatch, handoff, "select_nodes", select_nodes)
+    wrap_function(
+        monkeypatch,
+        NodeSelector,
+        "select_nodes",
+        lambda original, selector, **_: original(selector, may_reclaim=False),
+    )
 
 
 def never_report_settled_queue(monkeypatch):

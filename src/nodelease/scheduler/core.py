@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
-from nodelease.protocol.errors import NotFoundError, RefusedError
+from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler
@@ -22,33 +22,30 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import (
-    backfill,
-    handoff,
+from nodelease.scheduler import drains, handoff, nodes
+from nodelease.scheduler.batch_pool import pool, transfers
+from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.outbox import Outbox, PeerRole
+from nodelease.scheduler.owners import (
     incarnations,
-    node_faults,
-    nodes,
+    limits,
     offers,
     pilot_deletion,
     pilots,
-    pool,
+    refusals,
+    reservations,
     run_ends,
     run_history,
     runs,
     submissions,
-    transfers,
 )
-from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
-from nodelease.scheduler.ledger import Ledger, PeerRole
+from nodelease.scheduler.ownership.invariants import check_invariants
+from nodelease.scheduler.ownership.node_records import build_record
+from nodelease.scheduler.planner import Planner
+from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import Record
-
-# Changes within one interval share one plan of the queue and the offers. A plan costs up to 5 microseconds
-# for each node that it reads: all of them while a job waits, and otherwise the unowned ones. The maximum
-# stays well below `start_margin_s`. Regrowth after an urgent request waits only for the minimum.
-QUEUE_PLAN_INTERVAL_PER_NODE_S = 50e-6
-OFFER_PLAN_INTERVAL_PER_NODE_S = 20e-6
-MIN_PLAN_INTERVAL_S = 0.02
-MAX_PLAN_INTERVAL_S = 0.5
+from nodelease.scheduler.views import LedgerView
 
 
 @dataclass(slots=True)
@@ -73,68 +70,46 @@ class Scheduler:
         self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float, clock_id: int = 0
     ) -> None:
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id)
-        runs.recover_runs(ledger)
-        handoff.recover_claims(ledger)
+        self._planner = Planner(ledger)
         pilots.recover_pilots(ledger)
-        for node in ledger.unowned_nodes.values():
-            node_faults.set_fault_timer(ledger, node)
+        check_invariants(ledger)
+        runs.recover_runs(ledger)
+        handoff.recover_handoffs(ledger)
+        reservations.recover_reservations(ledger)
+        for node in ledger.iterate_unowned_nodes():
+            drains.set_fault_timer(ledger, node)
         for run in ledger.open_runs.values():
             transfers.set_transfer_timer(ledger, run)
-        ledger.set_timer("recovery", now_s + config.timeouts.node_timeout_s, ledger.request_plan)
+        recovery_end_s = now_s + config.timeouts.node_timeout_s
+        ledger.timers.set("recovery", recovery_end_s, lambda: nodes.quarantine_unreported_nodes(ledger))
+        ledger.replan_cause = "the leader has changed"
 
     def get_next_step_time(self) -> float:
-        return self.ledger.get_next_timer_s()
+        return min(self.ledger.timers.get_next_time(), self._planner.get_next_time())
 
     def run_step(self, now_s: float) -> Output:
         ledger = self._set_time(now_s)
-        ledger.fire_timers()
-        handoff.advance_claims(ledger)
-        if ledger.needs_plan and not ledger.has_timer("plan"):
-            self._run_plan()
-            handoff.advance_claims(ledger)
-        elif ledger.needs_plan and not ledger.has_timer("home_offers"):
-            self._offer_home_nodes()
-        for node in ledger.changed_nodes.values():
-            if node.report is not None and node.sent_version != (node.record.epoch, node.record.version):
-                nodes.note_sent_version(ledger, node)
+        ledger.timers.fire_due_timers(ledger.now_s)
+        handoff.detect_silent_nodes(ledger)
+        self._planner.run_due_plan()
+        handoff.set_handoff_timer(ledger)
+        outbox = ledger.outbox
+        for node in outbox.nodes:
+            if node.report is not None and node.needs_terms:
+                nodes.record_sent_terms(ledger, node)
                 ledger.send("agent", node.name, nodes.build_node_message(ledger, node))
-        for pilot in ledger.changed_pilots.values():
+        for pilot in outbox.pilots:
             if pilot.endpoint is not None:
                 ledger.send("pilot", pilot.name, pilots.build_allocation_update(ledger, pilot))
-        for name in ledger.changed_service_hosts:
+        for name in outbox.service_hosts:
             if host := ledger.service_hosts.get(name):
                 ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
         ledger.record_revocations()
-        output = Output(
-            list(ledger.changed_records),
-            ledger.deleted_keys,
-            ledger.messages,
-            ledger.fenced_pilots,
-            list(ledger.changed_topics),
+        ledger.outbox, ledger.step = Outbox(), ledger.step + 1
+        records = [*outbox.records, *map(build_record, outbox.stored_nodes)]
+        return Output(
+            records, outbox.deleted_keys, outbox.messages, outbox.fenced_pilots, list(outbox.topics)
         )
-        ledger.start_step()
-        return output
-
-    def _offer_home_nodes(self) -> None:
-        offers.offer_home_nodes(self.ledger)
-        self.ledger.set_timer("home_offers", self.ledger.now_s + MIN_PLAN_INTERVAL_S, lambda: None)
-
-    def _run_plan(self) -> None:
-        ledger = self.ledger
-        self._offer_home_nodes()
-        ledger.needs_plan = False
-        backfill.plan_queue(ledger)
-        if not (ledger.waiting and ledger.count_unreported_nodes()):
-            offers.offer_idle_nodes(ledger)
-        ledger.set_timer("plan", self._compute_next_plan_time(), lambda: None)
-
-    def _compute_next_plan_time(self) -> float:
-        ledger = self.ledger
-        if ledger.waiting:
-            interval_s = QUEUE_PLAN_INTERVAL_PER_NODE_S * len(ledger.nodes)
-        else:
-            interval_s = OFFER_PLAN_INTERVAL_PER_NODE_S * len(ledger.unowned_nodes)
-        return ledger.now_s + min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
 
     def _set_time(self, now_s: float) -> Ledger:
         self.ledger.now_s = max(self.ledger.now_s, now_s)
@@ -155,7 +130,7 @@ class Scheduler:
         ledger = self._set_time(now_s)
         if isinstance(message, ServiceHello):
             ledger.service_hosts[name] = ServiceHost(name, message.boot_id)
-            ledger.changed_service_hosts[name] = None
+            ledger.outbox.service_hosts[name] = None
             ledger.send("service", name, LeaderAnnouncement(ledger.term))
         else:
             incarnations.apply_service_report(ledger, ledger.service_hosts[name], message)
@@ -169,44 +144,28 @@ class Scheduler:
         if pilot is None:
             known = ledger.pilots.get(process.name)
             if known and process.incarnation <= known.record.incarnation_number:  # Else we are deposed.
-                ledger.fenced_pilots.append(process)
+                ledger.outbox.fenced_pilots.append(process)
             return
         match message:
             case PilotHello():
                 pilot.endpoint, pilot.sent_version = message.endpoint, None
                 incarnations.set_lease_timer(ledger, pilot)  # It can renew only after the announcement.
                 ledger.send("pilot", pilot.name, LeaderAnnouncement(ledger.term))
-                ledger.changed_pilots[pilot.name] = pilot
-                ledger.changed_topics[pilot.owner] = None
+                ledger.outbox.pilots[pilot] = None
+                ledger.outbox.topics[pilot.owner] = None
                 ledger.request_plan()
             case Renew():
                 pilots.apply_renewal(ledger, pilot, message)
             case Release(reason="faulty"):
-                node_faults.apply_faulty_release(ledger, pilot, message)
+                drains.apply_faulty_release(ledger, pilot, message)
             case Release():
                 pilots.apply_release(ledger, pilot, message)
             case Propose():
                 handoff.apply_proposal(ledger, pilot, message)
             case Accept():
                 offer = pilot.offers.get(message.offer_id)
-                if offer is not None and offer.return_time_s is not None:
-                    self._accept_loan(pilot, message)
-                else:
+                with self._planner.hold_current_plan(is_needed=offer is not None and offers.is_firm(offer)):
                     offers.apply_acceptance(ledger, pilot, message)
-
-    def _accept_loan(self, pilot: Pilot, accept: Accept) -> None:
-        """Check a firm loan against the present plan.
-
-        A loan returns by the plan's due time, so it leaves that plan valid for other pilots' acceptances.
-        """
-        ledger = self.ledger
-        if ledger.needs_plan:
-            self._run_plan()
-        is_plan_outdated = ledger.needs_plan
-        offers.apply_acceptance(ledger, pilot, accept)
-        ledger.needs_plan = is_plan_outdated
-        if not ledger.has_timer("plan_after_loan"):
-            ledger.set_timer("plan_after_loan", self._compute_next_plan_time(), ledger.request_plan)
 
     def handle_pilot_disconnect(self, process: PilotProcess, now_s: float) -> None:
         self._set_time(now_s)
@@ -243,23 +202,25 @@ class Scheduler:
         run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id, secret)
         if duplicate := run_history.find_duplicate(ledger, run):
             return duplicate
-        submissions.check_urgent_quota(ledger, spec, principal)
+        limits.check_urgent_limits(ledger, spec, principal)
         submissions.add_run(ledger, run)
         transfers.set_transfer_timer(ledger, run)
-        handoff.open_claim(ledger, handoff.create_claim(ledger, run))
+        ledger.request_plan(f"{run.owner} needs nodes", Scope.URGENT)
         return run
 
     def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
         ledger = self._set_time(now_s)
-        return handoff.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
+        return refusals.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
 
     def submit_job(
         self, spec: JobSpec, user: str, now_s: float, *, is_admin: bool = False, secret: bytes = b""
     ) -> Run:
         """`is_admin` lifts the limits for users, here and for pilots."""
-        return submissions.submit_job(self._set_time(now_s), spec, user, secret)
+        return submissions.submit_job(self._set_time(now_s), spec, user, secret, is_admin=is_admin)
 
-    def extend_run(self, run: Run, walltime_s: float, now_s: float) -> None:
+    def extend_run(self, run: Run, walltime_s: float, now_s: float, *, is_admin: bool = False) -> None:
+        if not is_admin:
+            limits.check_walltime_limit(self.ledger, walltime_s)
         runs.extend_run(self._set_time(now_s), run, walltime_s)
 
     def cancel_run(self, run: Run, now_s: float) -> None:
@@ -268,7 +229,6 @@ class Scheduler:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)
         elif run.owner in ledger.open_runs:
-            self._close_claim(run.owner)
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
     def submit_pilot(
@@ -282,7 +242,7 @@ class Scheduler:
         call_id: str = "",
     ) -> Pilot:
         """`secret` is 16 to 64 random bytes."""
-        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret, call_id)
+        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret, call_id, is_admin=is_admin)
 
     def open_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.open_pilot(self._set_time(now_s), pilot)
@@ -290,35 +250,30 @@ class Scheduler:
     def resize_pilot(
         self, pilot: Pilot, resize: PilotResize, now_s: float, *, is_admin: bool = False
     ) -> None:
-        pilots.resize_pilot(self._set_time(now_s), pilot, resize)
+        pilots.resize_pilot(self._set_time(now_s), pilot, resize, is_admin=is_admin)
 
     def stop_pilot(self, pilot: Pilot, now_s: float) -> None:
-        ledger = self._set_time(now_s)
-        self._close_claim(pilot.owner)
-        pilots.stop_pilot(ledger, pilot, "stopped by a user")
+        pilots.stop_pilot(self._set_time(now_s), pilot, "stopped by a user")
 
     def delete_pilot(self, pilot: Pilot, now_s: float, *, force: bool = False) -> None:
         pilot_deletion.delete_pilot(self._set_time(now_s), pilot, force=force)
 
     def create_reservation(self, spec: ReservationSpec, unix_offset_s: float, now_s: float) -> Reservation:
         """`unix_offset_s` is Unix time minus cluster time. Raise `RefusedError` if it cannot be kept."""
-        raise RefusedError("this scheduler makes no reservations")
+        record = reservations.create_reservation(self._set_time(now_s), spec, spec.start_time - unix_offset_s)
+        return LedgerView(self.ledger, unix_offset_s).build_reservation(record)
 
     def delete_reservation(self, name: str, now_s: float) -> None:
-        raise NotFoundError(f"reservation {name!r} does not exist")
+        reservations.delete_reservation(self._set_time(now_s), name)
 
     def drain_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
-        return nodes.drain_nodes(self._set_time(now_s), selection)
+        return drains.drain_nodes(self._set_time(now_s), selection)
 
     def resume_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
-        return nodes.resume_nodes(self._set_time(now_s), selection)
+        return drains.resume_nodes(self._set_time(now_s), selection)
 
     def remove_nodes(self, selection: NodeSelection, now_s: float) -> list[str]:
-        return nodes.remove_selected_nodes(self._set_time(now_s), selection)
+        return drains.remove_selected_nodes(self._set_time(now_s), selection)
 
     def apply_pool_report(self, report: PoolReport, now_s: float) -> None:
         pool.apply_pool_report(self._set_time(now_s), report)
-
-    def _close_claim(self, owner: str) -> None:
-        if claim := self.ledger.claims.get(owner):
-            handoff.close_claim(self.ledger, claim)

@@ -1,37 +1,35 @@
-"""The ownership ledger: the leader's state, its indexes, and the only transitions of a node's ownership.
+"""The leader's state and its indexes.
 
-    owned(A, e) -> reclaimed -> fenced(e') -> clean -> owned(B, e'')
-
-A transition changes memory at once and notes what to store and whom to tell. `Scheduler.run_step` turns
-those notes into an `Output`.
+A change takes effect in memory at once, and is noted in the `Outbox`. `ownership/transitions.py` changes who
+owns a node.
 """
 
-import heapq
 import itertools
 import math
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable
-from typing import Literal
+from collections.abc import Iterable, Iterator
 
 from nodelease.config import SiteConfig
-from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import Work
-from nodelease.protocol.service_host import PilotProcess
-from nodelease.scheduler.entities import (
-    DISCONNECTED,
-    Claim,
-    Node,
-    OpenOffer,
-    Pilot,
-    Reservation,
-    Run,
-    ServiceHost,
-)
+from nodelease.scheduler.entities import Node, OpenOffer, Pilot, Run, ServiceHost
+from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_sizes import add_node_size
+from nodelease.scheduler.outbox import Outbox, PeerRole
+from nodelease.scheduler.ownership.node_records import load_node
+from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Granted, Quarantine
+from nodelease.scheduler.planning.availability import Availability
+from nodelease.scheduler.planning.demands import (
+    Demand,
+    DemandKind,
+    create_entry_demand,
+    create_reservation_demand,
+    create_urgent_demand,
+)
+from nodelease.scheduler.planning.results import Plan, Scope
 from nodelease.scheduler.records import (
     OWNERSHIP_END_KINDS,
     CounterRecord,
@@ -40,19 +38,17 @@ from nodelease.scheduler.records import (
     OfferRecord,
     PilotRecord,
     Record,
+    ReservationRecord,
     RunRecord,
     RunSummary,
     RunSummaryRecord,
 )
+from nodelease.scheduler.timers import TimerQueue
 
-PeerRole = Literal["agent", "pilot", "service"]
 EVENTS_TOPIC = "events"
 POOL_TOPIC = "pool"
-MIN_TIMER_SWEEP_SIZE = 1024
-
-
-class InvalidTransitionError(NodeleaseError):
-    """A bug would have broken exclusive ownership. The leader stops before it stores or sends anything."""
+REJOIN_WAIT_S = 60.0  # A quarantined node defers a refusal and keeps a job's position for this long.
+TRANSITION_LOG_LENGTH = 10_000
 
 
 class Ledger:
@@ -61,64 +57,64 @@ class Ledger:
     ) -> None:
         self.config, self.timeouts, self.policy = config, config.timeouts, config.policy
         self.term, self.generation_base = term, get_generation_base(term)
-        self.offer_numbers = itertools.count(1)
         self.now_s = self.elected_time_s = now_s
         self.clock_id = clock_id
+        self.step = 1
+        self.outbox = Outbox()
+        self.timers = TimerQueue()
+        self.transition_log: deque[tuple[float, str, object]] = deque(maxlen=TRANSITION_LOG_LENGTH)
+        self.loss_meter = LossMeter(self._save_retained_run)
+        # Stored.
         self.counters = CounterRecord()
         self.nodes: dict[str, Node] = {}
         self.pilots: dict[str, Pilot] = {}
         self.runs: dict[str, Run] = {}  # By owner.
+        self.reservations: dict[str, ReservationRecord] = {}
         self.offer_outcomes: OrderedDict[str, OfferRecord] = OrderedDict()
+        self.run_summary_records: deque[RunSummaryRecord] = deque()
         self.events: deque[EventRecord] = deque()
         self.max_event_count: float = config.policy.history_event_count  # An `EventLog` lifts this limit.
-        self._revoked_nodes: dict[str, str] = {}  # Former owners by node, while no event names the end.
-        self.service_hosts: dict[str, ServiceHost] = {}  # Connected ones.
-        self.claims: dict[str, Claim] = {}  # By owner.
-        self.reservation: Reservation | None = None
-        self.loss_meter = LossMeter(self._save_retained_run)
-        self.is_contended = False
-        self.bridge_id: str | None = None
-        self.pool_version = 0  # Rises with each change of a transfer.
-        self.is_partitioned = False  # Most nodes fell silent in this term; another replica may reach them.
         # Indexes.
         self.owners: dict[str, Pilot | Run] = {}
-        self.unowned_nodes: dict[str, Node] = {}
         self.waiting: dict[str, Pilot | Run] = {}  # Queued, by owner.
         self.running_pilots: dict[str, Pilot] = {}
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
         self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
-        self.run_summary_records: deque[RunSummaryRecord] = deque()
         self.run_summaries: dict[tuple[str, str], RunSummary] = {}  # By owner and user.
-        self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
+        self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
+        # Planning.
+        self.availability = Availability()
+        self.demands: dict[DemandKind, dict[str, Demand]] = {"urgent": {}, "reservation": {}, "entry": {}}
+        self.handoffs: dict[str, Handoff] = {}  # By demand id.
+        self.plan: Plan | None = None  # The latest of `Scope.ALL`.
+        self.stale_scopes = set(Scope)
+        self.due_scopes: set[Scope] = set()  # Those whose next plan does not wait for an interval.
+        self.planned_entries: dict[str, Pilot | Run] = {}  # Those with a `due_time_s`.
+        self.replan_cause: str | None = None  # The latest event that can have delayed a planned start.
+        self.offer_numbers = itertools.count(1)
+        self._changed_owners: dict[str, None] = {}
+        # Connections.
+        self.service_hosts: dict[str, ServiceHost] = {}
+        self.bridge_id: str | None = None
+        self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
+        self.quarantined_nodes: dict[Node, None] = {}
         self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
-        self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
-        self.needs_plan = True
-        self._timer_heap: list[tuple[float, int, str]] = []
-        self._timers: dict[str, tuple[float, int, Callable[[], None]]] = {}
-        self._timer_ids = itertools.count()
-        self.step = 0
-        self.start_step()
+        self.has_reached_majority = False
+        self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
+        self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
+        self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
+        self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
         self._load_records(records)
-
-    def start_step(self) -> None:
-        """Start collecting what the next step outputs."""
-        self.step += 1
-        self.fenced_pilots: list[PilotProcess] = []
-        self.changed_records: dict[Record, None] = {}
-        self.deleted_keys: list[str] = []
-        self.changed_nodes: dict[str, Node] = {}
-        self.changed_pilots: dict[str, Pilot] = {}
-        self.changed_service_hosts: dict[str, None] = {}
-        self.changed_topics: dict[str, None] = {}
-        self.messages: list[tuple[PeerRole, str, Message]] = []
 
     def _load_records(self, records: Iterable[Record]) -> None:
         ordered_records = sorted(records, key=lambda record: getattr(record, "sequence", math.inf))
         for record in ordered_records:
             match record:
+                case NodeRecord():
+                    self._load_node(load_node(record))
                 case CounterRecord():
                     self.counters = record
                 case PilotRecord():
@@ -129,34 +125,68 @@ class Ledger:
                 case RunSummaryRecord():
                     self.run_summary_records.append(record)
                     self.run_summaries.update(((s.owner, s.user), s) for s in record.summaries)
+                case ReservationRecord():
+                    self.reservations[record.spec.name] = record
+                    self.demands["reservation"][record.demand_id] = create_reservation_demand(record)
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
                 case EventRecord():
                     self.events.append(record)
-                case NodeRecord():
-                    node = self.nodes[record.name] = Node(record.name, record)
-                    holder = self.owners[record.owner].nodes if record.owner else self.unowned_nodes
-                    holder[node.name] = node
-                    self.node_sizes = add_node_size(self.node_sizes, record.description)
-                    self.set_problem(node, DISCONNECTED)
-                    self.unreported_names.add(node.name)
-                    if record.home:
-                        self.pilots[record.home].home_nodes[node.name] = node
         self.counters.epoch = max(self.counters.epoch, self.generation_base)
+        self._changed_owners = dict.fromkeys(self.owners)
+        self.planned_entries = {o: e for o, e in self.owners.items() if e.record.due_time_s is not None}
+
+    def _load_node(self, node: Node) -> None:
+        self.add_node(node)
+        self.unreported_names.add(node.name)
+        self.node_sizes = add_node_size(self.node_sizes, node.description)
+        if node.owner:
+            self.owners[node.owner].nodes[node.name] = node
+        if node.preferred_pilot:
+            self.pilots[node.preferred_pilot].preferred_nodes[node] = None
+        if node.demand_id:
+            self.get_handoff(node.demand_id).nodes[node.name] = node
+
+    def add_node(self, node: Node) -> None:
+        self.nodes[node.name], node.quarantine = node, None
+        self.set_quarantine(node, DISCONNECTED)
+
+    def remove_node(self, node: Node) -> None:
+        """`node` has no owner and no offer."""
+        if node.demand_id:
+            self.handoffs[node.demand_id].remove_node(node)
+        del self.nodes[node.name]
+        self.availability.remove_node(node)
+        self.reporting_nodes.pop(node.name, None)
+        self.unreported_names.discard(node.name)
+        for index in (
+            self.quarantined_nodes,
+            self._rejoin_deadlines_s,
+            self.outbox.nodes,
+            self.outbox.stored_nodes,
+        ):
+            index.pop(node, None)
+        self.outbox.deleted_keys.append(NodeRecord(node.name, node.description).key)
+
+    def get_handoff(self, demand_id: str) -> Handoff:
+        """Open the handoff if it does not exist."""
+        if demand_id not in self.handoffs:
+            self.handoffs[demand_id] = Handoff(demand_id, self.now_s, self.timeouts.substitution_timeout_s)
+        return self.handoffs[demand_id]
 
     def save(self, record: Record) -> None:
-        self.changed_records[record] = None
+        self.outbox.records[record] = None
 
     def _save_retained_run(self, run: Run) -> None:
         if self.runs.get(run.owner) is run:
             self.save(run.record)
 
     def delete(self, record: Record) -> None:
-        self.changed_records.pop(record, None)
-        self.deleted_keys.append(record.key)
+        self.outbox.records.pop(record, None)
+        self.outbox.deleted_keys.append(record.key)
 
     def send(self, role: PeerRole, name: str, message: Message) -> None:
-        self.messages.append((role, name, message))
+        self.outbox.messages.append((role, name, message))
 
     def issue_epoch(self) -> int:
         self.counters.epoch += 1
@@ -180,59 +210,91 @@ class Ledger:
         names = [node.name for node in nodes]
         if kind in OWNERSHIP_END_KINDS:
             for name in names:
-                self._revoked_nodes.pop(name, None)
-        user = holder.record.user if (holder := self.owners.get(owner or "")) else None
+                self.outbox.revoked_nodes.pop(name, None)
+        user = entry.record.user if (entry := self.owners.get(owner or "")) else None
         event = EventRecord(self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work)
         self.events.append(event)
         self.save(event)
-        self.changed_topics[EVENTS_TOPIC] = None
+        self.outbox.topics[EVENTS_TOPIC] = None
         if len(self.events) > self.max_event_count:
             self.delete(self.events.popleft())
 
     def record_revocations(self) -> None:
         """Record the ends of ownership that no other event names. A step has one event for all owners."""
-        if self._revoked_nodes:
-            owners = set(self._revoked_nodes.values())
-            nodes = [self.nodes[name] for name in self._revoked_nodes if name in self.nodes]
-            self._revoked_nodes = {}
+        if revoked_nodes := self.outbox.revoked_nodes:
+            owners = set(revoked_nodes.values())
+            nodes = [self.nodes[name] for name in revoked_nodes if name in self.nodes]
+            self.outbox.revoked_nodes = {}
             self.record_event("revoked", owners.pop() if len(owners) == 1 else None, nodes)
 
-    def set_timer(self, key: str, time_s: float, callback: Callable[[], None]) -> None:
-        """Call `callback` at `time_s`, in place of an earlier timer with the same `key`."""
-        timer_id = next(self._timer_ids)
-        self._timers[key] = (time_s, timer_id, callback)
-        heapq.heappush(self._timer_heap, (time_s, timer_id, key))
-        if len(self._timer_heap) > max(MIN_TIMER_SWEEP_SIZE, 2 * len(self._timers)):
-            self._timer_heap = sorted((timer[0], timer[1], key) for key, timer in self._timers.items())
+    def request_plan(self, replan_cause: str | None = None, due_scope: Scope | None = None) -> None:
+        """Note that the plan is outdated. The part of `due_scope` is planned in the next step."""
+        self.stale_scopes.update(Scope)
+        self.replan_cause = replan_cause or self.replan_cause
+        if due_scope is not None:
+            self.due_scopes.add(due_scope)
 
-    def cancel_timer(self, key: str) -> None:
-        self._timers.pop(key, None)
+    def refresh_indexes(self) -> None:
+        """Bring `availability` and `demands` up to date."""
+        self.availability.refresh()
+        self._refresh_demands()
 
-    def has_timer(self, key: str) -> bool:
-        return key in self._timers
+    def _refresh_demands(self) -> None:
+        for owner in self._changed_owners:
+            entry = self.owners.get(owner)
+            self.demands["urgent"].pop(owner, None)
+            self.demands["entry"].pop(owner, None)
+            if entry is None or entry.record.state not in ("queued", "starting"):
+                continue
+            if isinstance(entry, Pilot) or entry.record.urgent is None:
+                self.demands["entry"][owner] = create_entry_demand(self.config, entry)
+            elif not (entry.transfer and entry.transfer.nodes):
+                self.demands["urgent"][owner] = create_urgent_demand(
+                    self.config, entry, self.get_start_by_time(entry)
+                )
+        self._changed_owners.clear()
 
-    def get_next_timer_s(self) -> float:
-        heap = self._timer_heap
-        while heap and (heap[0][2] not in self._timers or self._timers[heap[0][2]][1] != heap[0][1]):
-            heapq.heappop(heap)
-        return heap[0][0] if heap else math.inf
+    @property
+    def has_urgent_demands(self) -> bool:
+        """Whether an urgent request is pending, or has left a handoff that the next plan closes."""
+        self._refresh_demands()
+        return bool(self.demands["urgent"]) or any(key.startswith("urgent:") for key in self.handoffs)
 
-    def fire_timers(self) -> None:
-        while self.get_next_timer_s() <= self.now_s:
-            self._timers.pop(heapq.heappop(self._timer_heap)[2])[2]()
-
-    def request_plan(self) -> None:
-        self.needs_plan = True
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether the next step can have an output that no timer causes."""
+        outbox = self.outbox
+        return bool(
+            outbox.messages
+            or outbox.nodes
+            or outbox.records
+            or outbox.has_handoff_report
+            or self.stale_scopes
+        )
 
     def count_unreported_nodes(self) -> int:
-        """Return how many nodes a new leader still expects to hear from. It decides nothing by their lack."""
+        """Return how many nodes have not reported in this term, or 0 after its first `node_timeout_s`."""
         if self.now_s >= self.elected_time_s + self.timeouts.node_timeout_s:
             return 0
         return len(self.unreported_names)
 
+    def get_headroom(self) -> int:
+        return self.policy.get_headroom(len(self.nodes))
+
     def get_pilot_of(self, node: Node) -> Pilot | None:
-        holder = self.owners[node.record.owner] if node.record.owner else None
-        return holder if isinstance(holder, Pilot) else None
+        owner = self.owners[node.state.owner] if isinstance(node.state, Granted) else None
+        return owner if isinstance(owner, Pilot) else None
+
+    def get_reclaimable_pilot(self, node: Node) -> Pilot | None:
+        """Return the pilot that owns `node`, unless the node is a loan."""
+        state = node.state
+        owner = self.owners[state.owner] if isinstance(state, Granted) and state.loan is None else None
+        return owner if isinstance(owner, Pilot) else None
+
+    def iterate_unowned_nodes(self) -> Iterator[Node]:
+        self.availability.refresh()
+        for status in ("clean", "emptying"):
+            yield from itertools.chain(*self.availability.groups[status].values())
 
     def is_deadline_unknown(self, run: Run) -> bool:
         """Return whether an outage of unverified duration followed the request's first send."""
@@ -250,162 +312,97 @@ class Ledger:
         return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
 
     def mark_node(self, node: Node) -> None:
-        """Store the node's record, and tell its agent and its pilot."""
-        self.changed_records[node.record] = None
-        self.changed_nodes[node.name] = node
-        self.needs_plan = True
+        """Store the node, and tell its agent and its pilot."""
+        self.outbox.stored_nodes[node] = self.outbox.nodes[node] = None
+        self.availability.mark_node(node)
+        if len(self.stale_scopes) < len(Scope):
+            self.request_plan()
         if pilot := self.get_pilot_of(node):
-            pilot.note_change(node)
-            self.changed_pilots[pilot.name] = pilot
+            self.mark_grant(pilot, node)
 
-    def set_problem(self, node: Node, problem: str | None) -> None:
-        """The node's pilot learns of it with its next `Allocation`."""
-        node.problem = problem
-        if pilot := self.get_pilot_of(node):
-            pilot.note_change(node)
+    def mark_grant(self, pilot: Pilot, node: Node) -> None:
+        pilot.unsent_names[node.name] = self.outbox.pilots[pilot] = None
 
     def mark_pilot(self, pilot: Pilot) -> None:
         self.save(pilot.record)
-        self.changed_pilots[pilot.name] = pilot
-        self.changed_topics[pilot.owner] = None
-        self.needs_plan = True
+        self.outbox.pilots[pilot] = self.outbox.topics[pilot.owner] = self._changed_owners[pilot.owner] = None
+        self.request_plan()
 
     def mark_run(self, run: Run) -> None:
         self.save(run.record)
-        self.changed_topics[run.owner] = None
+        self.outbox.topics[run.owner] = self._changed_owners[run.owner] = None
         if run.transfer is not None:
             self.pool_version += 1
-            self.changed_topics[POOL_TOPIC] = None
-        self.needs_plan = True
+            self.outbox.topics[POOL_TOPIC] = None
+        self.request_plan()
 
-    @property
-    def has_pending_work(self) -> bool:
-        """Whether the next step can have an output that no timer causes."""
-        return bool(
-            self.messages or self.changed_nodes or self.changed_records or self.claims or self.needs_plan
-        )
+    def set_quarantine(self, node: Node, quarantine: Quarantine | None) -> None:
+        """The node's pilot learns of it with its next `Allocation`."""
+        previous, node.quarantine = node.quarantine, quarantine
+        if quarantine == previous:
+            return
+        if quarantine is None or quarantine.kind == "lost_command":
+            node.may_rejoin = False
+            self._rejoin_deadlines_s.pop(node, None)
+        elif previous is None:
+            node.may_rejoin, self._rejoin_deadlines_s[node] = True, self.now_s + REJOIN_WAIT_S
+            if "rejoin" not in self.timers:
+                self._expire_rejoin_waits()
+        if quarantine is None:
+            del self.quarantined_nodes[node]
+        else:
+            self.quarantined_nodes[node] = None
+            self.withhold_node(node)
+        self.availability.mark_node(node)
+        self.request_plan(f"node {node.name} is quarantined" if quarantine else None)
+        if pilot := self.get_pilot_of(node):
+            pilot.unsent_names[node.name] = None
 
-    def set_home(self, node: Node, pilot: Pilot | None) -> None:
-        if node.record.home:
-            del self.pilots[node.record.home].home_nodes[node.name]
+    def _expire_rejoin_waits(self) -> None:
+        while self._rejoin_deadlines_s:
+            node, deadline_s = next(iter(self._rejoin_deadlines_s.items()))
+            if deadline_s > self.now_s:
+                self.timers.set("rejoin", deadline_s, self._expire_rejoin_waits)
+                return
+            del self._rejoin_deadlines_s[node]
+            node.may_rejoin = False
+            self.availability.mark_node(node)
+            self.request_plan(f"node {node.name} has not rejoined")
+
+    def set_drain(self, node: Node, drain: Drain | None) -> None:
+        node.drain = drain
+        if drain is not None:
+            self.withhold_node(node)
+            self.set_preferred_pilot(node, None)
+        self.mark_node(node)
+        self.request_plan(f"node {node.name} is drained" if drain else None, Scope.ALL)
+
+    def withhold_node(self, node: Node) -> None:
+        """Keep an acceptance or a commit from giving `node` away before the next plan."""
+        self.rescind_offer(node)
+        if handoff := self.handoffs.get(node.demand_id or ""):
+            was_ready, was_awaited = handoff.ready.pop(node.name, None), handoff.awaited.pop(node.name, None)
+            handoff.failure_count += bool(was_ready or was_awaited)
+
+    def set_preferred_pilot(self, node: Node, pilot: Pilot | None) -> None:
+        if node.preferred_pilot:
+            del self.pilots[node.preferred_pilot].preferred_nodes[node]
         elif pilot is None:
             return
-        node.record.home = pilot.name if pilot else None
+        node.preferred_pilot = pilot.name if pilot else None
         if pilot:
-            pilot.home_nodes[node.name] = node
-        self.save(node.record)
-        self.needs_plan = True
+            pilot.preferred_nodes[node] = None
+        self.mark_node(node)
 
     def rescind_offer(self, node: Node) -> None:
         offer, node.offer = node.offer, None
         if offer is not None:
             del offer.nodes[node.name]
-            self.changed_pilots[offer.pilot.name] = offer.pilot
+            self.outbox.pilots[offer.pilot] = None
 
     def close_offer(self, offer: OpenOffer) -> None:
         for node in list(offer.nodes.values()):
             self.rescind_offer(node)
         del offer.pilot.offers[offer.id]
-        self.cancel_timer(f"offer/{offer.id}")
-        self.needs_plan = True
-
-    def claim_node(self, node: Node, claim: Claim) -> None:
-        self.unclaim_node(node)
-        self.rescind_offer(node)
-        node.record.claimant = claim.recipient.owner
-        claim.nodes[node.name] = node
-        self.mark_node(node)
-
-    def unclaim_node(self, node: Node) -> None:
-        if node.record.claimant is not None:
-            claim = self.claims[node.record.claimant]
-            for index in (claim.nodes, claim.awaited, claim.ready, claim.failed):
-                index.pop(node.name, None)
-            node.record.claimant = None
-            self.mark_node(node)
-
-    def reclaim_node(self, node: Node, pilot: Pilot, kill_time_s: float) -> None:
-        """Tell `pilot` to drain `node`, and fence it when the pilot's notice period starts."""
-        record = node.record
-        record.reclaim_time_s = min(kill_time_s, record.reclaim_time_s or math.inf)
-        self.mark_node(node)
-        self.set_node_timer(node, pilot)
-
-    def cancel_reclaim(self, node: Node) -> None:
-        pilot = self.get_pilot_of(node)
-        if pilot and node.record.reclaim_time_s is not None and node.record.drain_reason is None:
-            node.record.reclaim_time_s = None
-            self.set_home(node, None)
-            self.mark_node(node)
-            self.set_node_timer(node, pilot)
-
-    def set_node_timer(self, node: Node, pilot: Pilot) -> None:
-        """Schedule the end of a reclaim or a loan. Every other ownership ends with its owner."""
-        record, key = node.record, f"node/{node.name}"
-        if (kill_time_s := record.reclaim_time_s) is not None:
-            spec = pilot.record.spec
-
-            def fence_reclaimed_node() -> None:
-                self.fence_node(node, kill_time_s, spec.signal_number)
-
-            if kill_time_s - spec.notice_s <= self.now_s:
-                fence_reclaimed_node()
-            else:
-                self.set_timer(key, kill_time_s - spec.notice_s, fence_reclaimed_node)
-        elif record.loan_id is not None:
-            self.set_timer(key, record.end_time_s, lambda: self.fence_node(node, self.now_s))
-        else:
-            self.cancel_timer(key)
-
-    def fence_node(self, node: Node, kill_time_s: float, signal_number: int = 15) -> None:
-        """End the node's ownership. Its processes get `signal_number` now and SIGKILL at `kill_time_s`."""
-        record = node.record
-        self.mark_node(node)
-        self.rescind_offer(node)
-        self.cancel_timer(f"node/{node.name}")
-        if record.reclaim_time_s is not None and record.claimant in self.runs:
-            self.loss_meter.expect_loss(node.name, record.epoch, self.runs[record.claimant])
-        if record.owner is not None:
-            del self.owners[record.owner].nodes[node.name]
-            self._revoked_nodes[node.name] = record.owner
-            kill_time_s = min(kill_time_s, record.end_time_s)
-        record.former_owner, record.owner = record.owner, None
-        record.epoch, record.version = self.issue_epoch(), 0
-        record.loan_id = record.reclaim_time_s = node.cost = None
-        record.signal_time_s, record.kill_time_s = self.now_s, max(kill_time_s, self.now_s)
-        record.signal_number = signal_number
-        self.unowned_nodes[node.name] = node
-        if record.claimant is not None:
-            self.request_report(node, self.claims[record.claimant])
-
-    def request_report(self, node: Node, claim: Claim) -> None:
-        """Note that `claim` waits for a report from `node`."""
-        if node.name not in claim.failed:
-            claim.ready.pop(node.name, None)
-            claim.awaited[node.name] = node
-            claim.report_request_step = self.step
-
-    def grant_node(
-        self, node: Node, holder: Pilot | Run, epoch: int, end_time_s: float, loan_id: str | None = None
-    ) -> None:
-        record = node.record
-        if record.owner is not None or not node.is_clean or node.boot_id is None or epoch <= record.epoch:
-            raise InvalidTransitionError(f"cannot grant {record} to {holder.owner} with {node.report=}")
-        self.unclaim_node(node)
-        self.rescind_offer(node)
-        if isinstance(holder, Pilot) or holder.record.urgent is None:
-            self.set_home(node, None)
-        record.owner, record.former_owner, record.boot_id = holder.owner, None, node.boot_id
-        record.epoch, record.version = epoch, 0
-        record.end_time_s, record.loan_id = min(end_time_s, node.leave_time_s), loan_id
-        record.loan_clock_id = self.clock_id
-        del self.unowned_nodes[node.name]
-        holder.nodes[node.name] = node
-        self.mark_node(node)
-        if isinstance(holder, Pilot):
-            self.set_node_timer(node, holder)
-
-    def update_node_terms(self, node: Node) -> None:
-        """Send the grant or the revocation of the current epoch again, with its changed terms."""
-        node.record.version += 1
-        self.mark_node(node)
+        self.timers.cancel(f"offer/{offer.id}")
+        self.request_plan()

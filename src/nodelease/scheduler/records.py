@@ -9,11 +9,21 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.node import NodeDescription
-from nodelease.protocol.resources import JobSpec, PilotSpec, PilotState, RankState, RunState, UrgentSpec, Work
+from nodelease.protocol.resources import (
+    JobSpec,
+    PilotSpec,
+    PilotState,
+    RankState,
+    ReservationSpec,
+    RunState,
+    UrgentSpec,
+    Work,
+)
 
 LEDGER_PREFIX = "ledger/"
-# A leader loads both prefixes. Release 0.3.1 loads only the first, all of whose records it must decode.
+# A leader loads these prefixes. Release 0.3.1 loads only the first, all of whose records it must decode.
 RUN_SUMMARY_PREFIX = "ledger-summaries/"
+RESERVATION_PREFIX = "ledger-reservations/"
 LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 FORMAT_VERSION = 1
@@ -51,9 +61,12 @@ class NodeRecord(StoredRecord):
     description: NodeDescription
     epoch: int = 0
     version: int = 0  # Rises when the terms of the grant or the revocation at `epoch` change.
-    claimant: str | None = None  # The handoff for which the node is set aside.
-    home: str | None = None  # The shrunk pilot to which the node is offered first.
+    demand_id: str | None = None  # Of the handoff that has the node.
+    claimant: str | None = None  # The same until release 0.3.1, which fails on any id but a starting owner's.
+    preferred_pilot: str | None = msgspec.field(default=None, name="home")
     drain_reason: str | None = None
+    drain_time_s: float = 0.0  # When a pilot loses the drained node.
+    is_unhealthy: bool = False  # The drain ends when the health hooks pass.
     fault_report: FaultReport | None = None  # The cause of `drain_reason`, which ends with it.
     # Each of the next two comes with a `drain_reason`, and ends with the node's holder.
     transfer: str | None = None  # The urgent request whose batch job gets the node.
@@ -66,7 +79,6 @@ class NodeRecord(StoredRecord):
     loan_clock_id: int | None = None  # The `Ledger.clock_id` under which the loan's return time was stated.
     reclaim_time_s: float | None = None
     # While it has none:
-    former_owner: str | None = None
     signal_time_s: float = 0.0
     kill_time_s: float = 0.0
     signal_number: int = 15
@@ -93,6 +105,8 @@ class PilotRecord(StoredRecord):
     start_time_s: float | None = None
     end_time_s: float | None = None
     reason: str | None = None
+    due_time_s: float | None = None  # Of its nodes, from which its planned start follows.
+    is_restricted: bool = False  # A user submitted it, so it leaves the headroom whatever its size.
     needs_process: bool = True
     incarnation_number: int = 0
     incarnation: Incarnation | None = None
@@ -150,6 +164,8 @@ class RunRecord(StoredRecord):
     start_time_s: float | None = None
     end_time_s: float | None = None
     reason: str | None = None
+    due_time_s: float | None = None  # Of its nodes, from which its planned start follows.
+    is_restricted: bool = False  # A user submitted it, so it leaves the headroom whatever its size.
     nodes: list[str] = []  # By rank, as are the next two.
     rank_states: list[RankState] = []
     exit_codes: list[int | None] = []
@@ -198,6 +214,24 @@ class RunSummaryRecord(StoredRecord):
         return f"{RUN_SUMMARY_PREFIX}{self.sequence:016d}"
 
 
+class ReservationRecord(StoredRecord):
+    spec: ReservationSpec
+    sequence: int
+    start_time_s: float
+
+    @property
+    def end_time_s(self) -> float:
+        return self.start_time_s + self.spec.duration_s
+
+    @property
+    def demand_id(self) -> str:
+        return f"reservation:{self.spec.name}"
+
+    @property
+    def key(self) -> str:
+        return f"{RESERVATION_PREFIX}{self.spec.name}"
+
+
 class OfferRecord(StoredRecord):
     """The outcome of an accepted offer. A node of any other offer was rescinded."""
 
@@ -243,6 +277,7 @@ Record = (
     | PilotRecord
     | RunRecord
     | RunSummaryRecord
+    | ReservationRecord
     | OfferRecord
     | EventRecord
 )

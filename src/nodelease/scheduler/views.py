@@ -8,11 +8,14 @@ from typing import Literal
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
 from nodelease.protocol.version import VERSION
-from nodelease.scheduler.backfill import explain_headroom_excess
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.records import EventRecord, RunRecord, UrgentRecord
-from nodelease.scheduler.victims import count_urgent_available_nodes
+from nodelease.scheduler.owners.limits import count_urgent_nodes
+from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
+from nodelease.scheduler.ownership.states import Owned
+from nodelease.scheduler.planning.backfill import list_head_nodes
+from nodelease.scheduler.planning.plan import count_urgent_available_nodes
+from nodelease.scheduler.records import EventRecord, ReservationRecord, RunRecord, UrgentRecord
 
 NO_SERVICE_HOST = "no service host is connected; start one with `nodelease agent run --service`"
 # Only a transfer fails without nodes: the batch system has forgotten its job, which may have started.
@@ -34,57 +37,57 @@ class LedgerView:
     def _convert_optional_time(self, time_s: float | None) -> float | None:
         return None if time_s is None else self._convert_time(time_s)
 
-    def _get_planned_start(self, owner: str) -> float | None:
-        reservation = self._ledger.reservation
-        if reservation is None or reservation.owner != owner or owner not in self._ledger.waiting:
-            return None
-        margin_s = self._ledger.timeouts.start_margin_s + self._ledger.config.hook_timeout_s
-        return self._convert_time(reservation.due_time_s + margin_s)
+    def _get_planned_start(self, entry: Pilot | Run) -> float | None:
+        is_waiting = entry.owner in self._ledger.waiting
+        return self._convert_optional_time(get_planned_start(self._ledger, entry)) if is_waiting else None
 
     def _get_reason(self, entry: Pilot | Run) -> str | None:
-        if entry.owner in self._ledger.waiting:
-            return explain_headroom_excess(self._ledger, entry, len(self._ledger.nodes))
-        return entry.record.reason
+        return (
+            explain_wait(self._ledger, entry) if entry.owner in self._ledger.waiting else entry.record.reason
+        )
 
     def _get_node_state(self, node: Node) -> NodeState:
-        record, reservation = node.record, self._ledger.reservation
-        if node.problem is not None:
+        if node.quarantine is not None:
             return "quarantined"
-        if record.owner is not None:
-            return "owned" if record.reclaim_time_s is None else "draining"
+        if isinstance(node.state, Owned):
+            return "draining" if node.drain and self._ledger.get_reclaimable_pilot(node) else "owned"
         if not node.is_clean:
             return "draining"
-        if record.drain_reason is not None:
+        if node.drain is not None:
             return "drained"
         if node.offer is not None:
             return "offered"
-        return "reserved" if record.claimant or (reservation and node.name in reservation.nodes) else "free"
+        plan, kind = self._ledger.plan, self._ledger.availability.kinds.get(node)
+        is_reserved = plan is not None and kind is not None and plan.partition[kind] in plan.reserved_pools
+        return "reserved" if node.demand_id or is_reserved else "free"
 
     def _count_node_states(self) -> dict[str, int]:
-        """It does not read the nodes that pilots hold in the ordinary way."""
+        """It does not read the nodes that are simply owned."""
         ledger = self._ledger
-        counts: Counter[str] = Counter(map(self._get_node_state, ledger.unowned_nodes.values()))
-        for run in ledger.open_runs.values():
-            counts.update(map(self._get_node_state, run.nodes.values()))
-        for pilot in ledger.running_pilots.values():
-            counts.update(map(self._get_node_state, pilot.list_irregular_nodes()))
-        counts["owned"] += len(ledger.nodes) - counts.total()
-        return dict(+counts)
+        nodes = {
+            *ledger.iterate_unowned_nodes(),
+            *ledger.quarantined_nodes,
+            *ledger.availability.drained_victims,
+        }
+        nodes.update(*(handoff.nodes.values() for handoff in ledger.handoffs.values()))
+        counts: Counter[str] = Counter(map(self._get_node_state, nodes))
+        counts["owned"] += len(ledger.nodes) - len(nodes)
+        return dict(sorted((+counts).items()))
 
     def build_node(self, node: Node) -> resources.Node:
-        record = node.record
+        description, cause = node.description, node.quarantine or node.drain
         return resources.Node(
             node.name,
             self._get_node_state(node),
-            record.owner,
-            record.epoch,
-            self._convert_time(record.end_time_s) if record.loan_id else None,
-            record.description.slots,
-            record.description.labels,
-            node.problem or record.drain_reason or (record.claimant and f"set aside for {record.claimant}"),
-            record.description.memory_mb,
-            record.description.gpus,
-            record.description.version or None,
+            node.owner,
+            node.state.epoch,
+            self._convert_time(node.end_time_s) if node.loan else None,
+            description.slots,
+            description.labels,
+            cause.reason if cause else node.demand_id and f"set aside for {node.demand_id}",
+            description.memory_mb,
+            description.gpus,
+            description.version or None,
         )
 
     def find_node(self, name: str) -> resources.Node | None:
@@ -96,11 +99,11 @@ class LedgerView:
         nodes = self._ledger.nodes
         for name in sorted(nodes):
             if node := nodes.get(name):
-                yield name, self._get_node_state(node), node.record.owner, node.record.loan_id is not None
+                yield name, self._get_node_state(node), node.owner, node.loan is not None
 
     def count_owned_nodes(self) -> dict[str, int]:
-        holders: list[Pilot | Run] = [*self._ledger.running_pilots.values(), *self._ledger.open_runs.values()]
-        return {holder.owner: len(holder.nodes) for holder in holders if holder.nodes}
+        owners: list[Pilot | Run] = [*self._ledger.running_pilots.values(), *self._ledger.open_runs.values()]
+        return {owner.owner: len(owner.nodes) for owner in owners if owner.nodes}
 
     def list_nodes(self) -> list[resources.Node]:
         return [self.build_node(node) for _, node in sorted(self._ledger.nodes.items())]
@@ -117,14 +120,14 @@ class LedgerView:
             spec=record.spec,
             node_count=len(pilot.nodes),
             nodes=sorted(pilot.nodes),
-            loaned_node_count=len(pilot.list_loaned_nodes()),
+            loaned_node_count=len(pilot.loaned_nodes),
             incarnation=record.incarnation_number,
             service_host=record.incarnation.service_host if record.incarnation else None,
             endpoint=pilot.endpoint,
             task_counts=record.task_counts,
             killed_slot_s=record.killed_slot_s,
             completed_slot_s=record.completed_slot_s,
-            planned_start_time=self._get_planned_start(pilot.owner),
+            planned_start_time=self._get_planned_start(pilot),
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
             reason=reason,
@@ -167,26 +170,42 @@ class LedgerView:
                 labels=urgent.spec.labels,
                 batch_job_id=urgent.transfer.job_id if urgent.transfer else None,
             )
-        planned_start_time = self._get_planned_start(run.owner)
-        reservation = self._ledger.reservation
+        planned_start_time = self._get_planned_start(run)
+        head_nodes = list_head_nodes(self._ledger, run.owner) if planned_start_time else []
         return resources.Job(
             **fields,
             priority=spec.priority,
             planned_start_time=planned_start_time,
-            reserved_nodes=sorted(reservation.nodes) if reservation and planned_start_time else [],
+            reserved_nodes=sorted(node.name for node in head_nodes),
         )
 
     def list_reservations(self) -> list[resources.Reservation]:
-        return []
+        records = sorted(self._ledger.reservations.values(), key=lambda record: record.start_time_s)
+        return list(map(self.build_reservation, records))
+
+    def build_reservation(self, record: ReservationRecord) -> resources.Reservation:
+        spec, is_active = record.spec, record.start_time_s <= self._ledger.now_s
+        return resources.Reservation(
+            name=spec.name,
+            user=spec.user,
+            state="active" if is_active else "pending",
+            node_count=spec.nodes,
+            used_node_count=min(spec.nodes, count_urgent_nodes(self._ledger, spec.user)) if is_active else 0,
+            start_time=self._convert_time(record.start_time_s),
+            end_time=self._convert_time(record.end_time_s),
+            labels=spec.labels,
+            gpus=spec.gpus,
+            memory_mb=spec.memory_mb,
+        )
 
     def list_loans(self) -> list[resources.Loan]:
         loans: dict[str, resources.Loan] = {}
         for pilot in self._ledger.running_pilots.values():
-            loan_ids = {name: id for name, node in pilot.nodes.items() if (id := node.record.loan_id)}
+            loan_ids = {name: node.loan.id for name, node in pilot.loaned_nodes.items() if node.loan}
             for name, loan_id in sorted(loan_ids.items()):
                 if loan_id not in loans:
                     outcome = self._ledger.offer_outcomes.get(loan_id)
-                    return_time = self._convert_time(pilot.nodes[name].record.end_time_s)
+                    return_time = self._convert_time(pilot.nodes[name].end_time_s)
                     waiting_owner = outcome.waiting_owner if outcome else None
                     loans[loan_id] = resources.Loan(loan_id, pilot.name, [], return_time, waiting_owner)
                 loans[loan_id].nodes.append(name)
@@ -224,8 +243,8 @@ class LedgerView:
             node_count=len(ledger.nodes),
             node_counts=self._count_node_states(),
             urgent_available_node_count=count_urgent_available_nodes(ledger),
-            urgent_headroom_nodes=ledger.policy.get_headroom(len(ledger.nodes)),
-            loaned_node_count=sum(len(pilot.list_loaned_nodes()) for pilot in ledger.running_pilots.values()),
+            urgent_headroom_nodes=ledger.get_headroom(),
+            loaned_node_count=sum(len(pilot.loaned_nodes) for pilot in ledger.running_pilots.values()),
             service_host_count=len(ledger.service_hosts),
             pilot_counts=dict(Counter(pilot.record.state for pilot in ledger.pilots.values())),
             urgent_counts=dict(Counter(record.state for record in records if record.urgent)),

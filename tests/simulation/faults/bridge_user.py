@@ -5,8 +5,8 @@ from functools import partial
 from nodelease.protocol.message import Command
 from nodelease.protocol.pool import PoolReport, PoolState, TransferReport, TransferState
 from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.core import Scheduler
-from nodelease.scheduler.pool import build_pool_state
 from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
 from tests.simulation.faults.evidence import ViolationError
 

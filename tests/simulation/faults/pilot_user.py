@@ -112,7 +112,7 @@ class PilotUser:
 
 def stop_pilot(client: Client, name: str, scheduler: Scheduler, now_s: float) -> PilotState:
     pilot = scheduler.get_pilot(name)
-    client.site.checker.ledger.abandoned_grants.update((n.name, n.record.epoch) for n in pilot.nodes.values())
+    client.site.checker.ledger.abandoned_grants.update((n.name, n.state.epoch) for n in pilot.nodes.values())
     scheduler.stop_pilot(pilot, now_s)
     return pilot.record.state
 

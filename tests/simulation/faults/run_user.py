@@ -59,7 +59,9 @@ class RunUser:
         if isinstance(self.spec, UrgentSpec):
             run = scheduler.request_urgent(self.spec, Principal(USER, "urgent"), now_s, self._clock_id)
         else:  # An extended job has another specification.
-            run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(self.spec, USER, now_s)
+            run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(
+                self.spec, USER, now_s, is_admin=True
+            )
         if draw < CANCEL_PROBABILITY:
             self._checker.ledger.cancelled_owners.add(self.owner)
             scheduler.cancel_run(run, now_s)

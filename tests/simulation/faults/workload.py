@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
-from nodelease.scheduler.run_ends import CANCEL_NOTICE_S
+from nodelease.scheduler.owners.run_ends import CANCEL_NOTICE_S
 from tests.simulation.faults.bridge_user import BridgeUser
 from tests.simulation.faults.client import Client
 from tests.simulation.faults.cluster import Cluster

@@ -10,7 +10,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import Probe, ProgramAnswer, ProgramQuery
 from nodelease.protocol.resources import UrgentSpec
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.run_history import find_user_run
+from nodelease.scheduler.owners.run_history import find_user_run
 
 QUERIED_NODE_COUNT = 8
 MAX_CHECK_S = 0.25
@@ -35,9 +35,9 @@ async def require_program(call: Call, spec: UrgentSpec) -> None:
         node
         for node in call.scheduler.ledger.nodes.values()
         if node.is_usable
-        and node.has_labels(spec.labels)
-        and node.record.description.gpus >= spec.gpus
-        and node.record.description.memory_mb >= spec.memory_mb
+        and spec.labels.items() <= node.description.labels.items()
+        and node.description.gpus >= spec.gpus
+        and node.description.memory_mb >= spec.memory_mb
     )
     names = [node.name for node in itertools.islice(nodes, QUERIED_NODE_COUNT)]
     answers: asyncio.Queue[tuple[str, ProgramAnswer]] = asyncio.Queue()

@@ -40,16 +40,16 @@ from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.api.step_routes import get_run_access
+from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
+from nodelease.scheduler.owners.limits import check_urgent_limits
+from nodelease.scheduler.owners.run_history import find_user_run
+from nodelease.scheduler.owners.runs import validate_extension
 from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.pool import build_pool_state
-from nodelease.scheduler.run_history import find_user_run
-from nodelease.scheduler.runs import validate_extension
 from nodelease.scheduler.service.command_quota import require_launch_size
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
-from nodelease.scheduler.submissions import check_urgent_quota
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
@@ -326,7 +326,7 @@ async def _estimate_urgent(
     validate_labels(body.labels)
     if check_program:
         await require_program(call, body)
-    check_urgent_quota(call.scheduler.ledger, body, call.principal)
+    check_urgent_limits(call.scheduler.ledger, body, call.principal)
     return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
 
 
@@ -394,7 +394,9 @@ async def _cancel_job(call: Call) -> resources.Job:
 async def _extend_urgent(
     call: Call, body: Extension, wait: Wait = EXTENSION_WAIT_S
 ) -> resources.UrgentRequest:
-    call.scheduler.extend_run(run := call.get_run(), body.walltime_s, call.now_s)
+    call.scheduler.extend_run(
+        run := call.get_run(), body.walltime_s, call.now_s, is_admin=call.principal.role == "admin"
+    )
     await call.leader.wait_for_commit()
     await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
     validate_extension(run)

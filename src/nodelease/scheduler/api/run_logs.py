@@ -10,7 +10,7 @@ from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.resources import OPEN_RANK_STATES, LogChunk, LogOffsets
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Run
-from nodelease.scheduler.runs import get_output_path
+from nodelease.scheduler.owners.runs import get_output_path
 
 MAX_LOG_CHUNK_BYTES = 2**20  # Of one response.
 MIN_RANK_CHUNK_BYTES = 2**14

@@ -3,7 +3,7 @@
 from nodelease.protocol.errors import ConflictError, ForbiddenError
 from nodelease.protocol.launch import RunAccess
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.runs import derive_run_secret, format_launch_address
+from nodelease.scheduler.owners.runs import derive_run_secret, format_launch_address
 
 
 async def get_run_access(call: Call) -> RunAccess:

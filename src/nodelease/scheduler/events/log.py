@@ -59,8 +59,8 @@ class EventLog:
         history.work = {pilot.owner: _get_work(pilot) for pilot in ledger.pilots.values()}
         for owner, holder in ledger.owners.items():
             for name, node in holder.nodes.items():
-                reason = f"{'loan' if node.record.loan_id else 'grant'} before the start of the history"
-                user, epoch = holder.record.user, node.record.epoch
+                reason = f"{'loan' if node.loan else 'grant'} before the start of the history"
+                user, epoch = holder.record.user, node.state.epoch
                 history.ownerships[name] = Ownership(owner, user, epoch, history.start_time, reason)
         self._save_checkpoint(history.encode())
 

@@ -16,9 +16,13 @@ from pathlib import Path
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.incarnations import DELETION_TOPIC
-from nodelease.scheduler.pilot_deletion import delete_expired_pilots, list_deletable_pilots, remove_pilot
-from nodelease.scheduler.runs import get_output_path
+from nodelease.scheduler.owners.incarnations import DELETION_TOPIC
+from nodelease.scheduler.owners.pilot_deletion import (
+    delete_expired_pilots,
+    list_deletable_pilots,
+    remove_pilot,
+)
+from nodelease.scheduler.owners.runs import get_output_path
 from nodelease.scheduler.service.leader import Leader
 from nodelease.store.client import StoreClient
 

@@ -75,10 +75,10 @@ class Peers:
         if leader is not None:  # Handoffs that are in progress need their nodes first.
             ledger = leader.scheduler.ledger
             groups = [
-                ledger.unowned_nodes,
+                (node.name for node in ledger.iterate_unowned_nodes()),
                 *(run.nodes for run in ledger.open_runs.values() if run.starting_rank_count),
             ]
-            for name in itertools.chain(*groups, *(claim.nodes for claim in ledger.claims.values())):
+            for name in itertools.chain(*groups, *(handoff.nodes for handoff in ledger.handoffs.values())):
                 if (agent := self._connections.get(("agent", name))) in self._unannounced:
                     self._unannounced[agent] = self._unannounced.pop(agent)
         self._announce_leader()

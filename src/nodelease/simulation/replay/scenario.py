@@ -42,7 +42,7 @@ class Parameters(Struct, frozen=True, kw_only=True):
     urgent_deadline_s: float = 120.0
     urgent_walltime_s: float = 1200.0
     headroom_node_count: int | None = None
-    headroom_limits_jobs: bool = Policy().headroom_limits_jobs
+    headroom_limits_jobs: bool = True
     reserved_node_count: int = 0  # For the urgent requests, during the whole replay.
     seed: int = 1
 

@@ -12,13 +12,16 @@ from nodelease.protocol.node import Grant, RankCommand
 from nodelease.protocol.resources import OPEN_RANK_STATES
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.supervision import (
+from nodelease.scheduler.owners.limits import check_extension
+from nodelease.scheduler.owners.supervision import (
     get_last_start_time,
     has_present_terms,
     move_end_time,
-    note_step,
+    record_step,
     supervise_run,
 )
+from nodelease.scheduler.ownership.states import Transfer
+from nodelease.scheduler.ownership.transitions import grant_node
 
 MAX_NAMED_NODE_COUNT = 20  # In an error message.
 
@@ -47,8 +50,8 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     if record.urgent:
         record.urgent.secured_node_count = len(nodes)
     for node in nodes:
-        ledger.grant_node(node, run, epoch, record.end_time_s)
-    note_step(ledger, run, "committed")
+        grant_node(ledger, node, run, epoch, record.end_time_s)
+    record_step(ledger, run, "committed")
     ledger.mark_run(run)
     _track_ranks(ledger, run)
 
@@ -56,12 +59,10 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
 def commit_transfer(ledger: Ledger, run: Run, nodes: list[Node]) -> None:
     """Set clean nodes aside until the bridge releases their holders. The request stays pending."""
     for node in nodes:
-        node.record.transfer, node.record.drain_reason = run.owner, f"set aside for {run.owner}"
-        ledger.set_home(node, None)
-        ledger.mark_node(node)
+        ledger.set_drain(node, Transfer(f"set aside for {run.owner}", ledger.now_s, run.owner))
     if (urgent := run.record.urgent) and urgent.transfer:
         urgent.transfer.nodes, urgent.secured_node_count = [node.name for node in nodes], len(nodes)
-    note_step(ledger, run, "committed")
+    record_step(ledger, run, "committed")
     ledger.mark_run(run)
 
 
@@ -72,7 +73,7 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
             continue
         if name in run.nodes:
             run.ranks[name] = index
-        elif name in ledger.stopping_runs or (name in ledger.nodes and ledger.nodes[name].record.owner):
+        elif name in ledger.stopping_runs or (name in ledger.nodes and ledger.nodes[name].owner):
             record.rank_states[index] = "killed"  # A leader of release 0.3.1 has granted the node since.
         else:
             run.stopping_ranks[name], ledger.stopping_runs[name] = index, run
@@ -98,7 +99,7 @@ def derive_run_secret(run: Run) -> bytes:
 
 def format_launch_address(node: Node) -> str:
     """Return where the agent accepts steps, or "" if it accepts none."""
-    description = node.record.description
+    description = node.description
     return (
         f"{description.address.rpartition(':')[0]}:{description.launch_port}"
         if description.launch_port
@@ -149,14 +150,13 @@ def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
         raise ConflictError(f"{run.owner} is batch job {run.transfer.job_id}; extend it in the batch system")
     if walltime_s < record.spec.walltime_s:
         raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
-    if claimant := next((n.record.claimant for n in run.nodes.values() if n.record.claimant), None):
-        raise ConflictError(f"{walltime_s=} cannot be granted: {claimant} waits for nodes of {run.owner}")
     is_new_term = ledger.now_s < ledger.elected_time_s + ledger.timeouts.node_timeout_s
-    if is_new_term and any(node.holder and node.report is None for node in run.nodes.values()):
+    if is_new_term and any(node.description.holder and node.report is None for node in run.nodes.values()):
         raise UnavailableError(f"holder jobs of {run.owner} have not yet reported their end to this leader")
     end_time_s = (record.end_time_s or 0.0) + walltime_s - record.spec.walltime_s
     if any(node.leave_time_s < end_time_s for node in run.nodes.values()):
         raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
+    check_extension(ledger, run, walltime_s, end_time_s)
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
     move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
 

@@ -3,8 +3,8 @@
 from nodelease.protocol.errors import ConflictError
 from nodelease.protocol.resources import Work
 from nodelease.scheduler.entities import Pilot
-from nodelease.scheduler.incarnations import DELETION_TOPIC, end_incarnation
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.incarnations import DELETION_TOPIC, end_incarnation
 
 EMPTY_PILOT_RETENTION_S = 7 * 86_400.0  # Of an ended pilot that has no task, and so no result.
 
@@ -24,7 +24,7 @@ def delete_pilot(ledger: Ledger, pilot: Pilot, *, force: bool) -> None:
     record.is_deleted, record.needs_process = True, False
     end_incarnation(ledger, pilot, "the pilot is deleted", is_dead=False)
     ledger.mark_pilot(pilot)
-    ledger.changed_topics[DELETION_TOPIC] = None
+    ledger.outbox.topics[DELETION_TOPIC] = None
 
 
 def _count_unfinished_tasks(pilot: Pilot) -> int:
@@ -53,6 +53,6 @@ def remove_pilot(ledger: Ledger, pilot: Pilot) -> None:
     record, counters = pilot.record, ledger.counters
     ledger.record_event("deleted", pilot.owner, work=Work(record.completed_slot_s, record.killed_slot_s))
     counters.deleted_incarnation = max(counters.deleted_incarnation, record.incarnation_number)
-    ledger.cancel_timer(f"lease/{pilot.name}")
+    ledger.timers.cancel(f"lease/{pilot.name}")
     del ledger.pilots[pilot.name], ledger.owners[pilot.owner]
     ledger.delete(record)

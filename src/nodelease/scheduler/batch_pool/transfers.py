@@ -7,16 +7,14 @@ recorded here, and only after the commit, so a script runs at most once. From th
 knows whether the job starts, so the scheduler no longer refuses the request by itself.
 """
 
-import math
-
 from nodelease.protocol.pool import Transfer, TransferReport
-from nodelease.scheduler.departures import dismiss_nodes
+from nodelease.scheduler.batch_pool.departures import dismiss_nodes
 from nodelease.scheduler.entities import Run
-from nodelease.scheduler.handoff import close_claim
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.run_ends import end_run
+from nodelease.scheduler.owners.supervision import record_step
+from nodelease.scheduler.ownership import states
 from nodelease.scheduler.records import TransferRecord
-from nodelease.scheduler.run_ends import end_run
-from nodelease.scheduler.supervision import note_step
 
 
 def _format_key(run: Run) -> str:
@@ -50,8 +48,7 @@ def apply_transfer_reports(ledger: Ledger, reports: list[TransferReport]) -> Non
             continue
         if transfer.job_id is None and report.state == "held":
             transfer.job_id = report.job_id
-            ledger.claims[run.owner].next_selection_time_s = -math.inf
-            note_step(ledger, run, "submitted")
+            record_step(ledger, run, "submitted")
             ledger.mark_run(run)
         elif report.job_id == transfer.job_id and report.state != "held":
             _apply_job_state(ledger, run, transfer, report)
@@ -60,13 +57,12 @@ def apply_transfer_reports(ledger: Ledger, reports: list[TransferReport]) -> Non
 def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report: TransferReport) -> None:
     record = run.record
     if not transfer.nodes:  # Somebody else has cancelled or released the held job.
-        close_claim(ledger, ledger.claims[run.owner])
         end_run(ledger, run, "refused", report.reason or f"job {report.job_id} was released by somebody else")
         return
     if record.state == "starting" and report.state not in ("refused", "unknown"):
         record.state, record.nodes, record.start_time_s = "running", transfer.nodes, ledger.now_s
         record.end_time_s = ledger.now_s + record.spec.walltime_s
-        note_step(ledger, run, "started")
+        record_step(ledger, run, "started")
         ledger.mark_run(run)
     dismiss_transferred_nodes(ledger, run)
     if report.state == "running":
@@ -82,13 +78,17 @@ def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report:
 def dismiss_transferred_nodes(ledger: Ledger, run: Run) -> None:
     """Give the batch system those of the run's nodes that the bridge has not released."""
     nodes = [ledger.nodes.get(name) for name in (run.transfer.nodes if run.transfer else ())]
-    remaining = [node for node in nodes if node and node.record.transfer == run.owner]
+    remaining = [
+        node
+        for node in nodes
+        if node and isinstance(node.drain, states.Transfer) and node.drain.owner == run.owner
+    ]
     dismiss_nodes(ledger, remaining, f"for {run.owner}")
 
 
 def set_transfer_timer(ledger: Ledger, run: Run) -> None:
     """Keep no node set aside after the deadline, even if the bridge is down."""
     if run.transfer is not None:
-        ledger.set_timer(
+        ledger.timers.set(
             f"transfer/{run.owner}", run.deadline_time_s, lambda: dismiss_transferred_nodes(ledger, run)
         )

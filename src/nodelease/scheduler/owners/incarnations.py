@@ -7,6 +7,7 @@ import msgspec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
 from nodelease.scheduler.entities import Pilot, ServiceHost
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.transitions import resend_terms
 from nodelease.scheduler.records import Incarnation
 
 STARTUP_LEASE_COUNT = 6  # A running process has this many lease durations for its first renewal.
@@ -32,9 +33,9 @@ def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
         max(record.incarnation_number, ledger.generation_base, ledger.counters.deleted_incarnation) + 1
     )
     record.incarnation = Incarnation(record.incarnation_number, host.name, host.boot_id, ledger.now_s)
-    ledger.changed_service_hosts[host.name] = None
+    ledger.outbox.service_hosts[host.name] = None
     for node in pilot.nodes.values():
-        ledger.update_node_terms(node)
+        resend_terms(ledger, node)
     ledger.mark_pilot(pilot)
     ledger.record_event("process_started", pilot.owner, detail=f"on {host.name}")
     set_lease_timer(ledger, pilot)
@@ -49,12 +50,12 @@ def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool)
     if not is_dead:
         record.predecessors.append(msgspec.structs.replace(incarnation, since_time_s=ledger.now_s))
     pilot.endpoint = None
-    ledger.fenced_pilots.append(PilotProcess(pilot.name, incarnation.number))
-    ledger.changed_service_hosts[incarnation.service_host] = None
+    ledger.outbox.fenced_pilots.append(PilotProcess(pilot.name, incarnation.number))
+    ledger.outbox.service_hosts[incarnation.service_host] = None
     ledger.mark_pilot(pilot)
     ledger.record_event("process_ended", pilot.owner, detail=reason)
     restart_time_s = max(ledger.now_s, incarnation.since_time_s + MIN_RESTART_INTERVAL_S)
-    ledger.set_timer(f"lease/{pilot.name}", restart_time_s, lambda: start_incarnation(ledger, pilot))
+    ledger.timers.set(f"lease/{pilot.name}", restart_time_s, lambda: start_incarnation(ledger, pilot))
 
 
 def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
@@ -75,11 +76,11 @@ def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
         if is_starting:
             set_lease_timer(ledger, pilot)
         elif ledger.now_s < (reconnect_time_s := _compute_reconnect_deadline(ledger, pilot)):
-            ledger.set_timer(f"lease/{pilot.name}", reconnect_time_s, check_lease)
+            ledger.timers.set(f"lease/{pilot.name}", reconnect_time_s, check_lease)
         else:
             end_incarnation(ledger, pilot, f"no renewal for pilot_lease_s={lease_s}", is_dead=False)
 
-    ledger.set_timer(f"lease/{pilot.name}", ledger.now_s + lease_s, check_lease)
+    ledger.timers.set(f"lease/{pilot.name}", ledger.now_s + lease_s, check_lease)
 
 
 def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:
@@ -96,7 +97,7 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
         record = pilot.record
         current = record.incarnation
         if current is None:
-            if not ledger.has_timer(f"lease/{pilot.name}"):
+            if f"lease/{pilot.name}" not in ledger.timers:
                 start_incarnation(ledger, pilot)
         elif current.service_host == host.name:
             if current.boot_id != host.boot_id:
@@ -119,7 +120,7 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
             record.predecessors = predecessors
             ledger.mark_pilot(pilot)
             if record.is_deleted:
-                ledger.changed_topics[DELETION_TOPIC] = None
+                ledger.outbox.topics[DELETION_TOPIC] = None
 
 
 def build_run_pilots(ledger: Ledger, host: ServiceHost) -> RunPilots:

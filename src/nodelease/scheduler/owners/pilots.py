@@ -1,6 +1,7 @@
 """Pilot allocations: their life from submission to end, and what each pilot is told."""
 
 import hashlib
+import math
 from collections.abc import Iterable
 
 from msgspec.structs import asdict, astuple, replace
@@ -20,20 +21,25 @@ from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import PilotResize, PilotSpec
 from nodelease.scheduler.entities import Node, Pilot
-from nodelease.scheduler.incarnations import end_incarnation, set_lease_timer, start_incarnation
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.incarnations import end_incarnation, set_lease_timer, start_incarnation
+from nodelease.scheduler.owners.limits import (
+    ACTIVE_STATES,
+    check_larger_minimum,
+    check_user_limits,
+    validate_node_count,
+)
+from nodelease.scheduler.ownership.states import Granted, Reclaiming
+from nodelease.scheduler.ownership.transitions import fence_node, grant_node, track_loan
 from nodelease.scheduler.records import PilotRecord
-from nodelease.scheduler.submissions import validate_node_count
-from nodelease.scheduler.victims import compute_kill_time, select_victims
 
-ACTIVE_STATES = ("queued", "starting", "running")
 MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this long after a client asks for it.
 MAX_PREPARED_QUEUE_LENGTH = 8  # In a queue this short a pilot may start soon, so its process starts at once.
 MAX_USER_IDLE_PROCESS_COUNT = 100  # Of pilots that are queued or have ended. Each takes about 35 MiB.
 KEPT_START_CALL_COUNT = 8
 
 
-def _validate_spec(ledger: Ledger, spec: PilotSpec) -> None:
+def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool) -> None:
     validate_name("name", spec.name)
     if spec.min_nodes > spec.nodes:
         raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
@@ -42,10 +48,14 @@ def _validate_spec(ledger: Ledger, spec: PilotSpec) -> None:
     max_pilot_min_nodes = ledger.policy.max_pilot_min_nodes
     if max_pilot_min_nodes is not None and spec.min_nodes > max_pilot_min_nodes:
         raise InvalidInputError(f"min_nodes={spec.min_nodes} exceeds the site's {max_pilot_min_nodes=}")
-    validate_node_count(ledger, spec.nodes, spec.labels)
+    validate_node_count(ledger, spec)
+    if not is_admin:
+        check_user_limits(ledger, spec, user)
 
 
-def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call_id: str = "") -> Pilot:
+def submit_pilot(
+    ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call_id: str, *, is_admin: bool
+) -> Pilot:
     """Queue a pilot. One that has ended keeps its task queue; `secret` is used only by a new one.
 
     A retry has the same `call_id`, and returns the pilot as it is, even if it has ended meanwhile.
@@ -55,7 +65,7 @@ def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call
         raise UnavailableError(f"name={spec.name!r} belongs to a pilot that is being deleted; try again")
     if pilot is not None and pilot.record.user == user and call_id in pilot.record.start_call_ids:
         return pilot
-    _validate_spec(ledger, spec)
+    _validate_spec(ledger, spec, user, is_admin=is_admin)
     if pilot is None:
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
         pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))
@@ -75,7 +85,9 @@ def submit_pilot(ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call
     if record.state != "stopping":  # No attempt runs under an earlier lease.
         record.lease_timeouts = ledger.timeouts.lease_timeouts
     record.spec, record.state, record.sequence = spec, "queued", ledger.issue_sequence()
-    record.start_time_s = record.end_time_s = record.reason = None
+    record.start_time_s = record.end_time_s = record.reason = record.due_time_s = None
+    record.is_restricted = not is_admin
+    ledger.planned_entries.pop(pilot.owner, None)
     ledger.waiting[pilot.owner] = pilot
     ledger.mark_pilot(pilot)
     ledger.record_event("submitted", pilot.owner, detail=f"nodes={spec.nodes}")
@@ -113,7 +125,7 @@ def _require_process(ledger: Ledger, pilot: Pilot) -> None:
     if not pilot.record.needs_process:
         pilot.record.needs_process = True
         ledger.mark_pilot(pilot)
-    if pilot.record.incarnation_number == 0 or not ledger.has_timer(f"lease/{pilot.name}"):
+    if pilot.record.incarnation_number == 0 or f"lease/{pilot.name}" not in ledger.timers:
         start_incarnation(ledger, pilot)
 
 
@@ -127,8 +139,9 @@ def recover_pilots(ledger: Ledger) -> None:
             _track_running_pilot(ledger, pilot)
         if pilot.record.incarnation is not None:
             set_lease_timer(ledger, pilot)
-        for node in list(pilot.nodes.values()):
-            ledger.set_node_timer(node, pilot)
+        for node in pilot.nodes.values():
+            if isinstance(node.state, Granted) and node.state.loan:
+                track_loan(ledger, node, node.state)
 
 
 def _raise_lease_timeouts(ledger: Ledger, pilot: Pilot) -> None:
@@ -146,14 +159,14 @@ def start_pilot(ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int) -> 
     record.end_time_s = ledger.now_s + record.spec.walltime_s
     _require_process(ledger, pilot)
     for node in nodes:
-        ledger.grant_node(node, pilot, epoch, record.end_time_s)
+        grant_node(ledger, node, pilot, epoch, record.end_time_s)
     ledger.mark_pilot(pilot)
     _track_running_pilot(ledger, pilot)
 
 
 def _track_running_pilot(ledger: Ledger, pilot: Pilot) -> None:
     ledger.running_pilots[pilot.name] = pilot
-    ledger.set_timer(
+    ledger.timers.set(
         f"walltime/{pilot.owner}",
         pilot.record.end_time_s or 0.0,
         lambda: stop_pilot(ledger, pilot, "the walltime ended"),
@@ -169,19 +182,19 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     record.reason, record.end_time_s = reason, ledger.now_s
     nodes = list(pilot.nodes.values())
     for node in nodes:
-        ledger.fence_node(node, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
-    for node in list(pilot.home_nodes.values()):
-        ledger.set_home(node, None)
+        fence_node(ledger, node, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
+    for node in list(pilot.preferred_nodes):
+        ledger.set_preferred_pilot(node, None)
     for offer in list(pilot.offers.values()):
         ledger.close_offer(offer)
-    ledger.cancel_timer(f"walltime/{pilot.owner}")
+    ledger.timers.cancel(f"walltime/{pilot.owner}")
     ledger.waiting.pop(pilot.owner, None)
     ledger.running_pilots.pop(pilot.name, None)
     ledger.mark_pilot(pilot)
     ledger.record_event("stopped", pilot.owner, nodes, detail=reason)
 
 
-def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize) -> None:
+def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, *, is_admin: bool) -> None:
     """Change the pilot's bounds. It grows through offers, and nodes above its maximum are reclaimed."""
     record = pilot.record
     if record.state not in ACTIVE_STATES:
@@ -190,51 +203,53 @@ def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize) -> None:
     if not changes:
         raise InvalidInputError("a resize needs at least one of nodes, min_nodes and max_nodes")
     spec = replace(record.spec, **changes)
-    _validate_spec(ledger, spec)
-    record.spec = spec
+    # The walltime and the priority do not change, so they may exceed the limits for users.
+    _validate_spec(ledger, replace(spec, walltime_s=1.0, priority=0), record.user, is_admin=is_admin)
+    check_larger_minimum(ledger, pilot, spec.min_nodes, is_admin=is_admin)
+    record.spec, record.is_restricted = spec, not is_admin
     pilot.next_offer_times_s.clear()
+    pilot.declined_kinds.clear()
     for offer in list(pilot.offers.values()):
         ledger.close_offer(offer)
     ledger.mark_pilot(pilot)
     ledger.record_event("resized", pilot.owner, detail=", ".join(f"{k}={v}" for k, v in changes.items()))
-    enforce_node_limit(ledger, pilot)
+    ledger.request_plan(f"{pilot.owner} was resized")
 
 
-def enforce_node_limit(ledger: Ledger, pilot: Pilot) -> None:
-    """Reclaim what the pilot holds above its maximum. Loans are firm, and end by themselves."""
-    excess_count = pilot.count_kept_nodes() - pilot.record.spec.node_limit
-    if excess_count > 0:
-        nodes = pilot.list_kept_nodes()
-        reclaim_cheapest_nodes(ledger, [(nodes, excess_count)], excess_count, "above max_nodes")
+def fence_pilot_node(
+    ledger: Ledger, pilot: Pilot, node: Node, kill_time_s: float, *, is_lost: bool = False
+) -> None:
+    """If an urgent request or a failure takes the pilot below its `nodes`, it gets the node back first."""
+    state, spec = node.state, pilot.record.spec
+    request = ledger.runs.get(state.cause) if isinstance(state, Reclaiming) else None
+    if request is not None:
+        ledger.loss_meter.expect_loss(node.name, state.epoch, request)
+    is_involuntary = is_lost or (request is not None and request.record.urgent is not None)
+    is_needed = node.loan is None and node.drain is None and pilot.regular_node_count <= spec.nodes
+    fence_node(ledger, node, kill_time_s, spec.signal_number)
+    if is_involuntary and is_needed:
+        ledger.set_preferred_pilot(node, pilot)
 
 
-def reclaim_cheapest_nodes(
-    ledger: Ledger, groups: list[tuple[list[Node], int]], count: int, reason: str
-) -> list[Node]:
-    now_s = ledger.now_s
-    latest_s = now_s + ledger.policy.reclaim_grace_s
-    selection = select_victims(groups, count, now_s, now_s, latest_s)
-    reclaim_nodes(ledger, selection.nodes, selection.kill_time_s, latest_s, reason)
-    return selection.nodes
-
-
-def reclaim_nodes(
-    ledger: Ledger, nodes: list[Node], kill_time_s: float, latest_kill_time_s: float, reason: str
-) -> dict[Pilot, list[Node]]:
-    """Reclaim those of `nodes` that pilots hold and that are not loans, and return them by pilot.
-
-    A pilot's notice period postpones `kill_time_s`, up to `latest_kill_time_s`.
-    """
-    victims: dict[Pilot, list[Node]] = {}
-    for node in nodes:
-        if node.record.loan_id is None and (pilot := ledger.get_pilot_of(node)):
-            victims.setdefault(pilot, []).append(node)
-    for pilot, pilot_nodes in victims.items():
-        time_s = compute_kill_time(ledger.now_s, kill_time_s, latest_kill_time_s, pilot.record.spec.notice_s)
-        ledger.record_event("reclaimed", pilot.owner, pilot_nodes, detail=reason)
-        for node in pilot_nodes:
-            ledger.reclaim_node(node, pilot, time_s)
-    return victims
+def _apply_demand(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
+    node_count, sizes = (
+        min(renew.desired_node_count, pilot.record.spec.node_limit),
+        frozenset(renew.required_sizes),
+    )
+    if node_count > pilot.desired_node_count or sizes != pilot.required_sizes:
+        pilot.declined_kinds.clear()
+    backlog_time_s = min(pilot.backlog_time_s, ledger.now_s) if node_count > len(pilot.nodes) else math.inf
+    if (node_count, sizes, backlog_time_s) != (
+        pilot.desired_node_count,
+        pilot.required_sizes,
+        pilot.backlog_time_s,
+    ):
+        pilot.desired_node_count, pilot.required_sizes, pilot.backlog_time_s = (
+            node_count,
+            sizes,
+            backlog_time_s,
+        )
+        ledger.request_plan()
 
 
 def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
@@ -243,13 +258,12 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     set_lease_timer(ledger, pilot)
     node_sizes = ledger.node_sizes if ledger.policy.refuses_oversized_tasks else []
     ledger.send("pilot", pilot.name, LeaseRenewed(renew.clock_s, ledger.now_s, node_sizes))
-    desired_node_count = min(renew.desired_node_count, record.spec.node_limit)
-    if desired_node_count != pilot.desired_node_count:
-        pilot.desired_node_count = desired_node_count
-        ledger.request_plan()
+    _apply_demand(ledger, pilot, renew)
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
-            node.cost, node.notice_s = cost, record.spec.notice_s
+            node.cost = cost
+            ledger.availability.mark_node(node)
+    ledger.availability.refresh()  # Now, so that no urgent request waits for it.
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
         # These figures are for display, so they are stored only with the record's next change.
@@ -264,20 +278,23 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         end_incarnation(ledger, pilot, f"the pilot is {record.state}, and no client calls it", is_dead=False)
 
 
-def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> None:
+def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
+    """Return the nodes that the pilot still had."""
     nodes = [
         node
         for name, epoch in release.nodes.items()
-        if (node := pilot.nodes.get(name)) and node.record.epoch == epoch
+        if (node := pilot.nodes.get(name)) and node.state.epoch == epoch
     ]
     for node in nodes:
-        ledger.fence_node(node, ledger.now_s)
+        fence_pilot_node(ledger, pilot, node, ledger.now_s, is_lost=release.reason == "unreachable")
     if nodes and release.reason != "drained":
         ledger.record_event("released", pilot.owner, nodes, detail=release.reason)
+        ledger.request_plan(f"{pilot.owner} has released nodes")
+    return nodes
 
 
 def derive_credential(pilot: Pilot, node: Node) -> bytes:
-    text = f"{node.name}/{node.record.epoch}"
+    text = f"{node.name}/{node.state.epoch}"
     return hashlib.blake2b(text.encode(), key=pilot.record.secret, digest_size=16).digest()
 
 
@@ -291,26 +308,33 @@ def build_allocation_update(ledger: Ledger, pilot: Pilot) -> Allocation | Alloca
     return AllocationDelta(base_version, allocation, [name for name in names if name not in pilot.nodes])
 
 
+def _build_grant(ledger: Ledger, pilot: Pilot, node: Node, state: Granted) -> NodeGrant:
+    credential = derive_credential(pilot, node)
+    grant = (
+        node.name,
+        state.epoch,
+        state.boot_id,
+        credential,
+        node.description,
+        state.end_time_s,
+        state.loan is not None,
+    )
+    if not isinstance(state, Reclaiming):
+        return NodeGrant(*grant, None, node.quarantine is None, node.drain is not None)
+    assignment = ledger.handoffs[state.cause].assignment
+    needed_time_s = assignment.start_time_s if assignment else state.kill_time_s
+    return NodeGrant(
+        *grant, state.kill_time_s, node.quarantine is None, node.drain is not None, needed_time_s
+    )
+
+
 def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> Allocation:
     record = pilot.record
     phase: PilotPhase = "active"
     if record.state == "stopping" or record.state == "ended":
         phase = record.state
     grants = [
-        NodeGrant(
-            node.name,
-            node.record.epoch,
-            node.record.boot_id,
-            derive_credential(pilot, node),
-            node.record.description,
-            node.record.end_time_s,
-            node.record.loan_id is not None,
-            node.record.reclaim_time_s,
-            node.problem is None,
-            node.record.drain_reason is not None,
-            ledger.claims[node.record.claimant].start_time_s if node.record.claimant else 0.0,
-        )
-        for node in nodes
+        _build_grant(ledger, pilot, node, node.state) for node in nodes if isinstance(node.state, Granted)
     ]
     offers = [
         Offer(offer.id, offer.kind, list(offer.nodes), offer.expiry_time_s, offer.return_time_s)
@@ -326,7 +350,7 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         record.spec,
         grants,
         offers,
-        ledger.is_contended,
+        ledger.plan is not None and ledger.plan.is_contended,
         not record.predecessors,
         record.lease_timeouts,
     )

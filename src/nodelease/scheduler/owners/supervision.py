@@ -12,8 +12,9 @@ from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.run_ends import describe_rank_end, finish_run, stop_ranks
+from nodelease.scheduler.ownership.transitions import fence_node, resend_terms
 from nodelease.scheduler.records import RankFailure
-from nodelease.scheduler.run_ends import describe_rank_end, finish_run, stop_ranks
 
 FAILURE_NOTICE_S = 1.0  # From SIGTERM to SIGKILL for the ranks that are coupled to a failed one.
 RETURN_DELAY_S = 0.2  # The nodes whose ranks end meanwhile share one commit with their exit codes.
@@ -22,7 +23,7 @@ OUTAGE_CHECK_INTERVAL_S = 1.0  # The check reads every node.
 MAX_FAILURE_LENGTH = 500
 
 
-def note_step(ledger: Ledger, run: Run, step: str) -> None:
+def record_step(ledger: Ledger, run: Run, step: str) -> None:
     if run.record.urgent:
         run.record.urgent.timeline.setdefault(step, round(ledger.now_s - run.record.submit_time_s, 6))
 
@@ -38,8 +39,8 @@ def get_last_start_time(ledger: Ledger, run: Run) -> float:
 def move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
     run.record.end_time_s = end_time_s
     for node in run.nodes.values():
-        node.record.end_time_s = max(node.record.end_time_s, min(end_time_s, node.leave_time_s))
-        ledger.update_node_terms(node)
+        resend_terms(ledger, node, end_time_s)
+    ledger.request_plan(f"{run.owner} ends later")
     ledger.mark_run(run)
     ledger.record_event("extended", run.owner, detail=detail)
     _set_walltime_timer(ledger, run)
@@ -47,16 +48,16 @@ def move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> N
 
 def _set_walltime_timer(ledger: Ledger, run: Run) -> None:
     """The plan counts on the nodes of `run` from then on, also if they are silent."""
-    ledger.set_timer(f"walltime/{run.owner}", run.record.end_time_s or 0.0, ledger.request_plan)
+    ledger.timers.set(f"walltime/{run.owner}", run.record.end_time_s or 0.0, ledger.request_plan)
 
 
 def has_present_terms(node: Node) -> bool:
     """Return whether the agent has reported that the latest version of the node's Grant is in force."""
-    report, record = node.report, node.record
+    report, state = node.report, node.state
     return (
         report is not None
         and report.state == "owned"
-        and (report.epoch, report.version) == (record.epoch, record.version)
+        and (report.epoch, report.version) == (state.epoch, state.version)
     )
 
 
@@ -78,7 +79,7 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
     if report.output_error:
         record.output_errors[index] = report.output_error
     if report.failure:
-        _note_failure(run, RankFailure(ledger.now_s, report.failure[:MAX_FAILURE_LENGTH]))
+        _record_failure(run, RankFailure(ledger.now_s, report.failure[:MAX_FAILURE_LENGTH]))
     record.is_world |= report.is_world
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
@@ -135,7 +136,7 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
         run.starting_rank_count -= 1
         if run.starting_rank_count == 0:
             if "lost" not in rank_states and "not_started" not in rank_states:
-                note_step(ledger, run, "started")
+                record_step(ledger, run, "started")
             ledger.mark_run(run)
 
 
@@ -150,10 +151,10 @@ def _close_rank(ledger: Ledger, run: Run, name: str, state: RankState, time_s: f
     is_decided = record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0
     _set_rank_state(ledger, run, index, state)
     if state != "killed" and record.exit_codes[index] != 0 and not is_decided:
-        _note_failure(run, RankFailure(time_s, describe_rank_end(record, index, state), state))
+        _record_failure(run, RankFailure(time_s, describe_rank_end(record, index, state), state))
 
 
-def _note_failure(run: Run, failure: RankFailure) -> None:
+def _record_failure(run: Run, failure: RankFailure) -> None:
     if run.record.first_failure is None or failure.time_s < run.record.first_failure.time_s:
         run.record.first_failure = failure
 
@@ -184,15 +185,15 @@ def _advance_run(ledger: Ledger, run: Run) -> None:
         ledger.save(record)  # With the report that frees the node, which a new leader may not get again.
     elif not run.ranks:
         finish_run(ledger, run)
-    elif not ledger.has_timer(key := f"return/{run.owner}"):
-        ledger.set_timer(key, ledger.now_s + RETURN_DELAY_S, lambda: _return_finished_nodes(ledger, run))
+    elif (key := f"return/{run.owner}") not in ledger.timers:
+        ledger.timers.set(key, ledger.now_s + RETURN_DELAY_S, lambda: _return_finished_nodes(ledger, run))
 
 
 def _return_finished_nodes(ledger: Ledger, run: Run) -> None:
     """The commit that frees a node stores its exit code too, because its next Grant erases the agent's."""
     nodes = [node for node in run.nodes.values() if node.name not in run.ranks]
     for node in nodes:
-        ledger.fence_node(node, ledger.now_s)
+        fence_node(ledger, node, ledger.now_s)
     if nodes:
         ledger.record_event("released", run.owner, nodes, detail="the command has ended there")
     ledger.mark_run(run)
@@ -205,11 +206,11 @@ def supervise_run(ledger: Ledger, run: Run) -> None:
     if not run.ranks and not run.stopping_ranks:
         finish_run(ledger, run)
     elif len(run.ranks) < len(run.nodes):
-        ledger.set_timer(f"return/{run.owner}", ledger.now_s, lambda: _return_finished_nodes(ledger, run))
+        ledger.timers.set(f"return/{run.owner}", ledger.now_s, lambda: _return_finished_nodes(ledger, run))
 
 
 def _set_silence_timer(ledger: Ledger, run: Run, time_s: float) -> None:
-    ledger.set_timer(f"supervision/{run.owner}", time_s, lambda: _end_silent_ranks(ledger, run))
+    ledger.timers.set(f"supervision/{run.owner}", time_s, lambda: _end_silent_ranks(ledger, run))
 
 
 def _get_silence_start(ledger: Ledger, name: str) -> float:
@@ -246,8 +247,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
             run.record.restart_count < run.record.spec.restarts or not _is_outage(ledger)
         )
         for node in lost_nodes:
-            ledger.fence_node(node, now_s if is_killed else node.record.end_time_s)
-            node.record.signal_time_s = node.record.kill_time_s
+            fence_node(ledger, node, now_s if is_killed else node.end_time_s, has_notice=False)
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
     for name in lost_names:
         run.unconfirmed_names.discard(name)

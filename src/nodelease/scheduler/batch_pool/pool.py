@@ -2,12 +2,14 @@
 
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.pool import PoolNode, PoolReport, PoolState
-from nodelease.scheduler.departures import dismiss_nodes, remove_nodes
+from nodelease.scheduler.batch_pool.departures import dismiss_nodes
+from nodelease.scheduler.batch_pool.transfers import apply_transfer_reports, list_transfers
+from nodelease.scheduler.drains import remove_nodes
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.nodes import end_ownership
-from nodelease.scheduler.submissions import compute_required_stay_s
-from nodelease.scheduler.transfers import apply_transfer_reports, list_transfers
+from nodelease.scheduler.ownership.states import Dismissal, Owned, Reclaiming, Transfer
+from nodelease.scheduler.planning.demands import compute_min_stay_s
 
 
 def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
@@ -19,7 +21,9 @@ def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
     apply_transfer_reports(ledger, report.transfers)
     if not (report.released_holder_ids or report.ended_holder_ids):
         return
-    holder_ids = {node: node.holder.id for node in ledger.nodes.values() if node.holder}
+    holder_ids = {
+        node: node.description.holder.id for node in ledger.nodes.values() if node.description.holder
+    }
     released_ids = set(report.released_holder_ids)
     released_nodes = [node for node, id in holder_ids.items() if id in released_ids]
     dismiss_nodes(ledger, released_nodes, "the bridge has released it")
@@ -36,11 +40,11 @@ def build_pool_state(ledger: Ledger) -> PoolState:
     missing_count, surplus_nodes = _match_demand(ledger)
     nodes = []
     for node in ledger.nodes.values():
-        if (holder := node.holder) is None:
+        if (holder := node.description.holder) is None:
             continue
-        if node.problem is not None:
+        if node.quarantine is not None:
             nodes.append(PoolNode(node.name, holder.id, "unreachable"))
-        elif node.record.is_dismissed or node.record.transfer is not None:
+        elif isinstance(node.drain, Dismissal | Transfer):
             nodes.append(PoolNode(node.name, holder.id, "leaving"))
         else:
             nodes.append(PoolNode(node.name, holder.id, "surplus" if node in surplus_nodes else "used"))
@@ -54,7 +58,7 @@ def build_pool_state(ledger: Ledger) -> PoolState:
 
 def _match_demand(ledger: Ledger) -> tuple[int, set[Node]]:
     """Return the shortage of nodes, and the nodes that nobody needs. A holder's node has no labels."""
-    free_nodes = [n for n in ledger.unowned_nodes.values() if n.is_usable and n.record.claimant is None]
+    free_nodes = [n for n in ledger.iterate_unowned_nodes() if n.is_usable and n.demand_id is None]
     free_nodes.sort(key=lambda node: node.leave_time_s)
     max_stay_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
     demands: list[tuple[float, int]] = []  # (required stay, node count)
@@ -63,11 +67,9 @@ def _match_demand(ledger: Ledger) -> tuple[int, set[Node]]:
         count = entry.record.spec.nodes
         if isinstance(entry, Pilot) and entry.record.state == "running":
             count = _count_missing_nodes(entry)
-            surplus_nodes.update(
-                [node for node in entry.list_kept_nodes() if _is_idle(node)][: max(0, -count)]
-            )
+            surplus_nodes.update([node for node in entry.nodes.values() if _is_idle(node)][: max(0, -count)])
         if count > 0 and not entry.record.spec.labels:
-            demands.append((compute_required_stay_s(ledger, entry.record.spec), count))
+            demands.append((compute_min_stay_s(ledger.config, entry.record.spec), count))
     missing_count = 0
     for stay_s, count in sorted(demands, reverse=True):
         while count and free_nodes and free_nodes[-1].leave_time_s >= ledger.now_s + stay_s:
@@ -79,9 +81,15 @@ def _match_demand(ledger: Ledger) -> tuple[int, set[Node]]:
 
 def _count_missing_nodes(pilot: Pilot) -> int:
     """Return a negative count if the pilot has more nodes than its tasks and its `min_nodes` need."""
-    held_count = sum(node.record.reclaim_time_s is None for node in pilot.nodes.values())
+    held_count = sum(not isinstance(node.state, Reclaiming) for node in pilot.nodes.values())
     return max(pilot.record.spec.min_nodes, pilot.desired_node_count) - held_count
 
 
 def _is_idle(node: Node) -> bool:
-    return node.holder is not None and node.is_usable and (node.cost is None or node.cost.busy_slots == 0)
+    is_regular = isinstance(node.state, Owned) and node.loan is None
+    return (
+        is_regular
+        and node.description.holder is not None
+        and node.is_usable
+        and (node.cost is None or node.cost.busy_slots == 0)
+    )

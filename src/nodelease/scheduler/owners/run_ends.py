@@ -3,8 +3,9 @@
 from nodelease.protocol.resources import RankState, RunState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.run_history import archive_run
+from nodelease.scheduler.ownership.transitions import fence_node
 from nodelease.scheduler.records import RankFailure, RunRecord
-from nodelease.scheduler.run_history import archive_run
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 
@@ -13,7 +14,7 @@ def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
     """Fence all nodes of `run`, and return them. An open rank stays open until its node is proven empty."""
     nodes = list(run.nodes.values())
     for node in nodes:
-        ledger.fence_node(node, ledger.now_s + (notice_s if node.name in run.ranks else 0.0))
+        fence_node(ledger, node, ledger.now_s + (notice_s if node.name in run.ranks else 0.0))
         if node.name in run.ranks:
             ledger.stopping_runs[node.name] = run
     run.stopping_ranks |= run.ranks
@@ -30,7 +31,7 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
     if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
         record.urgent.secured_node_count = 0  # The batch system did not pass them on.
     nodes = stop_ranks(ledger, run, CANCEL_NOTICE_S)
-    ledger.cancel_timer(f"return/{run.owner}")
+    ledger.timers.cancel(f"return/{run.owner}")
     ledger.waiting.pop(run.owner, None)
     del ledger.open_runs[run.owner]
     ledger.record_event(state, run.owner, nodes, detail=reason or "")
@@ -41,7 +42,7 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
 def finish_run(ledger: Ledger, run: Run) -> None:
     """Conclude `run`, none of whose ranks is open any more."""
     for timer_kind in ("supervision", "walltime"):
-        ledger.cancel_timer(f"{timer_kind}/{run.owner}")
+        ledger.timers.cancel(f"{timer_kind}/{run.owner}")
     if run.owner not in ledger.open_runs:
         ledger.mark_run(run)
         archive_run(ledger, run)

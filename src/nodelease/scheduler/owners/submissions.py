@@ -3,26 +3,25 @@
 import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
-from nodelease.protocol.errors import ForbiddenError, InvalidInputError
+from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.inheritance import validate_inheritance
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import (
     DEFAULT_SIGNAL_NUMBER,
     JobSpec,
-    PilotSpec,
-    Principal,
     RunSpec,
     UrgentSpec,
 )
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.limits import check_user_limits, validate_node_count
+from nodelease.scheduler.owners.run_history import compute_content_digest, find_duplicate
+from nodelease.scheduler.planning.demands import compute_min_stay_s
 from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
-from nodelease.scheduler.run_history import compute_content_digest, find_duplicate
 
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
-QUEUED_CLAIM_TIMEOUT_S = 60.0  # After its grace, a job or a pilot returns to the queue.
 SUPERVISION_FIELDS = ("ranks_per_node", "is_once", "kill_on_failure", "restarts", "notice_s")
 
 
@@ -34,31 +33,12 @@ def validate_command(command: Command) -> None:
     validate_inheritance(command.inheritance)
 
 
-def validate_node_count(ledger: Ledger, node_count: int, labels: dict[str, str]) -> None:
-    """Reject a size that would wait in the queue for ever."""
-    matching_count = sum(node.has_labels(labels) for node in ledger.nodes.values() if node.holder is None)
-    if ledger.config.pool and not labels:
-        matching_count += ledger.config.pool.max_nodes
-    if node_count > matching_count:
-        raise InvalidInputError(
-            f"nodes={node_count} exceeds the cluster's {matching_count} nodes"
-            + (f" with {labels=}" if labels else "")
-        )
-
-
-def compute_required_stay_s(ledger: Ledger, spec: PilotSpec | JobSpec) -> float:
-    """Return how long a node must remain in the cluster after a queued entry's claim has opened."""
-    if isinstance(spec, PilotSpec):
-        return 0.0
-    return ledger.policy.reclaim_grace_s + QUEUED_CLAIM_TIMEOUT_S + spec.walltime_s
-
-
 def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
     """Reject a job that needs holders' nodes, and would outlast every holder."""
-    pool, stay_s = ledger.config.pool, compute_required_stay_s(ledger, spec)
+    pool, stay_s = ledger.config.pool, compute_min_stay_s(ledger.config, spec)
     if pool is None or stay_s < pool.holder_time_limit_s:
         return
-    if spec.nodes > sum(node.holder is None for node in ledger.nodes.values()):
+    if spec.nodes > sum(node.description.holder is None for node in ledger.nodes.values()):
         raise InvalidInputError(
             f"walltime_s={spec.walltime_s:g} and {stay_s - spec.walltime_s:g} s for the start do not fit in "
             f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less"
@@ -120,23 +100,6 @@ def create_urgent_run(
     return _create_run(ledger, record, secret)
 
 
-def check_urgent_quota(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
-    held_count = sum(
-        len(run.nodes) if run.ranks or run.stopping_ranks else run.record.spec.nodes
-        for run in ledger.open_runs.values()
-        if run.record.urgent and run.record.user == principal.user
-    )
-    quota = principal.urgent_node_quota
-    if principal.has_default_quota:
-        node_count = max(len(ledger.nodes), ledger.config.pool.max_nodes if ledger.config.pool else 0)
-        quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
-    if quota is not None and held_count + spec.nodes > quota:
-        raise ForbiddenError(
-            f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
-            f"urgent_node_quota={quota} of user {principal.user!r}; ask for a token with a larger one"
-        )
-
-
 def add_run(ledger: Ledger, run: Run) -> None:
     run.record.sequence = ledger.issue_sequence()
     ledger.runs[run.owner] = ledger.owners[run.owner] = ledger.open_runs[run.owner] = run
@@ -144,12 +107,15 @@ def add_run(ledger: Ledger, run: Run) -> None:
     ledger.record_event("submitted", run.owner, detail=f"nodes={run.record.spec.nodes}")
 
 
-def submit_job(ledger: Ledger, spec: JobSpec, user: str, secret: bytes = b"") -> Run:
+def submit_job(ledger: Ledger, spec: JobSpec, user: str, secret: bytes, *, is_admin: bool) -> Run:
     _validate_run_spec(spec)
     run = _create_run(ledger, RunRecord(user, spec, 0, "queued", ledger.now_s), secret)
     if duplicate := find_duplicate(ledger, run):
         return duplicate
-    validate_node_count(ledger, spec.nodes, spec.labels)
+    validate_node_count(ledger, spec)
+    if not is_admin:
+        check_user_limits(ledger, spec, user)
+    run.record.is_restricted = not is_admin
     _validate_walltime(ledger, spec)
     add_run(ledger, run)
     ledger.waiting[run.owner] = run

@@ -1,0 +1,1 @@
+"""The nodes that a bridge gets from a batch system."""

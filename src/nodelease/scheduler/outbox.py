@@ -1,0 +1,27 @@
+"""What one step has changed, until `Scheduler.run_step` turns it into records and messages."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from nodelease.protocol.message import Message
+from nodelease.protocol.service_host import PilotProcess
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.records import Record
+
+PeerRole = Literal["agent", "pilot", "service"]
+
+
+@dataclass(slots=True)
+class Outbox:
+    records: dict[Record, None] = field(default_factory=dict)
+    deleted_keys: list[str] = field(default_factory=list)
+    stored_nodes: dict[Node, None] = field(default_factory=dict)
+    # Each of the next three is sent its present terms, if it lacks them.
+    nodes: dict[Node, None] = field(default_factory=dict)
+    pilots: dict[Pilot, None] = field(default_factory=dict)
+    service_hosts: dict[str, None] = field(default_factory=dict)
+    messages: list[tuple[PeerRole, str, Message]] = field(default_factory=list)
+    fenced_pilots: list[PilotProcess] = field(default_factory=list)
+    topics: dict[str, None] = field(default_factory=dict)
+    revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
+    has_handoff_report: bool = False

@@ -1,0 +1,1 @@
+"""The lifecycles of urgent requests, batch jobs, pilots and reservations."""

@@ -1,0 +1,154 @@
+"""What one user may hold, and the checks that a change of a running owner breaks no booking."""
+
+import math
+from collections import Counter
+
+from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
+from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
+from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.demands import create_constraints
+from nodelease.scheduler.planning.plan import create_schedule
+from nodelease.scheduler.planning.results import Scope
+from nodelease.scheduler.planning.timeline import distribute_nodes
+
+ACTIVE_STATES = ("queued", "starting", "running")
+
+
+def _count_site_nodes(ledger: Ledger) -> int:
+    return max(len(ledger.nodes), ledger.config.pool.max_nodes if ledger.config.pool else 0)
+
+
+def validate_node_count(ledger: Ledger, spec: JobSpec | PilotSpec) -> None:
+    """Reject a size that would wait in the queue for ever."""
+    ledger.availability.refresh()
+    constraints, label_key = create_constraints(spec), spec.same_label if isinstance(spec, JobSpec) else None
+    counts: Counter[str | None] = Counter()
+    for kind, nodes in ledger.availability.all_nodes.by_kind.items():
+        if not kind.has_holder and constraints.matches_kind(kind):
+            counts[dict(kind.labels).get(label_key) if label_key else ""] += len(nodes)
+    counts.pop(None, None)
+    matching_count = max(counts.values(), default=0) + (
+        ledger.config.pool.max_nodes if ledger.config.pool else 0
+    )
+    if spec.nodes > matching_count:
+        same_label = f" that share a value of the label {label_key}" if label_key else ""
+        raise InvalidInputError(
+            f"nodes={spec.nodes} exceeds the cluster's {matching_count} nodes"
+            f"{constraints.describe()}{same_label}"
+        )
+
+
+def check_walltime_limit(ledger: Ledger, walltime_s: float) -> None:
+    if walltime_s > (max_walltime_s := ledger.policy.max_walltime_s):
+        raise ForbiddenError(
+            f"walltime_s={walltime_s:g} exceeds the site's limit for users, {max_walltime_s:g} s"
+        )
+
+
+def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, user: str) -> None:
+    """An administrator's submissions skip this check."""
+    policy = ledger.policy
+    check_walltime_limit(ledger, spec.walltime_s)
+    if spec.priority > policy.max_priority:
+        raise ForbiddenError(
+            f"priority={spec.priority} exceeds the site's limit for users, {policy.max_priority}"
+        )
+    if isinstance(spec, UrgentSpec):
+        return
+    name, firm_count = ("min_nodes", spec.min_nodes) if isinstance(spec, PilotSpec) else ("nodes", spec.nodes)
+    node_count = _count_site_nodes(ledger)
+    headroom = policy.get_headroom(node_count) if ledger.config.headroom_limits_jobs else 0
+    if headroom and firm_count > max(0, node_count - headroom):
+        raise ForbiddenError(
+            f"{name}={firm_count} exceeds the cluster's {node_count} nodes minus the {headroom} that stay "
+            "available to urgent requests; request fewer, or ask an administrator to submit it"
+        )
+    if isinstance(spec, PilotSpec) and spec.min_nodes:
+        records = (pilot.record for pilot in ledger.pilots.values() if pilot.name != spec.name)
+        other_count = sum(r.spec.min_nodes for r in records if r.user == user and r.state in ACTIVE_STATES)
+        if other_count + spec.min_nodes > (
+            max_count := math.ceil(policy.max_user_min_nodes_fraction * node_count)
+        ):
+            raise ForbiddenError(
+                f"min_nodes={spec.min_nodes} and the {other_count} of the other pilots of user {user!r} "
+                f"exceed the site's limit of {max_count} nodes"
+            )
+
+
+def count_urgent_nodes(ledger: Ledger, user: str) -> int:
+    return sum(
+        len(run.nodes) if run.ranks or run.stopping_ranks else run.record.spec.nodes
+        for run in ledger.open_runs.values()
+        if run.record.urgent and run.record.user == user
+    )
+
+
+def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
+    """The user's reservations for the request's start raise the quota to their size."""
+    if principal.role != "admin":
+        check_user_limits(ledger, spec, principal.user)
+    quota = principal.urgent_node_quota
+    if principal.has_default_quota:
+        node_count = _count_site_nodes(ledger)
+        quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
+    if quota is None:
+        return
+    first_time_s, last_time_s = ledger.now_s + spec.start_after_s, ledger.now_s + spec.deadline_s
+    reserved_count = sum(
+        record.spec.nodes
+        for record in ledger.reservations.values()
+        if record.spec.user == principal.user
+        and record.start_time_s <= last_time_s
+        and first_time_s < record.end_time_s
+    )
+    held_count = count_urgent_nodes(ledger, principal.user)
+    if held_count + spec.nodes > max(quota, reserved_count):
+        raise ForbiddenError(
+            f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
+            f"urgent_node_quota={quota} of user {principal.user!r}; ask for a token with a larger one"
+        )
+
+
+def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: float) -> None:
+    """Reject an extension of `run` to `end_time_s` if a pending request or a reservation needs its nodes."""
+    _, schedule = create_schedule(ledger, Scope.URGENT)
+    timeline, start_time_s = schedule.timeline, max(run.record.end_time_s or 0.0, ledger.now_s)
+    with schedule.lift_reservations(run.record.user):
+        for pool, count in schedule.claims.count_by_pool(run.nodes.values()).items():
+            if timeline.count_free_nodes(pool, start_time_s, end_time_s, count) < count:
+                for booking in timeline.bookings:
+                    if (
+                        pool in booking.counts
+                        and booking.start_time_s < end_time_s
+                        and start_time_s < booking.end_time_s
+                    ):
+                        raise ConflictError(
+                            f"{walltime_s=} cannot be granted: {booking.demand.id} waits for the nodes"
+                        )
+
+
+def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_admin: bool) -> None:
+    """Reject a larger minimum of a running pilot if urgent requests are promised those nodes."""
+    held_count = pilot.regular_node_count
+    added_count = min(min_nodes, held_count) - min(pilot.record.spec.min_nodes, held_count)
+    if added_count <= 0:
+        return
+    _, schedule = create_schedule(ledger, Scope.URGENT)
+    timeline = schedule.timeline
+    free_counts = timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, pilot.end_time_s)
+    headroom = ledger.get_headroom() if ledger.config.headroom_limits_jobs else 0
+    if is_admin and min_nodes > len(ledger.nodes) - headroom:
+        headroom = 0
+    allowance = timeline.allowances.get(pilot, {})
+    pools = sorted(allowance, key=lambda pool: (pool.contention[0], pool.matches))
+    added_counts = distribute_nodes(
+        {pool: allowance[pool] for pool in pools if pool.health == "usable"}, added_count
+    )
+    if sum(free_counts.values()) - added_count < headroom or any(
+        n > free_counts.get(p, 0) for p, n in added_counts.items()
+    ):
+        raise RefusedError(
+            f"min_nodes={min_nodes} would keep {added_count} more nodes that the headroom, a reservation "
+            "or a pending urgent request needs"
+        )

@@ -1,0 +1,107 @@
+"""The refusal of an urgent request, its dry run, and the explanation of who holds the nodes."""
+
+import math
+from collections import Counter
+
+from nodelease.protocol.resources import UrgentEstimate
+from nodelease.scheduler.entities import Run
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.run_ends import end_run
+from nodelease.scheduler.planning.availability import NodeSet
+from nodelease.scheduler.planning.constraints import NodeKind
+from nodelease.scheduler.planning.demands import Demand, create_urgent_demand
+from nodelease.scheduler.planning.plan import compute_plan, create_schedule
+from nodelease.scheduler.planning.results import NO_KILL, Scope
+
+MAX_NAMED_OWNER_COUNT = 10
+
+
+def refuse_request(ledger: Ledger, run: Run, secured_count: int) -> None:
+    urgent, demand = run.record.urgent, ledger.demands["urgent"][run.owner]
+    assert urgent is not None
+    urgent.secured_node_count = secured_count
+    if ledger.is_deadline_unknown(run):
+        cause = "may have passed: all schedulers were down, and no two clocks agree on how long"
+        reason = f"the deadline of {urgent.spec.deadline_s:g} s {cause}"
+    elif ledger.now_s >= ledger.get_start_by_time(run):
+        reason = f"the deadline of {urgent.spec.deadline_s:g} s passed before the commit"
+    elif demand.is_held and ledger.now_s >= demand.cutoff_time_s:
+        reason = (
+            "the batch script was not submitted in time; check `nodelease slurm run` and the batch system"
+        )
+    else:
+        reason = explain_shortage(ledger, demand, secured_count, "can be had by the deadline")
+    end_run(ledger, run, "refused", reason)
+
+
+def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
+    """Return what the plan would do if `run`, which is not in the ledger, were added now."""
+    demand = create_urgent_demand(ledger.config, run, run.deadline_time_s, is_dry_run=True)
+    assignment = compute_plan(ledger, Scope.URGENT, [demand]).assignments.get(demand.id)
+    if assignment is None:
+        _, schedule = create_schedule(ledger, Scope.URGENT, [demand])
+        with schedule.lift_reservations(demand.user):
+            count = schedule.count_obtainable_nodes(demand)
+        reason = explain_shortage(ledger, demand, count, "are certain by the deadline")
+        return UrgentEstimate(False, count, 0.0, 0.0, {}, reason)
+    victims = (node for node, time_s in assignment.kill_times_s.items() if time_s != NO_KILL)
+    counts = Counter(pilot.name for node in victims if (pilot := ledger.get_pilot_of(node)))
+    delay_s = max(assignment.ready_time_s, assignment.start_time_s) - ledger.now_s
+    return UrgentEstimate(True, assignment.node_count, delay_s, assignment.waste_slot_s, dict(counts), None)
+
+
+def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predicate: str) -> str:
+    """Say how many nodes suit `demand`, and who holds them."""
+    ledger.refresh_indexes()
+    groups = ledger.availability.groups
+
+    def is_suitable(kind: NodeKind) -> bool:
+        return demand.constraints.matches_kind(kind) and kind.leave_time_s >= demand.min_leave_time_s
+
+    def count_nodes(nodes: NodeSet, *, is_usable: bool = True) -> int:
+        subsets = nodes.by_kind.items()
+        return sum(
+            len(members)
+            for kind, members in subsets
+            if is_suitable(kind) and (kind.health == "usable") == is_usable
+        )
+
+    counts: Counter[str] = Counter()
+    for group, nodes in groups["firm"].items():
+        owner = group.owner or ""
+        counts[f"{owner} has {{}} on loan" if owner.startswith("pilot:") else f"{owner} holds {{}}"] += (
+            count_nodes(nodes)
+        )
+    for pilot in ledger.running_pilots.values():
+        count = count_nodes(ledger.availability.get_reclaimable_nodes(pilot.owner))
+        counts[f"{pilot.owner} keeps {{}} as its minimum"] = min(count, pilot.record.spec.min_nodes)
+    start_time_s = max(demand.start_time_s, ledger.now_s)
+    end_time_s = min(demand.cutoff_time_s, start_time_s) + demand.duration_s
+    for other in (*ledger.demands["reservation"].values(), *ledger.demands["urgent"].values()):
+        other_end_time_s = other.start_time_s + other.duration_s if other.kind == "reservation" else math.inf
+        is_own = other.id == demand.id or (demand.kind, other.kind, other.user) == (
+            "urgent",
+            "reservation",
+            demand.user,
+        )
+        is_booked = other.kind == "reservation" or other.id in ledger.handoffs
+        if is_booked and not is_own and other.start_time_s < end_time_s and start_time_s < other_end_time_s:
+            counts[f"{other.id} has booked {{}}"] = other.node_count
+    parts = [template.format(count) for template, count in (+counts).most_common(MAX_NAMED_OWNER_COUNT)]
+    if len(+counts) > len(parts):
+        other_count = sum(count for _, count in counts.most_common()[len(parts) :])
+        parts.append(f"{len(+counts) - len(parts)} others hold {other_count}")
+    all_nodes = ledger.availability.all_nodes
+    if unusable_count := count_nodes(all_nodes, is_usable=False):
+        parts.append(f"{unusable_count} are quarantined or drained")
+    if emptying_count := sum(map(count_nodes, groups["emptying"].values())):
+        parts.append(f"{emptying_count} are not empty yet")
+    qualifier = demand.constraints.describe()
+    if ledger.config.pool and not demand.constraints.needs_holder:
+        qualifier += " that stay for the walltime"
+    same_label = f" with one value of the label {demand.same_label}" if demand.same_label else ""
+    return (
+        f"only {secured_count} of the required {demand.min_node_count or demand.node_count} nodes"
+        f"{same_label} {predicate}: the cluster has {count_nodes(all_nodes) + unusable_count}{qualifier}"
+        + (f", of which {', '.join(parts)}" if parts else "")
+    )

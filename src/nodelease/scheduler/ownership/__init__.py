@@ -1,0 +1,1 @@
+"""Who owns each node: its states, the only transitions between them, and the invariants of the ledger."""

@@ -1,0 +1,77 @@
+"""A node as a `NodeRecord`, whose flat fields every release reads."""
+
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.ownership.states import (
+    Dismissal,
+    Drain,
+    FaultExclusion,
+    Fenced,
+    Granted,
+    HealthFailure,
+    Loan,
+    Owned,
+    OwnershipState,
+    Reclaiming,
+    Transfer,
+)
+from nodelease.scheduler.records import FaultReport, NodeRecord
+
+UNKNOWN_CAUSE = "unknown"  # Release 0.3.1 stored the cause of a reclaim only for a handoff.
+
+
+def build_record(node: Node) -> NodeRecord:
+    state, drain = node.state, node.drain
+    record = NodeRecord(node.name, node.description, state.epoch, state.version)
+    record.demand_id, record.preferred_pilot = node.demand_id, node.preferred_pilot
+    if isinstance(state, Granted):
+        record.owner, record.boot_id, record.end_time_s = state.owner, state.boot_id, state.end_time_s
+        if state.loan is not None:
+            record.loan_id, record.loan_clock_id = state.loan.id, state.loan.clock_id
+        if isinstance(state, Reclaiming):
+            record.reclaim_time_s = state.kill_time_s
+    else:
+        record.signal_time_s, record.kill_time_s = state.signal_time_s, state.kill_time_s
+        record.signal_number = state.signal_number
+    if drain is not None:
+        record.drain_reason, record.drain_time_s = drain.reason, drain.kill_time_s
+        record.is_dismissed, record.is_unhealthy = (
+            isinstance(drain, Dismissal),
+            isinstance(drain, HealthFailure),
+        )
+        record.transfer = drain.owner if isinstance(drain, Transfer) else None
+        if isinstance(drain, FaultExclusion):
+            record.fault_report = FaultReport(drain.user, drain.expiry_time_s)
+    return record
+
+
+def load_node(record: NodeRecord) -> Node:
+    demand_id = record.claimant or record.demand_id
+    state: OwnershipState
+    if record.owner is None:
+        times_s = record.signal_time_s, record.kill_time_s
+        state = Fenced(record.epoch, record.version, *times_s, record.signal_number)
+    else:
+        loan = None if record.loan_id is None else Loan(record.loan_id, record.loan_clock_id)
+        grant = (record.epoch, record.version, record.owner, record.boot_id, record.end_time_s, loan)
+        state = Owned(*grant)
+        if record.reclaim_time_s is not None:
+            demand_id = demand_id or UNKNOWN_CAUSE
+            state = Reclaiming(*grant, demand_id, record.reclaim_time_s)
+    node = Node(record.name, record.description, state, drain=_load_drain(record))
+    node.demand_id, node.preferred_pilot = demand_id, record.preferred_pilot
+    if isinstance(state, Granted) and state.owner.startswith("pilot:"):
+        node.preferred_pilot = None  # Release 0.3.1 set it at the reclaim, not at the fence.
+    return node
+
+
+def _load_drain(record: NodeRecord) -> Drain | None:
+    if record.drain_reason is None:
+        return None
+    common = record.drain_reason, record.drain_time_s or record.reclaim_time_s or 0.0
+    if record.is_dismissed:
+        return Dismissal(*common)
+    if record.transfer is not None:
+        return Transfer(*common, record.transfer)
+    if record.fault_report is not None:
+        return FaultExclusion(*common, record.fault_report.user, record.fault_report.expiry_time_s)
+    return HealthFailure(*common) if record.is_unhealthy else Drain(*common)

@@ -1,0 +1,92 @@
+"""The four states of a node's ownership. Its quarantine and its drain are independent of them.
+
+Owned(A, e) <-> Reclaiming(cause) -> Fenced(e') <-> Clean -> Owned(B, e'')
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Loan(Struct, frozen=True):
+    id: str  # Of the accepted offer.
+    clock_id: int | None  # The `Ledger.clock_id` under which the return time was stated.
+
+
+class Granted(Struct, frozen=True, gc=False):
+    epoch: int
+    version: int  # Rises when the terms of the grant change.
+    owner: str
+    boot_id: str
+    end_time_s: float
+    loan: Loan | None
+
+
+class Owned(Granted, frozen=True):
+    pass
+
+
+class Reclaiming(Granted, frozen=True):
+    """The pilot drains the node. It is fenced one notice period before `kill_time_s`."""
+
+    cause: str  # The id of the demand that needs the node.
+    kill_time_s: float
+
+
+class Revoked(Struct, frozen=True, gc=False):
+    epoch: int
+    version: int  # Rises when the terms of the revocation change.
+    signal_time_s: float
+    kill_time_s: float
+    signal_number: int
+
+
+class Fenced(Revoked, frozen=True):
+    """Processes of the former owner may remain."""
+
+
+class Clean(Revoked, frozen=True):
+    """The connected agent has proven the node empty at `epoch`. A proof is never stored."""
+
+
+OwnershipState = Owned | Reclaiming | Fenced | Clean
+
+
+class Quarantine(Struct, frozen=True):
+    """The node gets no new owner until its agent sends a good report. It ends no ownership."""
+
+    kind: Literal["disconnected", "silent", "faulty", "lost_command"]
+    reason: str
+
+
+DISCONNECTED = Quarantine("disconnected", "the agent is not connected")
+SILENT = Quarantine("silent", "the agent does not answer")
+LOST_COMMAND = Quarantine("lost_command", "it still runs a command that was declared lost")
+
+
+class Drain(Struct, frozen=True):
+    """The node gets no new owner. A pilot loses it at `kill_time_s`; commands and loans run on."""
+
+    reason: str
+    kill_time_s: float
+
+
+class FaultExclusion(Drain, frozen=True):
+    """A pilot of `user` has released the node as faulty."""
+
+    user: str
+    expiry_time_s: float
+
+
+class HealthFailure(Drain, frozen=True):
+    """The agent reports that a health hook fails."""
+
+
+class Transfer(Drain, frozen=True):
+    """The clean node waits for the batch system's job of the urgent request `owner`."""
+
+    owner: str
+
+
+class Dismissal(Drain, frozen=True):
+    """The agent exits when the node is clean, which ends its holder job."""

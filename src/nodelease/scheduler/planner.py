@@ -1,0 +1,85 @@
+"""Decides when to plan and with which scope, and applies each plan."""
+
+import contextlib
+from collections.abc import Iterator
+
+from nodelease.scheduler import handoff
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.plan import compute_plan
+from nodelease.scheduler.planning.results import Scope
+from nodelease.scheduler.reconcile import apply_plan
+
+# Changes within one interval share one plan of the queue and the offers. The maximum stays well below
+# `start_margin_s`. Returns to pilots wait only for the minimum, and urgent requests do not wait.
+PLAN_INTERVAL_PER_OWNER_S = 100e-6
+MIN_PLAN_INTERVAL_S = 0.02
+MAX_PLAN_INTERVAL_S = 0.5
+REPORT_GAP_S = 2.0  # A new leader plans the queue once no further node has reported for this long.
+
+
+class Planner:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._next_times_s = dict.fromkeys(Scope, ledger.now_s)
+        self._has_deferred_queue = False
+
+    def _get_start_time(self, scope: Scope) -> float:
+        """Return when the stale part of `scope` is planned."""
+        ledger = self._ledger
+        time_s = ledger.now_s if scope in ledger.due_scopes else self._next_times_s[scope]
+        if scope == Scope.ALL and ledger.plan is None and ledger.count_unreported_nodes():
+            recovery_end_s = ledger.elected_time_s + ledger.timeouts.node_timeout_s
+            time_s = max(time_s, min(ledger.first_report_time_s + REPORT_GAP_S, recovery_end_s))
+        return time_s
+
+    def get_next_time(self) -> float:
+        return min(map(self._get_start_time, self._ledger.stale_scopes), default=float("inf"))
+
+    @contextlib.contextmanager
+    def hold_current_plan(self, *, is_needed: bool) -> Iterator[None]:
+        """Plan now if the plan is outdated, so that an offer which it no longer has is rescinded.
+
+        The acceptance of a planned offer leaves the plan valid for the acceptances of the other pilots.
+        """
+        ledger = self._ledger
+        if is_needed and Scope.ALL in ledger.stale_scopes:
+            self.run_plan(Scope.ALL if ledger.plan else Scope.RETURNS)
+        is_current = is_needed and Scope.ALL not in ledger.stale_scopes
+        yield
+        if is_current:
+            ledger.stale_scopes.discard(Scope.ALL)
+            ledger.timers.set("plan_after_acceptance", self._next_times_s[Scope.ALL], ledger.request_plan)
+
+    def run_due_plan(self) -> None:
+        ledger = self._ledger
+        scope = max((s for s in ledger.stale_scopes if self._get_start_time(s) <= ledger.now_s), default=None)
+        # The step that starts or commits an urgent request leaves the rest to the next step.
+        self._has_deferred_queue = Scope.URGENT in ledger.due_scopes and not self._has_deferred_queue
+        if scope is not None:
+            self.run_plan(Scope.URGENT if self._has_deferred_queue else scope)
+
+    def run_plan(self, scope: Scope) -> None:
+        ledger = self._ledger
+        scopes = [other for other in Scope if other <= scope]
+        if scope == Scope.URGENT and not ledger.has_urgent_demands:
+            ledger.stale_scopes.discard(scope)
+            ledger.due_scopes.discard(scope)
+            return
+        plan = compute_plan(ledger, scope)
+        apply_plan(ledger, plan)
+        ledger.stale_scopes.difference_update(scopes)
+        ledger.due_scopes.difference_update(scopes)
+        if plan.unneeded_nodes:
+            ledger.request_plan()
+        ledger.timers.set(
+            "urgent_plan", plan.urgent_expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.URGENT)
+        )
+        if scope >= Scope.RETURNS:
+            self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S
+        if scope == Scope.ALL:
+            ledger.timers.set("plan", plan.expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.ALL))
+            interval_s = PLAN_INTERVAL_PER_OWNER_S * (len(ledger.open_runs) + len(ledger.pilots))
+            self._next_times_s[Scope.ALL] = ledger.now_s + min(
+                max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S
+            )
+        handoff.finish_handoffs(ledger, plan)

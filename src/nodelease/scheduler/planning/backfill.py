@@ -1,0 +1,252 @@
+"""The queue of batch jobs and pilots: priority order, a planned start for its head, and backfill."""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Reclaiming, Revoked
+from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.results import Assignment, Plan, QueueHead
+from nodelease.scheduler.planning.selection import Claims, NodeSelector, get_max_node_count
+from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
+
+MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
+GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # An entry with little time before the head's start gives less grace.
+
+
+def get_required_headroom(ledger: Ledger, demand: Demand, node_count: int) -> int:
+    """Return how many nodes the entry leaves to urgent requests, if `node_count` nodes are in service."""
+    headroom = ledger.get_headroom() if ledger.config.headroom_limits_jobs and demand.firm_node_count else 0
+    is_exempt = not demand.is_restricted and demand.firm_node_count > node_count - headroom
+    return 0 if is_exempt else headroom
+
+
+@dataclass(slots=True)
+class QueueTimelines:
+    """An entry gets its nodes from `supply`. Its firm ones must fit in `urgent` too, beside the headroom."""
+
+    ledger: Ledger
+    supply: Timeline
+    urgent: Timeline
+
+    def _count_firm_need(self, demand: Demand) -> int:
+        node_count = sum(self.urgent.totals[pool] for pool in self.urgent.list_all_pools(with_lost=True))
+        return demand.firm_node_count + get_required_headroom(self.ledger, demand, node_count)
+
+    def get_end_time(self, demand: Demand, kill_time_s: float) -> float:
+        return max(kill_time_s + self.ledger.timeouts.start_margin_s, self.ledger.now_s) + demand.duration_s
+
+    def find_quotas(
+        self,
+        demand: Demand,
+        start_time_s: float,
+        kill_time_s: float,
+        present_counts: Mapping[Pool, int] = {},
+        *,
+        with_lost: bool = False,
+    ) -> PoolCounts | None:
+        """Return how many nodes of each pool a handoff from `start_time_s` may take, if they suffice."""
+        pools = self.supply.list_pools(demand, start_time_s, with_lost=with_lost)
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        limit = get_max_node_count(demand.node_count)
+        quotas = self.supply.count_by_pool(pools, *interval, limit)
+        if sum(quotas.values()) < demand.node_count:
+            return None
+        firm_counts: PoolCounts = {}
+        if demand.firm_node_count:
+            need = self._count_firm_need(demand)
+            all_pools = self.urgent.list_all_pools(with_lost=with_lost)
+            firm_counts = self.urgent.count_by_pool(all_pools, *interval, max(limit, need))
+            if sum(firm_counts.values()) < need:
+                return None
+            other_count = demand.node_count - demand.firm_node_count
+            quotas = {
+                pool: min(count, firm_counts.get(pool, 0) + other_count) for pool, count in quotas.items()
+            }
+        quotas = self.supply.choose_quotas(demand, quotas, demand.node_count, present_counts)
+        firm_count = sum(min(count, firm_counts.get(pool, 0)) for pool, count in quotas.items())
+        return (
+            quotas
+            if sum(quotas.values()) >= demand.node_count and firm_count >= demand.firm_node_count
+            else None
+        )
+
+    def find_head(self, demand: Demand) -> QueueHead | None:
+        """Return the earliest start. Lost nodes count, so that a restart of an agent does not move it."""
+        now_s, firm_need = self.ledger.now_s, self._count_firm_need(demand)
+        pools, all_pools = (
+            self.supply.list_pools(demand, now_s, with_lost=True),
+            self.urgent.list_all_pools(with_lost=True),
+        )
+
+        def has_capacity(time_s: float) -> bool:
+            return (
+                self.supply.count_capacity(pools, time_s) >= demand.node_count
+                and self.urgent.count_capacity(all_pools, time_s) >= firm_need
+            )
+
+        if self.supply.count_possible_nodes(demand, now_s) < demand.node_count:
+            return None
+        gain_times_s = self.supply.list_gain_times(pools, now_s, math.inf)
+        times_s = [now_s, *sorted(gain_times_s | self.urgent.list_gain_times(all_pools, now_s, math.inf))]
+        for time_s in times_s[bisect_left(times_s, True, key=has_capacity) :]:
+            if quotas := self.find_quotas(demand, time_s, time_s, with_lost=True):
+                return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count))
+        return None
+
+    def add_bookings(
+        self, demand: Demand, start_time_s: float, kill_time_s: float, counts: PoolCounts
+    ) -> None:
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        self.supply.add_booking(Booking(demand, *interval, counts))
+        if demand.firm_node_count:
+            pools = sorted(counts, key=lambda pool: (pool.contention[0], pool.matches))
+            firm_counts = distribute_nodes({pool: counts[pool] for pool in pools}, demand.firm_node_count)
+            self.urgent.add_booking(Booking(demand, *interval, firm_counts))
+
+
+class QueuePlanner:
+    """Starts every entry that can start without delaying the first one that cannot."""
+
+    def __init__(self, ledger: Ledger, plan: Plan, claims: Claims, urgent_timeline: Timeline) -> None:
+        self._ledger, self._plan, self._claims, self._now_s = ledger, plan, claims, ledger.now_s
+        self.timelines = QueueTimelines(
+            ledger, Timeline(ledger, plan.partition, is_urgent=False), urgent_timeline
+        )
+        self.idle_head_counts: Counter[Pool] = Counter()  # Idle nodes that the head needs within its grace.
+        for assignment in plan.assignments.values():
+            self._book_urgent_nodes(assignment)
+
+    def _book_urgent_nodes(self, assignment: Assignment) -> None:
+        """Remove the nodes of an imminent urgent request from the supply, as far as they were part of it."""
+        supply, counts = self.timelines.supply, Counter[Pool]()
+        victim_counts: Counter[object] = Counter()
+        for node in assignment.kill_times_s:
+            if pilot := self._ledger.get_reclaimable_pilot(node):
+                victim_counts[pilot] += 1
+            elif node.preferred_pilot is None:
+                counts[self._claims.get_pool(node)] += 1
+        for pilot, allowance in supply.allowances.items():
+            counts.update(distribute_nodes(allowance, victim_counts[pilot]))
+        demand, start_time_s = assignment.demand, max(assignment.start_time_s, self._now_s)
+        end_time_s = self.timelines.get_end_time(demand, max(assignment.ready_time_s, start_time_s))
+        supply.add_booking(Booking(demand, start_time_s, end_time_s, dict(counts)))
+
+    def plan_entries(self, entries: list[Demand]) -> None:
+        plan, timelines = self._plan, self.timelines
+        entries = sorted(entries, key=lambda demand: demand.queue_position)
+        starting = [demand for demand in entries if demand.id not in self._ledger.waiting]
+        for demand in starting:
+            self._claims.protect_previous_nodes(demand.id)
+        for demand in starting:
+            self._continue_start(demand)
+        free_count = self._count_free_nodes()
+        for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
+            if demand.id in plan.assignments:
+                continue
+            if demand.node_count <= free_count and self._start_entry(demand):
+                free_count = self._count_free_nodes()
+            elif plan.head is None and (head := timelines.find_head(demand)):
+                plan.head = head
+                timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
+        if plan.head:
+            self._reclaim_for_head(plan.head)
+
+    def _count_free_nodes(self) -> int:
+        supply = self.timelines.supply
+        return sum(supply.count_by_pool(supply.list_all_pools(), self._now_s, self._now_s).values())
+
+    def _continue_start(self, demand: Demand) -> None:
+        """A new grace would move the planned start of the next entry, so the handoff keeps its kill time."""
+        handoff = self._ledger.handoffs.get(demand.id)
+        nodes = self._claims.list_previous_nodes(demand.id)
+        if handoff and handoff.assignment:
+            start_time_s, kill_time_s = handoff.assignment.start_time_s, handoff.assignment.ready_time_s
+        else:
+            states = (node.state for node in nodes)
+            kill_time_s = max(
+                (s.kill_time_s for s in states if isinstance(s, Reclaiming | Revoked)), default=self._now_s
+            )
+            start_time_s = min(kill_time_s, self._now_s)
+        if not self._assign_nodes(demand, start_time_s, kill_time_s):
+            self._claims.release_previous_nodes(demand.id)
+
+    def _start_entry(self, demand: Demand) -> bool:
+        grace_s, due_time_s = demand.grace_s, self._ledger.owners[demand.id].record.due_time_s
+        if due_time_s is not None:
+            grace_s = min(grace_s, max(0.0, due_time_s - self._now_s))
+        fractions = GRACE_FRACTIONS if self.timelines.find_quotas(demand, self._now_s, self._now_s) else ()
+        return any(self._assign_nodes(demand, self._now_s, self._now_s + f * grace_s) for f in fractions)
+
+    def _create_selector(
+        self, demand: Demand, start_time_s: float, kill_time_s: float, quotas: PoolCounts
+    ) -> NodeSelector:
+        return NodeSelector(
+            self._ledger,
+            self._plan,
+            self._claims,
+            self.timelines.supply,
+            demand,
+            start_time_s,
+            max(kill_time_s, self._now_s),
+            demand.node_count,
+            dict(quotas),
+        )
+
+    def _assign_nodes(self, demand: Demand, start_time_s: float, kill_time_s: float) -> bool:
+        claims = self._claims
+        present_counts = claims.count_by_pool(claims.list_previous_nodes(demand.id))
+        quotas = self.timelines.find_quotas(demand, start_time_s, kill_time_s, present_counts)
+        if quotas is None:
+            return False
+        assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()
+        if len(assignment.kill_times_s) < demand.node_count:
+            for node in assignment.kill_times_s:
+                claims.remove_node(node)
+            return False
+        assignment.commit_node_count = demand.node_count
+        self._plan.assignments[demand.id] = assignment
+        counts = claims.count_by_pool(assignment.kill_times_s)
+        self.timelines.add_bookings(demand, start_time_s, assignment.ready_time_s, dict(counts))
+        return True
+
+    def _reclaim_for_head(self, head: QueueHead) -> None:
+        """Pilots get their whole grace before the planned start, not after it."""
+        demand, due_time_s = head.demand, head.due_time_s
+        self._plan.limit_validity(demand, self._now_s, due_time_s - demand.grace_s, due_time_s)
+        if not due_time_s - demand.grace_s <= self._now_s < due_time_s:
+            return
+        quotas = {pool: count for pool, count in head.counts.items() if pool.health == "usable"}
+        assignment, other_nodes = self._create_selector(
+            demand, due_time_s, due_time_s, quotas
+        ).select_victims_only()
+        self._plan.assignments[demand.id] = assignment
+        self.idle_head_counts = self._claims.count_by_pool(node for node in other_nodes if node.owner is None)
+        for node in other_nodes:
+            self._claims.remove_node(node)
+
+
+def list_head_nodes(ledger: Ledger, owner: str) -> list[Node]:
+    """Return the nodes that `owner` would get if nothing changed until its start, if it is the head."""
+    plan = ledger.plan
+    if plan is None or plan.head is None or plan.head.demand.id != owner:
+        return []
+    ledger.refresh_indexes()
+    demand, due_time_s, counts = plan.head
+    selector = NodeSelector(
+        ledger,
+        Plan(plan.scope, plan.partition),
+        Claims(ledger, plan.partition),
+        Timeline(ledger, plan.partition, is_urgent=False),
+        demand,
+        due_time_s,
+        max(due_time_s, ledger.now_s),
+        demand.node_count,
+        dict(counts),
+    )
+    return list(selector.select_nodes().kill_times_s)

@@ -1,0 +1,52 @@
+"""What the planner knows of a node apart from its owner, and what a demand can require of it."""
+
+from typing import Literal, NamedTuple
+
+from nodelease.protocol.node import NodeSize
+
+# lost:     quarantined so recently that a restart or a brief partition would explain it.
+# unusable: drained, or quarantined for longer.
+Health = Literal["usable", "lost", "unusable"]
+
+
+class NodeKind(NamedTuple):
+    """Nodes of one kind are interchangeable for every demand."""
+
+    health: Health
+    labels: frozenset[tuple[str, str]]
+    slots: int
+    memory_mb: int  # 0 if the agent does not account for memory.
+    gpus: int
+    has_holder: bool
+    leave_time_s: float
+
+
+class Constraints(NamedTuple):
+    labels: frozenset[tuple[str, str]] = frozenset()
+    gpus: int = 0
+    memory_mb: int = 0
+    needs_holder: bool = False  # A transfer can use only the batch system's nodes.
+    task_sizes: frozenset[NodeSize] = frozenset()  # If there are any, one of them must fit on the node.
+
+    def matches_kind(self, kind: NodeKind) -> bool:
+        return (
+            self.labels <= kind.labels
+            and self.gpus <= kind.gpus
+            and self.memory_mb <= kind.memory_mb
+            and (kind.has_holder or not self.needs_holder)
+            and (not self.task_sizes or any(_fits_task(kind, size) for size in self.task_sizes))
+        )
+
+    def describe(self) -> str:
+        """Return a phrase that can follow "nodes", such as " with the label rack=3 and 2 GPUs"."""
+        parts = [f"the label {key}={value}" for key, value in sorted(self.labels)]
+        parts += [f"{self.gpus} or more GPUs"] if self.gpus else []
+        parts += [f"{self.memory_mb} MB or more of memory"] if self.memory_mb else []
+        return (" with " + " and ".join(parts) if parts else "") + (
+            " in holder jobs" if self.needs_holder else ""
+        )
+
+
+def _fits_task(kind: NodeKind, size: NodeSize) -> bool:
+    slots, memory_mb, gpus = size
+    return slots <= kind.slots and gpus <= kind.gpus and (not kind.memory_mb or memory_mb <= kind.memory_mb)

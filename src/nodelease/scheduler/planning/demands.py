@@ -1,0 +1,143 @@
+"""Everything that needs nodes is a `Demand`. A reclaim exists only while the plan has its demand."""
+
+import math
+import sys
+from dataclasses import dataclass
+from typing import Literal
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.resources import JobSpec, PilotSpec, ReservationSpec
+from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.planning.constraints import Constraints
+from nodelease.scheduler.records import ReservationRecord
+
+MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
+MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
+JOB_START_ALLOWANCE_S = 60.0  # A holder must outlast a job's grace and walltime by this much.
+ANY_NODE = Constraints()
+DRY_RUN_ID = "urgent:"
+
+# entry:  a batch job or a pilot in the queue.
+# growth: a running pilot with a backlog, which other pilots' surplus can serve.
+# limit:  a pilot that holds more than its `max_nodes`.
+DemandKind = Literal["urgent", "reservation", "entry", "growth", "limit", "drain"]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Demand:
+    id: str  # For an urgent request or a queue entry: its owner.
+    kind: DemandKind
+    user: str = ""
+    priority: int = 0
+    sequence: int = 0
+    node_count: int = 0
+    min_node_count: int = 0
+    firm_node_count: int = 0  # Of an entry's nodes, those that no urgent request can take.
+    constraints: Constraints = ANY_NODE
+    same_label: str | None = None
+    start_time_s: float = -math.inf  # The earliest commit.
+    cutoff_time_s: float = math.inf  # The latest commit.
+    duration_s: float = 0.0
+    grace_s: float = 0.0
+    last_kill_time_s: float = math.inf  # No grace extends past it.
+    min_leave_time_s: float = -math.inf  # Its nodes remain in the cluster until this time,
+    min_stay_s: float = 0.0  # and for this long after its handoff has started.
+    is_immediate: bool = False
+    is_held: bool = False  # It gets no node yet: the batch system has not accepted its script.
+    is_restricted: bool = False  # An entry that must leave the headroom, whatever its size.
+
+    @property
+    def queue_position(self) -> tuple[int, int]:
+        return -self.priority, self.sequence
+
+
+def create_constraints(
+    spec: JobSpec | PilotSpec | ReservationSpec, *, needs_holder: bool = False
+) -> Constraints:
+    labels = frozenset(spec.labels.items())
+    if isinstance(spec, PilotSpec):
+        return Constraints(labels)
+    return Constraints(labels, spec.gpus, spec.memory_mb, needs_holder)
+
+
+def compute_min_stay_s(config: SiteConfig, spec: PilotSpec | JobSpec) -> float:
+    if isinstance(spec, PilotSpec):
+        return 0.0
+    return config.policy.reclaim_grace_s + JOB_START_ALLOWANCE_S + spec.walltime_s
+
+
+def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
+    record, spec = entry.record, entry.record.spec
+    return Demand(
+        entry.owner,
+        "entry",
+        record.user,
+        spec.priority,
+        record.sequence,
+        node_count=spec.nodes,
+        min_node_count=spec.nodes,
+        firm_node_count=spec.min_nodes if isinstance(spec, PilotSpec) else spec.nodes,
+        constraints=create_constraints(spec),
+        same_label=None if isinstance(spec, PilotSpec) else spec.same_label,
+        duration_s=spec.walltime_s,
+        grace_s=config.policy.reclaim_grace_s,
+        min_stay_s=compute_min_stay_s(config, spec),
+        is_restricted=record.is_restricted,
+    )
+
+
+def create_urgent_demand(
+    config: SiteConfig, run: Run, start_by_time_s: float, *, is_dry_run: bool = False
+) -> Demand:
+    """`start_by_time_s` is the latest start of the command, which a failover can put before the deadline."""
+    record, transfer = run.record, run.transfer
+    assert record.urgent is not None
+    request = record.urgent.spec
+    window_s, transfer_s = request.deadline_s - request.start_after_s, 0.0
+    if transfer and config.pool:
+        transfer_s = min(config.pool.transfer_margin_s, window_s / 2)
+        window_s -= transfer_s
+    start_time_s = run.deadline_time_s - transfer_s - window_s
+    commit_margin_s = min(MAX_COMMIT_MARGIN_S, window_s / 10)
+    cutoff_time_s = (
+        min(run.deadline_time_s - commit_margin_s, start_by_time_s - commit_margin_s / 2) - transfer_s
+    )
+    kill_margin_s = min(MAX_KILL_MARGIN_S + 2 * config.hook_timeout_s, window_s / 2)
+    return Demand(
+        DRY_RUN_ID if is_dry_run else run.owner,
+        "urgent",
+        record.user,
+        request.priority,
+        sys.maxsize if is_dry_run else record.sequence,
+        node_count=record.spec.nodes,
+        min_node_count=min(request.min_nodes or request.nodes, record.spec.nodes),
+        constraints=create_constraints(record.spec, needs_holder=transfer is not None),
+        same_label=request.same_label,
+        start_time_s=start_time_s if request.start_after_s else -math.inf,
+        cutoff_time_s=cutoff_time_s,
+        duration_s=record.spec.walltime_s,
+        grace_s=window_s / 4 if request.grace_s is None else request.grace_s,
+        last_kill_time_s=start_time_s + window_s - kill_margin_s,
+        min_leave_time_s=-math.inf if transfer else cutoff_time_s + record.spec.walltime_s,
+        is_immediate=request.is_immediate,
+        is_held=transfer is not None and transfer.job_id is None and not is_dry_run,
+    )
+
+
+def create_reservation_demand(record: ReservationRecord) -> Demand:
+    return Demand(
+        record.demand_id,
+        "reservation",
+        record.spec.user,
+        sequence=record.sequence,
+        node_count=record.spec.nodes,
+        constraints=create_constraints(record.spec),
+        start_time_s=record.start_time_s,
+        duration_s=record.spec.duration_s,
+        min_leave_time_s=record.end_time_s,
+    )
+
+
+def create_growth_demand(pilot: Pilot) -> Demand:
+    constraints = Constraints(frozenset(pilot.record.spec.labels.items()), task_sizes=pilot.required_sizes)
+    return Demand(f"growth:{pilot.name}", "growth", constraints=constraints)

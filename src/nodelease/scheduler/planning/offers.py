@@ -1,0 +1,237 @@
+"""Which idle nodes are offered to which pilot: returns, regrowth and growth. `loans.py` adds the loans."""
+
+import heapq
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from nodelease.protocol.allocation import OfferKind
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.availability import Group
+from nodelease.scheduler.planning.demands import create_growth_demand
+from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.results import OfferTerms, Plan, Scope
+from nodelease.scheduler.planning.selection import Claims
+from nodelease.scheduler.planning.timeline import Timeline
+
+MIN_REMAINING_WALLTIME_S = 1.0
+
+
+class IdleNodes:
+    """The nodes of one status that have no preferred pilot, read only as far as they are taken."""
+
+    def __init__(self, ledger: Ledger, plan: Plan, claims: Claims, group: Group) -> None:
+        nodes = ledger.availability.groups[group.status].get(group)
+        members: dict[Pool, list[dict[Node, None]]] = defaultdict(list)
+        for kind in (
+            sorted(nodes.by_kind, key=lambda k: (k.gpus, k.memory_mb, len(k.labels))) if nodes else ()
+        ):
+            if nodes and kind.health == "usable":
+                members[plan.partition[kind]].append(nodes.by_kind[kind])
+
+        def iterate_nodes(subsets: list[dict[Node, None]]) -> Iterator[Node]:
+            for subset in subsets:
+                yield from (
+                    node for node in subset if node not in claims.demand_ids and node not in plan.offers
+                )
+
+        self._iterators = {pool: iterate_nodes(subsets) for pool, subsets in members.items()}
+        self._rejected_nodes: dict[Pool, list[Node]] = defaultdict(list)
+        self.pools = sorted(members, key=lambda pool: pool.contention)
+
+    def take_node(self, pool: Pool, is_suitable: Callable[[Node], bool]) -> Node | None:
+        rejected_nodes = self._rejected_nodes[pool]
+        if node := next(filter(is_suitable, rejected_nodes), None):
+            rejected_nodes.remove(node)
+            return node
+        for node in self._iterators[pool]:
+            if is_suitable(node):
+                return node
+            rejected_nodes.append(node)
+        return None
+
+
+class OfferPlanner:
+    def __init__(self, ledger: Ledger, plan: Plan, claims: Claims, urgent_timeline: Timeline) -> None:
+        self.ledger, self.plan, self.claims = ledger, plan, claims
+        self._urgent_timeline = urgent_timeline
+        self.pilots = list(ledger.running_pilots.values())
+        # With the nodes that are offered, or that will be once they are clean.
+        self.regular_counts = {pilot: pilot.regular_node_count for pilot in self.pilots}
+        self._loan_counts = {pilot: len(pilot.loaned_nodes) for pilot in self.pilots}
+        self.spare_counts: PoolCounts = {}  # What the head can spare of each pool that it uses.
+        self._firm_counts: Counter[Pool] = Counter()  # That the offers keep from urgent requests.
+        self._urgent_free_counts: dict[tuple[float, float], PoolCounts] = {}
+        if plan.scope < Scope.ALL:
+            for pilot in self.pilots:
+                for offer in pilot.offers.values():
+                    self._count_offered_nodes(pilot, offer.kind, len(offer.nodes))
+
+    def _count_offered_nodes(self, pilot: Pilot, kind: OfferKind, count: int) -> None:
+        if kind != "extension":
+            (self._loan_counts if kind == "loan" else self.regular_counts)[pilot] += count
+
+    def count_extra_nodes(self, pilot: Pilot) -> int:
+        return self.regular_counts[pilot] + self._loan_counts[pilot] - pilot.record.spec.nodes
+
+    def _count_missing_nodes(self, pilot: Pilot, target_count: int) -> int:
+        """Return how many regular nodes `pilot` lacks of `target_count`, within its maximum."""
+        return (
+            min(target_count, pilot.record.spec.node_limit - self._loan_counts[pilot])
+            - self.regular_counts[pilot]
+        )
+
+    def count_nominal_nodes(self, pilot: Pilot) -> int:
+        return self._count_missing_nodes(pilot, pilot.record.spec.nodes)
+
+    def count_entitled_nodes(self, pilot: Pilot) -> int:
+        spec = pilot.record.spec
+        return self._count_missing_nodes(
+            pilot, min(spec.nodes, max(spec.min_nodes, pilot.desired_node_count))
+        )
+
+    def count_backlog_nodes(self, pilot: Pilot) -> int:
+        return self._count_missing_nodes(pilot, pilot.desired_node_count - self._loan_counts[pilot])
+
+    def count_growth_nodes(self, pilot: Pilot) -> int:
+        """A pilot that is below its `nodes` regrows first."""
+        return self.count_backlog_nodes(pilot) if self.regular_counts[pilot] >= pilot.record.spec.nodes else 0
+
+    def can_offer(self, pilot: Pilot, kind: OfferKind) -> bool:
+        now_s = self.ledger.now_s
+        return (
+            pilot.endpoint is not None
+            and pilot.next_offer_times_s.get(kind, 0.0) <= now_s
+            and pilot.end_time_s > now_s + MIN_REMAINING_WALLTIME_S
+        )
+
+    def _needs_spare_node(self, pool: Pool, terms: OfferTerms) -> bool:
+        """Return whether the head can use `pool`, and the offer is not a loan that returns in time."""
+        head = self.plan.head
+        return (
+            head is not None
+            and (terms.return_time_s or math.inf) > head.due_time_s
+            and pool in self.spare_counts
+        )
+
+    def _has_firm_node(self, pool: Pool, start_time_s: float, end_time_s: float, headroom: int) -> bool:
+        """Return whether urgent requests and reservations can do without one more node of `pool`."""
+        timeline, key = self._urgent_timeline, (start_time_s, end_time_s)
+        if key not in self._urgent_free_counts:
+            self._urgent_free_counts[key] = timeline.count_by_pool(timeline.list_all_pools(), *key)
+        free_counts = self._urgent_free_counts[key]
+        return (
+            free_counts.get(pool, 0) > self._firm_counts[pool]
+            and sum(free_counts.values()) - self._firm_counts.total() > headroom
+        )
+
+    def _is_firm(self, terms: OfferTerms) -> bool:
+        return (
+            terms.return_time_s is not None
+            or self.regular_counts[terms.pilot] < terms.pilot.record.spec.min_nodes
+        )
+
+    def allows_offer(
+        self, terms: OfferTerms, pool: Pool, start_time_s: float, *, is_return: bool = False
+    ) -> bool:
+        ledger, end_time_s = self.ledger, terms.return_time_s or terms.pilot.end_time_s
+        if not is_return and self._needs_spare_node(pool, terms) and self.spare_counts[pool] <= 0:
+            return False
+        has_headroom = terms.return_time_s is not None or (
+            ledger.config.headroom_limits_jobs and not is_return
+        )
+        headroom = ledger.get_headroom() if has_headroom else 0
+        return not self._is_firm(terms) or self._has_firm_node(pool, start_time_s, end_time_s, headroom)
+
+    def count_offer(self, pool: Pool, terms: OfferTerms, *, is_return: bool = False) -> None:
+        if not is_return and self._needs_spare_node(pool, terms):
+            self.spare_counts[pool] -= 1
+        self._firm_counts[pool] += self._is_firm(terms)
+        self._count_offered_nodes(terms.pilot, terms.kind, 1)
+
+    def add_offer(self, node: Node, terms: OfferTerms) -> None:
+        """A node that is not clean yet only counts for the pilot."""
+        self.count_offer(self.claims.get_pool(node), terms, is_return=node.preferred_pilot is not None)
+        if node.is_clean or terms.kind == "extension":
+            self.plan.offers[node] = terms
+
+    def keep_open_offers(self, is_loan_valid: Callable[[Node, float], bool]) -> None:
+        for pilot in self.pilots:
+            for offer in pilot.offers.values():
+                terms = OfferTerms(pilot, offer.kind, offer.return_time_s)
+                for node in offer.nodes.values():
+                    start_time_s = max(self.ledger.now_s, node.end_time_s)
+                    is_return = node.preferred_pilot == pilot.name
+                    if (
+                        node not in self.claims.demand_ids
+                        and (offer.return_time_s is None or is_loan_valid(node, offer.return_time_s))
+                        and self.allows_offer(
+                            terms, self.claims.get_pool(node), start_time_s, is_return=is_return
+                        )
+                    ):
+                        self.add_offer(node, terms)
+
+    def plan_returns(self) -> None:
+        """Offer each node to the pilot that lost it, ahead of the queue."""
+        for group, nodes in self.ledger.availability.groups["clean"].items():
+            pilot = self.ledger.running_pilots.get(group.preferred_pilot or "")
+            if pilot is None or pilot.endpoint is None:
+                continue
+            terms, can_offer = OfferTerms(pilot, "regrow"), self.can_offer(pilot, "regrow")
+            for node in nodes:
+                is_offered = node in self.plan.offers or (node.offer and self.plan.scope < Scope.ALL)
+                if node.is_usable and not is_offered and node not in self.claims.demand_ids:
+                    if (
+                        can_offer
+                        and self.count_nominal_nodes(pilot) > 0
+                        and self.allows_offer(
+                            terms, self.claims.get_pool(node), self.ledger.now_s, is_return=True
+                        )
+                    ):
+                        self.add_offer(node, terms)
+                    else:
+                        self.plan.unneeded_nodes.append(node)
+
+    def plan_growth(self, idle_nodes: IdleNodes) -> None:
+        self.share_nodes(idle_nodes, idle_nodes.pools, "regrow", self.count_entitled_nodes)
+        self.share_nodes(idle_nodes, idle_nodes.pools, "grow", self.count_growth_nodes)
+        if not self.ledger.waiting:
+            self.share_nodes(idle_nodes, idle_nodes.pools, "regrow", self.count_nominal_nodes)
+
+    def share_nodes(
+        self,
+        idle_nodes: IdleNodes,
+        pools: list[Pool],
+        kind: OfferKind,
+        count_demand: Callable[[Pilot], int],
+        return_time_s: float = math.inf,
+        is_suitable: Callable[[Node], bool] = lambda _: True,
+    ) -> None:
+        """Each node goes to the pilot with the fewest nodes beyond its `nodes`."""
+        now_s = self.ledger.now_s
+        heap: list[tuple[int, int, OfferTerms, list[Pool]]] = []
+        for pilot in self.pilots if pools else ():
+            if self.can_offer(pilot, kind) and count_demand(pilot) > 0:
+                terms = OfferTerms(
+                    pilot, kind, min(return_time_s, pilot.end_time_s) if kind == "loan" else None
+                )
+                pilot_pools = self.plan.partition.filter_pools(create_growth_demand(pilot), pools, now_s)
+                heap.append((self.count_extra_nodes(pilot), pilot.record.sequence, terms, pilot_pools[::-1]))
+        heapq.heapify(heap)
+        while heap:
+            _, sequence, terms, pilot_pools = heapq.heappop(heap)
+            pilot, node = terms.pilot, None
+
+            def suits_pilot(node: Node, pilot: Pilot = pilot) -> bool:
+                return is_suitable(node) and pilot.avoided_until_s.get(node.name, now_s) <= now_s
+
+            while pilot_pools and not (
+                self.allows_offer(terms, pilot_pools[-1], now_s)
+                and (node := idle_nodes.take_node(pilot_pools[-1], suits_pilot))
+            ):
+                pilot_pools.pop()
+            if node:
+                self.add_offer(node, terms)
+                if count_demand(pilot) > 0:
+                    heapq.heappush(heap, (self.count_extra_nodes(pilot), sequence, terms, pilot_pools))

@@ -1,0 +1,93 @@
+"""Computes a plan from the ledger and the demands. The ledger's handoffs are the previous plan."""
+
+import math
+from collections.abc import Iterable
+
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.availability import Group
+from nodelease.scheduler.planning.backfill import QueuePlanner
+from nodelease.scheduler.planning.demands import Demand, create_growth_demand
+from nodelease.scheduler.planning.loans import LoanPlanner
+from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
+from nodelease.scheduler.planning.pools import get_partition
+from nodelease.scheduler.planning.reclaims import SurplusBalancer, plan_drains, plan_limits
+from nodelease.scheduler.planning.results import Plan, Scope
+from nodelease.scheduler.planning.urgent import UrgentSchedule
+
+
+def create_schedule(
+    ledger: Ledger, scope: Scope, new_demands: Iterable[Demand] = ()
+) -> tuple[Plan, UrgentSchedule]:
+    """Return an empty plan, and the bookings of the reservations and the urgent requests.
+
+    The plan's partition also covers `new_demands`. Those that are urgent are booked too.
+    """
+    ledger.refresh_indexes()
+    demands = ledger.demands
+    requests = [*demands["urgent"].values(), *(demand for demand in new_demands if demand.kind == "urgent")]
+    reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
+    first_demands = [*reservations, *sorted(requests, key=lambda demand: demand.queue_position), *new_demands]
+    constraints = [demand.constraints for demand in first_demands]
+    label_keys = [demand.same_label for demand in first_demands]
+    if scope == Scope.ALL:
+        others = sorted(demands["entry"].values(), key=lambda demand: demand.queue_position)
+        others += map(create_growth_demand, ledger.running_pilots.values())
+        constraints += (demand.constraints for demand in others)
+        label_keys += (demand.same_label for demand in others)
+    elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
+        constraints += ledger.plan.partition.constraints
+        label_keys += ledger.plan.partition.label_keys
+    plan = Plan(scope, get_partition(constraints, label_keys))
+    return plan, UrgentSchedule(ledger, plan, requests, reservations)
+
+
+def compute_plan(ledger: Ledger, scope: Scope, new_demands: Iterable[Demand] = ()) -> Plan:
+    plan, schedule = create_schedule(ledger, scope, new_demands)
+    claims = schedule.claims
+    schedule.assign_imminent_requests()
+    if scope < Scope.ALL:
+        for demand_id in ledger.handoffs:
+            for node in () if demand_id.startswith("urgent:") else claims.list_previous_nodes(demand_id):
+                claims.add_node(node, demand_id)
+        schedule.assign_distant_requests()
+        if scope == Scope.RETURNS:
+            OfferPlanner(ledger, plan, claims, schedule.timeline).plan_returns()
+        return plan
+    queue = QueuePlanner(ledger, plan, claims, schedule.timeline)
+    queue.plan_entries(list(ledger.demands["entry"].values()))
+    plan_drains(ledger, plan, claims)
+    plan_limits(ledger, plan, claims)
+    schedule.assign_distant_requests()
+    _plan_offers(OfferPlanner(ledger, plan, claims, schedule.timeline), queue)
+    return plan
+
+
+def count_urgent_available_nodes(ledger: Ledger) -> int:
+    """Return how many nodes an urgent request without a reservation could get now."""
+    timeline = create_schedule(ledger, Scope.URGENT)[1].timeline
+    return sum(timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, ledger.now_s).values())
+
+
+def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
+    ledger, plan, supply = offers.ledger, offers.plan, queue.timelines.supply
+    if head := plan.head:
+        head_pools = supply.list_pools(head.demand, head.due_time_s)
+        for pool in head_pools:
+            spare_count = supply.count_free_nodes(pool, head.due_time_s, math.inf)
+            if idle_count := queue.idle_head_counts[pool]:  # A pilot's tasks on these would soon be killed.
+                spare_count = min(spare_count, supply.unowned_counts[pool] - idle_count)
+            offers.spare_counts[pool] = spare_count
+    loans = LoanPlanner(offers, queue.timelines)
+    offers.keep_open_offers(loans.is_loan_valid)
+    offers.plan_returns()
+    clean_nodes = IdleNodes(ledger, plan, offers.claims, Group("clean", None, -math.inf, None))
+    if ledger.policy.lends_nodes:
+        loans.lend_holder_nodes(clean_nodes)
+    offers.plan_growth(clean_nodes)
+    plan.reserved_pools = {pool for pool, count in offers.spare_counts.items() if count <= 0}
+    if ledger.policy.lends_nodes:
+        loans.lend_reserved_nodes(clean_nodes)
+        loans.extend_loans()
+    plan.is_contended = bool(ledger.waiting) or any(offers.count_backlog_nodes(p) > 0 for p in offers.pilots)
+    offers.plan_growth(IdleNodes(ledger, plan, offers.claims, Group("emptying", None, -math.inf, None)))
+    SurplusBalancer(offers, supply).plan_moves()

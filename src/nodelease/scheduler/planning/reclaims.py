@@ -1,0 +1,163 @@
+"""Reclaims that no handoff follows: for a drain, for a pilot's maximum, and for pilots with a backlog."""
+
+import heapq
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Reclaiming
+from nodelease.scheduler.planning.demands import Demand, create_growth_demand
+from nodelease.scheduler.planning.offers import OfferPlanner
+from nodelease.scheduler.planning.pools import Pool
+from nodelease.scheduler.planning.results import Assignment, OfferTerms, Plan
+from nodelease.scheduler.planning.selection import Claims
+from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.victims import Source, VictimSearch
+
+DRAIN = Demand("drain", "drain")
+
+
+def plan_drains(ledger: Ledger, plan: Plan, claims: Claims) -> None:
+    kill_times_s = {
+        node: node.drain.kill_time_s for node in ledger.availability.drained_victims if node.drain
+    }
+    if kill_times_s:
+        plan.assignments[DRAIN.id] = Assignment(DRAIN, plan.partition, 0.0, kill_times_s)
+    for node in kill_times_s:
+        claims.add_node(node, DRAIN.id)
+
+
+def plan_limits(ledger: Ledger, plan: Plan, claims: Claims) -> None:
+    """Reclaim what a pilot holds above its maximum. Loans are firm, and end by themselves."""
+    for pilot in ledger.running_pilots.values():
+        count = pilot.regular_node_count - pilot.record.spec.node_limit
+        if count > 0 and (count := count - claims.count_victims(pilot)) > 0:
+            counts = ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(plan.partition)
+            source = Source(pilot, count, dict(counts))
+            _assign_victims(ledger, plan, claims, Demand(f"limit:{pilot.name}", "limit"), [source], 0.0)
+
+
+def _assign_victims(
+    ledger: Ledger, plan: Plan, claims: Claims, demand: Demand, sources: list[Source], min_grace_s: float
+) -> None:
+    """Take `max_count` nodes of each source: first those of the previous plan, and then the cheapest."""
+    now_s, sources_by_pilot = ledger.now_s, {source.pilot: source for source in sources}
+    kill_times_s: dict[Node, float] = {}
+    for node in claims.list_previous_nodes(demand.id):
+        pilot, pool = ledger.get_reclaimable_pilot(node), claims.get_pool(node)
+        source = sources_by_pilot.get(pilot) if pilot else None
+        if (
+            source
+            and source.max_count > 0
+            and source.max_counts.get(pool, 0) > 0
+            and isinstance(node.state, Reclaiming)
+        ):
+            source.max_count -= 1
+            source.max_counts[pool] -= 1
+            kill_times_s[node] = node.state.kill_time_s
+            claims.add_node(node, demand.id)
+    if count := sum(source.max_count for source in sources):
+        quotas = {pool: count for source in sources for pool in source.max_counts}
+        times_s = now_s, now_s + min_grace_s, now_s + ledger.policy.reclaim_grace_s
+        search = VictimSearch(
+            ledger.availability, plan.partition, sources, quotas, claims.demand_ids, *times_s
+        )
+        for node, kill_time_s in search.select_victims(count).kill_times_s.items():
+            kill_times_s[node] = kill_time_s
+            claims.add_node(node, demand.id)
+    plan.assignments[demand.id] = Assignment(demand, plan.partition, 0.0, kill_times_s)
+
+
+class SurplusBalancer:
+    """Moves surplus nodes to pilots with a backlog, while the donor keeps at least as many extra nodes.
+
+    A pilot that is below its `nodes` gets them at once. One that is above waits for `idle_release_s` first,
+    and the donor's tasks get the whole grace.
+    """
+
+    def __init__(self, offers: OfferPlanner, supply: Timeline) -> None:
+        self._offers, self._ledger, self._plan, self._claims = (
+            offers,
+            offers.ledger,
+            offers.plan,
+            offers.claims,
+        )
+        all_pools = dict.fromkeys(supply.list_all_pools(), 1)
+        sources = (
+            self._claims.create_source(pilot, counts, all_pools)
+            for pilot, counts in supply.allowances.items()
+        )
+        self._donors = {source.pilot: source for source in sources if source}
+        self._moves: dict[Pilot, dict[Pilot, Counter[Pool]]] = defaultdict(lambda: defaultdict(Counter))
+
+    def plan_moves(self) -> None:
+        if not self._donors:
+            return
+        offers, ledger = self._offers, self._ledger
+        for pilot in offers.pilots:  # Its own nodes come back without a kill.
+            offers.regular_counts[pilot] += sum(
+                n.is_usable and n not in self._plan.offers for n in pilot.preferred_nodes
+            )
+        is_regrowth = {pilot: offers.count_entitled_nodes(pilot) > 0 for pilot in offers.pilots}
+        demands = {pilot: create_growth_demand(pilot) for pilot in offers.pilots if self._is_recipient(pilot)}
+        for pilot, demand in demands.items():
+            for node in self._claims.list_previous_nodes(demand.id):
+                donor = self._donors.get(ledger.get_reclaimable_pilot(node) or pilot)
+                if donor and self._is_recipient(pilot):
+                    self._move_node(pilot, demand, donor, [self._claims.get_pool(node)])
+        heap = [(offers.count_extra_nodes(pilot), pilot.record.sequence, pilot) for pilot in demands]
+        heapq.heapify(heap)
+        donors = list(self._donors.values())
+        while heap:
+            _, sequence, pilot = heapq.heappop(heap)
+            donors.sort(key=lambda donor: -offers.count_extra_nodes(donor.pilot))
+            if self._is_recipient(pilot) and any(
+                self._move_node(pilot, demands[pilot], donor, list(donor.max_counts))
+                for donor in self._iterate_richer_donors(pilot, donors)
+            ):
+                heapq.heappush(heap, (offers.count_extra_nodes(pilot), sequence, pilot))
+        for pilot, moves in self._moves.items():
+            sources = [Source(donor, counts.total(), dict(counts)) for donor, counts in moves.items()]
+            min_grace_s = 0.0 if is_regrowth[pilot] else ledger.policy.reclaim_grace_s
+            _assign_victims(ledger, self._plan, self._claims, demands[pilot], sources, min_grace_s)
+
+    def _iterate_richer_donors(self, pilot: Pilot, donors: list[Source]) -> Iterator[Source]:
+        min_count = self._offers.count_extra_nodes(pilot) + 2
+        return itertools.takewhile(
+            lambda donor: self._offers.count_extra_nodes(donor.pilot) >= min_count, donors
+        )
+
+    def _is_recipient(self, pilot: Pilot) -> bool:
+        """A pilot that has declined its latest offer would also decline nodes that were emptied for it."""
+        offers, now_s = self._offers, self._ledger.now_s
+        if offers.count_entitled_nodes(pilot) > 0:
+            return offers.can_offer(pilot, "regrow") and "regrow" not in pilot.declined_kinds
+        if (
+            offers.count_growth_nodes(pilot) <= 0
+            or not offers.can_offer(pilot, "grow")
+            or "grow" in pilot.declined_kinds
+        ):
+            return False
+        due_time_s = pilot.backlog_time_s + self._ledger.policy.idle_release_s
+        self._plan.limit_validity(None, now_s, due_time_s)
+        return due_time_s <= now_s and pilot.end_time_s > now_s + 2 * self._ledger.policy.reclaim_grace_s
+
+    def _move_node(self, pilot: Pilot, demand: Demand, donor: Source, pools: list[Pool]) -> bool:
+        offers = self._offers
+        if (
+            donor.max_count <= 0
+            or offers.count_extra_nodes(donor.pilot) < offers.count_extra_nodes(pilot) + 2
+        ):
+            return False
+        terms = OfferTerms(pilot, "regrow")
+        for pool in self._plan.partition.filter_pools(demand, pools, self._ledger.now_s):
+            if donor.max_counts.get(pool, 0) > 0 and offers.allows_offer(terms, pool, self._ledger.now_s):
+                offers.count_offer(pool, terms)
+                offers.regular_counts[donor.pilot] -= 1
+                donor.max_count -= 1
+                donor.max_counts[pool] -= 1
+                self._moves[pilot][donor.pilot][pool] += 1
+                return True
+        return False

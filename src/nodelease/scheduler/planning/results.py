@@ -1,0 +1,74 @@
+"""What a plan states. `reconcile.py` makes the ledger match it."""
+
+import enum
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from nodelease.protocol.allocation import OfferKind
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+
+NO_KILL = math.inf  # In `Assignment.kill_times_s`: the node's ownership ends by itself.
+
+
+class Scope(enum.IntEnum):
+    """A plan of a smaller scope is cheaper, and leaves the rest as it is."""
+
+    URGENT = 1  # Urgent requests and reservations.
+    RETURNS = 2  # Also the offers of nodes to the pilots that lost them.
+    ALL = 3
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    """The nodes that are gathered for one demand."""
+
+    demand: Demand
+    partition: Partition
+    start_time_s: float  # When its nodes are needed. It stays the same once it has passed.
+    # For a pilot's node, the time of its SIGKILL. For a node without an owner, the latest such time.
+    kill_times_s: dict[Node, float] = field(default_factory=dict)
+    node_count: int = 0  # That an urgent request has booked.
+    commit_node_count: int = 0  # The handoff commits when this many nodes are clean; with 0, it does not.
+    ready_time_s: float = -math.inf  # The latest SIGKILL that was ever planned for it.
+    waste_slot_s: float = 0.0  # Of the victims that the previous plan did not have.
+
+
+class OfferTerms(NamedTuple):
+    pilot: Pilot
+    kind: OfferKind
+    return_time_s: float | None = None
+
+
+class QueueHead(NamedTuple):
+    """The first queue entry that cannot start. No later entry, offer or loan delays it."""
+
+    demand: Demand
+    due_time_s: float  # When its nodes are available.
+    counts: PoolCounts
+
+
+@dataclass(slots=True, eq=False)
+class Plan:
+    scope: Scope
+    partition: Partition
+    assignments: dict[str, Assignment] = field(default_factory=dict)  # By demand id.
+    refusals: dict[str, int] = field(default_factory=dict)  # The nodes that each request could have had.
+    offers: dict[Node, OfferTerms] = field(default_factory=dict)
+    unneeded_nodes: list[Node] = field(default_factory=list)  # Their preferred pilot has no use for them.
+    head: QueueHead | None = None
+    reserved_pools: set[Pool] = field(default_factory=set)  # The head needs all of their idle nodes.
+    is_contended: bool = False
+    # When time alone outdates the part for urgent requests, and the rest.
+    urgent_expiry_time_s: float = math.inf
+    expiry_time_s: float = math.inf
+
+    def limit_validity(self, demand: Demand | None, now_s: float, *times_s: float) -> None:
+        """Have the part for `demand` expire at the first of `times_s` that is after `now_s`."""
+        time_s = min((time_s for time_s in times_s if time_s > now_s), default=math.inf)
+        if demand and demand.kind == "urgent":
+            self.urgent_expiry_time_s = min(self.urgent_expiry_time_s, time_s)
+        else:
+            self.expiry_time_s = min(self.expiry_time_s, time_s)

@@ -1,0 +1,358 @@
+"""Turns a demand's counts by pool into named nodes. It keeps the nodes of the previous plan where it can."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming
+from nodelease.scheduler.planning.availability import Status
+from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
+from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.victims import Source, VictimSearch, compute_kill_time
+
+# Substitutes fail as often as the nodes that they replace, and each round costs time.
+FAILURES_PER_SPARE_NODE = 3
+EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
+MAX_ENTRY_EMPTYING_S = 600.0  # A queue entry has no deadline, and waits this long for a node that answers.
+
+
+def get_max_node_count(node_count: int) -> int:
+    """Return how many nodes a handoff of `node_count` may hold, with its late nodes and their substitutes."""
+    return 2 * node_count + EXTRA_SUBSTITUTE_COUNT
+
+
+class Claims:
+    """Each node's demand while a plan is made. A node of an unfinished demand can still go to another."""
+
+    def __init__(self, ledger: Ledger, partition: Partition) -> None:
+        self._ledger, self._partition = ledger, partition
+        self.demand_ids: dict[Node, str] = {}
+        self.unfinished_nodes: dict[Node, None] = {}
+        self._victim_counts: dict[Pilot, Counter[Pool]] = defaultdict(Counter)
+
+    def get_pool(self, node: Node) -> Pool:
+        return self._partition[self._ledger.availability.kinds[node]]
+
+    def count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
+        return Counter(map(self.get_pool, nodes))
+
+    def add_node(self, node: Node, demand_id: str) -> None:
+        self.demand_ids[node] = demand_id
+        if pilot := self._ledger.get_reclaimable_pilot(node):
+            self._victim_counts[pilot][self.get_pool(node)] += 1
+
+    def remove_node(self, node: Node) -> None:
+        del self.demand_ids[node]
+        self.unfinished_nodes.pop(node, None)
+        if pilot := self._ledger.get_reclaimable_pilot(node):
+            self._victim_counts[pilot][self.get_pool(node)] -= 1
+
+    def list_previous_nodes(self, demand_id: str) -> list[Node]:
+        """Return the nodes that the previous plan gave to the demand, unless this one has given them away."""
+        handoff = self._ledger.handoffs.get(demand_id)
+        nodes = handoff.nodes.values() if handoff else ()
+        return [node for node in nodes if self.demand_ids.get(node, demand_id) == demand_id]
+
+    def protect_previous_nodes(self, demand_id: str) -> None:
+        for node in self.list_previous_nodes(demand_id):
+            self.add_node(node, demand_id)
+            self.unfinished_nodes[node] = None
+
+    def release_previous_nodes(self, demand_id: str) -> list[Node]:
+        nodes = self.list_previous_nodes(demand_id)
+        for node in nodes:
+            if node in self.demand_ids:
+                self.remove_node(node)
+        return nodes
+
+    def count_victims(self, pilot: Pilot) -> int:
+        return self._victim_counts[pilot].total()
+
+    def create_source(self, pilot: Pilot, allowance: PoolCounts, quotas: PoolCounts) -> Source | None:
+        """Return what is left of the pilot's `allowance` in the pools of `quotas`."""
+        taken_counts = self._victim_counts[pilot]
+        usable_counts = {pool: count for pool, count in allowance.items() if pool.health == "usable"}
+        max_count = sum(usable_counts.values()) - sum(
+            n for p, n in taken_counts.items() if p.health == "usable"
+        )
+        max_counts = {
+            pool: count - taken_counts[pool]
+            for pool, count in usable_counts.items()
+            if quotas.get(pool, 0) > 0 and count > taken_counts[pool]
+        }
+        return Source(pilot, max_count, max_counts) if max_count > 0 and max_counts else None
+
+
+@dataclass(slots=True)
+class NodeSelector:
+    """Selects `node_count` nodes within `quotas` for one demand, and adds them to `claims`."""
+
+    ledger: Ledger
+    plan: Plan
+    claims: Claims
+    timeline: Timeline
+    demand: Demand
+    start_time_s: float
+    latest_kill_time_s: float
+    node_count: int
+    quotas: PoolCounts
+    _kill_times_s: dict[Node, float] = field(default_factory=dict)
+    _target_count: int = 0
+    _sources: dict[Pilot, Source | None] = field(default_factory=dict)
+
+    def select_nodes(self, *, may_reclaim: bool = True) -> Assignment:
+        """No task is killed unless the nodes suffice for `demand.min_node_count`."""
+        ledger, demand, now_s = self.ledger, self.demand, self.ledger.now_s
+        handoff = ledger.handoffs.get(demand.id)
+        previous = handoff.assignment if handoff else None
+        assignment = Assignment(demand, self.plan.partition, self.start_time_s, self._kill_times_s)
+        clean, emptying, slow, late, victims = self._classify_nodes(
+            self.claims.release_previous_nodes(demand.id)
+        )
+        if previous and previous.start_time_s > max(self.start_time_s, now_s):
+            victims = []  # They were the cheapest at another time.
+        elif previous:
+            assignment.ready_time_s = previous.ready_time_s
+        failure_count = len(late) + (handoff.failure_count if handoff else 0)
+        spare_count = failure_count // FAILURES_PER_SPARE_NODE if demand.kind == "urgent" else 0
+
+        self._target_count = self.node_count + spare_count
+        self._take_nodes(clean + emptying)
+        if len(self._kill_times_s) + len(slow) + len(victims) >= self.node_count:
+            self._target_count = self.node_count
+        self._take_unowned_nodes("clean")
+        self._take_nodes(slow)
+        slow = self._take_unowned_nodes("emptying")
+        self._take_nodes(itertools.chain(self._iterate_nodes("firm"), self._iterate_nodes("reclaimable")))
+        if may_reclaim:
+            self._take_victims(victims)
+        if late:  # The next demand has more time to replace them.
+            self._take_from_unfinished_demands(lambda node: node.is_clean)
+        self._target_count = min(self._target_count, get_max_node_count(self.node_count) - len(late))
+        if may_reclaim:
+            assignment.waste_slot_s = self._take_new_victims()
+        self._target_count = self.node_count
+        self._take_from_unfinished_demands(lambda node: may_reclaim or node.owner is None)
+        if len(self._kill_times_s) + len(late) < self.node_count:
+            self._take_nodes(slow)
+        self._target_count = get_max_node_count(self.node_count)
+        self._take_nodes(late)
+        self._finish_assignment(assignment)
+        return assignment
+
+    def select_victims_only(self) -> tuple[Assignment, list[Node]]:
+        """For a distant start: hold only victims, and return the other nodes that the demand counts on."""
+        assignment, now_s = self.select_nodes(), self.ledger.now_s
+        other_nodes = []
+        for node, kill_time_s in list(assignment.kill_times_s.items()):
+            # A node that empties early in its notice period would be fenced again if its pilot got it back.
+            is_in_notice = (
+                node.demand_id == self.demand.id and not node.owner and self._get_kill_time(node) > now_s
+            )
+            if not is_in_notice and (node.owner is None or kill_time_s == NO_KILL):
+                del assignment.kill_times_s[node]
+                other_nodes.append(node)
+        return assignment, other_nodes
+
+    def _finish_assignment(self, assignment: Assignment) -> None:
+        now_s, kill_times_s = self.ledger.now_s, self._kill_times_s
+        late_times_s = [self._get_late_time(node) for node in kill_times_s if not node.is_clean]
+        victims = [node for node, time_s in kill_times_s.items() if node.owner and time_s != NO_KILL]
+        if len(kill_times_s) - late_times_s.count(-math.inf) < min(
+            self.demand.min_node_count, self.node_count
+        ):
+            for node in victims:
+                del kill_times_s[node]
+                self.claims.remove_node(node)
+            victims, assignment.waste_slot_s = [], 0.0
+        fenced_times_s = [node.state.kill_time_s for node in kill_times_s if isinstance(node.state, Fenced)]
+        assignment.ready_time_s = max(
+            self.start_time_s,
+            min(self.latest_kill_time_s, max([assignment.ready_time_s, *fenced_times_s])),
+            *map(kill_times_s.__getitem__, victims),
+        )
+        self.plan.limit_validity(self.demand, now_s, self.start_time_s, *late_times_s)
+
+    def _classify_nodes(self, nodes: list[Node]) -> tuple[list[Node], ...]:
+        clean, emptying, slow, late = [], [], [], []
+        victims: list[Node] = []
+        for node in nodes:
+            state = node.state
+            if not self.quotas.get(self.claims.get_pool(node)):
+                continue
+            if isinstance(state, Clean):
+                clean.append(node)
+            elif isinstance(state, Granted) and state.end_time_s > max(self.start_time_s, self.ledger.now_s):
+                victims += [node] if isinstance(state, Reclaiming) else []
+            elif self._get_late_time(node) <= self.ledger.now_s:
+                late.append(node)
+            elif self._is_slow(node):
+                slow.append(node)
+            else:
+                emptying.append(node)
+        return clean, emptying, slow, late, victims
+
+    def _get_kill_time(self, node: Node) -> float:
+        if isinstance(node.state, Granted):
+            kill_time_s = self._kill_times_s.get(node, NO_KILL)
+            return min(kill_time_s, node.state.end_time_s)
+        return min(node.state.kill_time_s, self.latest_kill_time_s)
+
+    def _is_slow(self, node: Node) -> bool:
+        """Return whether the node has outlived its SIGKILL by more than an ordinary handoff takes."""
+        timeout_s = self.ledger.timeouts.substitution_timeout_s + self.ledger.config.hook_timeout_s
+        return self._get_kill_time(node) + timeout_s <= self.ledger.now_s
+
+    def _get_late_time(self, node: Node) -> float:
+        """Return when a node that is not empty yet puts the deadline at risk; -inf if it predicts a miss.
+
+        Without a prediction, that is halfway to the cutoff: a substitute may need as long again.
+        """
+        cutoff_time_s, kill_time_s = self.demand.cutoff_time_s, self._get_kill_time(node)
+        if cutoff_time_s == math.inf:
+            return kill_time_s + MAX_ENTRY_EMPTYING_S
+        if node.expected_empty_time_s > cutoff_time_s:
+            return -math.inf
+        timeout_s = self.ledger.timeouts.substitution_timeout_s
+        halfway_time_s = kill_time_s + max(timeout_s, (cutoff_time_s - kill_time_s) / 2)
+        return max(halfway_time_s, node.expected_empty_time_s + timeout_s)
+
+    def _count_missing_nodes(self) -> int:
+        return self._target_count - len(self._kill_times_s)
+
+    def _take_node(self, node: Node, kill_time_s: float) -> bool:
+        pool = self.claims.get_pool(node)
+        if self.quotas.get(pool, 0) <= 0 or node in self.claims.demand_ids:
+            return False
+        self.quotas[pool] -= 1
+        self._kill_times_s[node] = kill_time_s
+        self.claims.add_node(node, self.demand.id)
+        return True
+
+    def _take_nodes(self, nodes: Iterable[Node]) -> None:
+        """Take nodes that need no reclaim."""
+        if self._count_missing_nodes() > 0:
+            for node in nodes:
+                kill_time_s = NO_KILL if node.owner else self.latest_kill_time_s
+                if self._take_node(node, kill_time_s) and self._count_missing_nodes() <= 0:
+                    return
+
+    def _iterate_nodes(self, status: Status) -> Iterator[Node]:
+        """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
+        partition, time_s = self.plan.partition, max(self.start_time_s, self.ledger.now_s)
+        subsets = [
+            (
+                (partition[kind].contention, kind.gpus, kind.memory_mb, len(kind.labels), group.end_time_s),
+                members,
+            )
+            for group, nodes in self.ledger.availability.groups[status].items()
+            if self.timeline.get_available_time(group) <= time_s
+            for kind, members in nodes.by_kind.items()
+            if self.quotas.get(partition[kind], 0) > 0
+        ]
+        for _, members in sorted(subsets, key=lambda subset: subset[0]):
+            for node in members:
+                if self.quotas[self.claims.get_pool(node)] <= 0:
+                    break
+                yield node
+
+    def _take_unowned_nodes(self, status: Status) -> list[Node]:
+        """Take first the nodes that no offer and no other handoff has. Return the slow ones untaken."""
+        contested_nodes, slow_nodes = [], []
+
+        def iterate_uncontested_nodes() -> Iterator[Node]:
+            for node in self._iterate_nodes(status):
+                if status == "emptying" and self._is_unlikely_in_time(node):
+                    slow_nodes.append(node)
+                elif node.offer is None and node.demand_id is None:
+                    yield node
+                else:
+                    contested_nodes.append(node)
+
+        self._take_nodes(iterate_uncontested_nodes())
+        self._take_nodes(sorted(contested_nodes, key=lambda node: node.demand_id is not None))
+        return sorted(slow_nodes, key=lambda node: node.expected_empty_time_s)
+
+    def _is_unlikely_in_time(self, node: Node) -> bool:
+        """Return whether an urgent request prefers a victim to this node of a former owner."""
+        if self.demand.kind != "urgent" or not self._is_slow(node):
+            return self._get_late_time(node) <= self.ledger.now_s
+        return not self.ledger.now_s <= node.expected_empty_time_s <= self.latest_kill_time_s
+
+    def _get_source(self, pilot: Pilot) -> Source | None:
+        return self.claims.create_source(pilot, self.timeline.allowances.get(pilot, {}), self.quotas)
+
+    def _get_earliest_kill_time(self) -> float:
+        return max(self.ledger.now_s, min(self.start_time_s, self.latest_kill_time_s))
+
+    def _take_victim(self, node: Node, pilot: Pilot, kill_time_s: float) -> None:
+        if pilot not in self._sources:
+            self._sources[pilot] = self._get_source(pilot)
+        source, pool = self._sources[pilot], self.claims.get_pool(node)
+        is_allowed = source is not None and source.max_count > 0 and source.max_counts.get(pool, 0) > 0
+        if source and is_allowed and self._take_node(node, kill_time_s):
+            source.max_count -= 1
+            source.max_counts[pool] -= 1
+
+    def _take_victims(self, nodes: list[Node]) -> None:
+        """Keep nodes that are being reclaimed, with their kill times if those are within the new bounds."""
+        earliest_time_s = (
+            self._get_earliest_kill_time() if self.start_time_s > self.ledger.now_s else -math.inf
+        )
+        for node in nodes:
+            pilot = self.ledger.get_reclaimable_pilot(node)
+            if pilot and isinstance(node.state, Reclaiming) and self._count_missing_nodes() > 0:
+                kill_time_s = min(max(node.state.kill_time_s, earliest_time_s), self.latest_kill_time_s)
+                self._take_victim(node, pilot, kill_time_s)
+
+    def _take_from_unfinished_demands(self, is_suitable: Callable[[Node], bool]) -> None:
+        ledger = self.ledger
+        for node in list(self.claims.unfinished_nodes) if self._count_missing_nodes() > 0 else ():
+            if self._count_missing_nodes() <= 0:
+                return
+            if self.quotas.get(self.claims.get_pool(node), 0) <= 0 or not is_suitable(node):
+                continue
+            self.claims.remove_node(node)
+            pilot = ledger.get_reclaimable_pilot(node)
+            if isinstance(node.state, Granted) and node.state.end_time_s > max(
+                self.start_time_s, ledger.now_s
+            ):
+                if pilot:
+                    self._sources.pop(pilot, None)
+                    notice_s = pilot.record.spec.notice_s
+                    time_s = self._get_earliest_kill_time()
+                    self._take_victim(
+                        node,
+                        pilot,
+                        compute_kill_time(ledger.now_s, time_s, self.latest_kill_time_s, notice_s),
+                    )
+            else:
+                self._take_nodes([node])
+
+    def _take_new_victims(self) -> float:
+        """Return their expected waste."""
+        if self._count_missing_nodes() <= 0:
+            return 0.0
+        ledger = self.ledger
+        search = VictimSearch(
+            ledger.availability,
+            self.plan.partition,
+            list(filter(None, map(self._get_source, self.timeline.allowances))),
+            self.quotas,
+            self.claims.demand_ids,
+            ledger.now_s,
+            self._get_earliest_kill_time(),
+            self.latest_kill_time_s,
+            sum(node.description.slots for node in self._kill_times_s if node.owner is None),
+        )
+        victims = search.select_victims(self._count_missing_nodes())
+        for node, kill_time_s in victims.kill_times_s.items():
+            self._take_node(node, kill_time_s)
+        self._sources.clear()
+        return victims.waste_slot_s

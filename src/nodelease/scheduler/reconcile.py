@@ -1,0 +1,196 @@
+"""Makes the ledger match a plan: it reclaims, withdraws, fences, offers and rescinds the difference.
+
+No other module starts or ends a reclaim, and a node is fenced for a demand only right after a plan has
+confirmed that the demand can still be met.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from nodelease.protocol.node import Probe
+from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.handoff_state import Handoff
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.offers import open_offer
+from nodelease.scheduler.owners.pilots import fence_pilot_node
+from nodelease.scheduler.owners.planned_starts import update_planned_starts
+from nodelease.scheduler.owners.supervision import record_step
+from nodelease.scheduler.ownership.states import Fenced, Reclaiming
+from nodelease.scheduler.ownership.transitions import (
+    AmendRevocation,
+    ReclaimNode,
+    WithdrawReclaim,
+    apply_event,
+)
+from nodelease.scheduler.planning.results import NO_KILL, Assignment, OfferTerms, Plan, Scope
+
+HANDOFF_KINDS = ("urgent", "entry")  # The demands whose nodes a handoff commits. The others only reclaim.
+
+
+def apply_plan(ledger: Ledger, plan: Plan) -> None:
+    removed_nodes: list[Node] = []
+    for demand_id, handoff in list(ledger.handoffs.items()):
+        if assignment := plan.assignments.get(demand_id):
+            nodes = [node for node in handoff.nodes.values() if node not in assignment.kill_times_s]
+            removed_nodes += _remove_nodes(ledger, handoff, nodes)
+        elif plan.scope == Scope.ALL or demand_id.startswith("urgent:"):
+            removed_nodes += _remove_nodes(ledger, handoff, handoff.nodes.values())
+            del ledger.handoffs[demand_id]
+    for assignment in plan.assignments.values():
+        _apply_assignment(ledger, plan, assignment)
+    _withdraw_reclaims(ledger, removed_nodes)
+    _apply_offers(ledger, plan)
+    if plan.scope == Scope.ALL:
+        _update_queue(ledger, plan)
+        if plan.is_contended != (ledger.plan is not None and ledger.plan.is_contended):
+            ledger.outbox.pilots.update(dict.fromkeys(ledger.running_pilots.values()))
+        ledger.plan = plan
+
+
+def close_handoff(ledger: Ledger, handoff: Handoff) -> None:
+    """Give up the nodes that `handoff` still has. A pilot keeps those that are not fenced yet."""
+    _withdraw_reclaims(ledger, _remove_nodes(ledger, handoff, handoff.nodes.values()))
+    del ledger.handoffs[handoff.demand_id]
+    ledger.request_plan()
+
+
+def swap_victim(ledger: Ledger, node: Node, state: Reclaiming, replacement: Node) -> None:
+    """Reclaim `replacement` instead of `node`, for the same demand and at the same time."""
+    handoff = ledger.handoffs[state.cause]
+    handoff.remove_node(node)
+    _withdraw_reclaims(ledger, [node])
+    _add_node(ledger, handoff, replacement)
+    apply_event(ledger, replacement, ReclaimNode(state.cause, state.kill_time_s))
+
+
+def _remove_nodes(ledger: Ledger, handoff: Handoff, nodes: Iterable[Node]) -> list[Node]:
+    nodes = list(nodes)
+    spared_counts = Counter(
+        p for n in nodes if isinstance(n.state, Reclaiming) and (p := ledger.get_pilot_of(n))
+    )
+    _count_victims(ledger, handoff, {pilot: -count for pilot, count in spared_counts.items()}, None)
+    for node in nodes:
+        handoff.remove_node(node)
+        ledger.outbox.stored_nodes[node] = None
+    return nodes
+
+
+def _withdraw_reclaims(ledger: Ledger, nodes: list[Node]) -> None:
+    withdrawn_nodes: dict[str, list[Node]] = defaultdict(list)
+    for node in nodes:
+        if node.demand_id is None and isinstance(node.state, Reclaiming):
+            withdrawn_nodes[node.state.owner].append(node)
+            apply_event(ledger, node, WithdrawReclaim())
+    for owner, owner_nodes in withdrawn_nodes.items():
+        ledger.record_event("reclaim_withdrawn", owner, owner_nodes)
+
+
+def _add_node(ledger: Ledger, handoff: Handoff, node: Node) -> None:
+    if node.demand_id is not None:  # A plan for urgent requests alone takes the nodes of other handoffs too.
+        ledger.handoffs[node.demand_id].remove_node(node)
+    node.demand_id, handoff.nodes[node.name], handoff.is_reprobed = handoff.demand_id, node, False
+    ledger.rescind_offer(node)
+    ledger.outbox.stored_nodes[node] = None
+    if handoff.assignment is None or handoff.assignment.demand.kind not in HANDOFF_KINDS:
+        return
+    if node.is_clean and node.last_report_time_s > handoff.opened_time_s:
+        handoff.ready[node.name] = node
+    else:
+        handoff.await_report(node, ledger.step)
+        handoff.unprobed_nodes.append(node)
+
+
+def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> None:
+    demand, now_s = assignment.demand, ledger.now_s
+    handoff = ledger.get_handoff(demand.id)
+    previous, handoff.assignment = handoff.assignment, assignment
+    has_moved = previous is not None and previous.start_time_s != assignment.start_time_s
+    victims: dict[Pilot, list[Node]] = defaultdict(list)
+    due_victims: list[tuple[Node, Pilot, float]] = []
+    for node, kill_time_s in assignment.kill_times_s.items():
+        if node.demand_id != demand.id:
+            _add_node(ledger, handoff, node)
+        state = node.state
+        if isinstance(state, Fenced) and state.kill_time_s > kill_time_s:
+            apply_event(ledger, node, AmendRevocation(kill_time_s))
+        elif isinstance(state, Reclaiming) and kill_time_s == NO_KILL:
+            apply_event(ledger, node, WithdrawReclaim())
+        elif kill_time_s != NO_KILL and (pilot := ledger.get_pilot_of(node)):
+            if not isinstance(state, Reclaiming) or state.cause != demand.id:
+                victims[pilot].append(node)
+            if (
+                has_moved
+                or not isinstance(state, Reclaiming)
+                or (state.cause, state.kill_time_s) != (demand.id, kill_time_s)
+            ):
+                apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
+            if (signal_time_s := kill_time_s - pilot.record.spec.notice_s) <= now_s:
+                due_victims.append((node, pilot, kill_time_s))
+            else:
+                plan.limit_validity(demand, now_s, signal_time_s)
+    for pilot, nodes in victims.items():
+        ledger.record_event("reclaimed", pilot.owner, nodes, detail=f"for {demand.id}")
+    _count_victims(
+        ledger, handoff, {pilot: len(nodes) for pilot, nodes in victims.items()}, assignment.waste_slot_s
+    )
+    for node, pilot, kill_time_s in due_victims:
+        fence_pilot_node(ledger, pilot, node, kill_time_s)
+    for node in handoff.unprobed_nodes:
+        if not node.needs_terms:  # Otherwise the agent answers those.
+            ledger.send("agent", node.name, Probe())
+    handoff.unprobed_nodes.clear()
+    run = ledger.open_runs.get(demand.id)
+    if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:
+        record_step(ledger, run, "planned")
+        ledger.save(run.record)
+
+
+def _count_victims(
+    ledger: Ledger, handoff: Handoff, changes: dict[Pilot, int], waste_slot_s: float | None
+) -> None:
+    """Update an urgent request's victims. Without `waste_slot_s`, its estimate changes in proportion."""
+    run = ledger.runs.get(handoff.demand_id)
+    if not changes or run is None or (urgent := run.record.urgent) is None:
+        return
+    counts, previous_count = urgent.reclaimed_node_counts, sum(urgent.reclaimed_node_counts.values())
+    for pilot, change in changes.items():
+        counts[pilot.name] = counts.get(pilot.name, 0) + change
+        if counts[pilot.name] <= 0:
+            del counts[pilot.name]
+    if waste_slot_s is None:
+        urgent.estimated_waste_slot_s *= sum(counts.values()) / max(previous_count, 1)
+    else:
+        urgent.estimated_waste_slot_s += waste_slot_s
+    ledger.save(run.record)
+
+
+def _apply_offers(ledger: Ledger, plan: Plan) -> None:
+    for pilot in ledger.running_pilots.values() if plan.scope == Scope.ALL else ():
+        for offer in pilot.offers.values():
+            terms = OfferTerms(pilot, offer.kind, offer.return_time_s)
+            for node in [node for node in offer.nodes.values() if plan.offers.get(node) != terms]:
+                ledger.rescind_offer(node)
+    new_offers: dict[OfferTerms, list[Node]] = defaultdict(list)
+    for node, terms in plan.offers.items():
+        if node.offer is None:
+            new_offers[terms].append(node)
+    for terms, nodes in new_offers.items():
+        open_offer(ledger, terms, nodes)
+    for node in plan.unneeded_nodes:
+        ledger.set_preferred_pilot(node, None)
+
+
+def _update_queue(ledger: Ledger, plan: Plan) -> None:
+    """An entry is `starting` exactly while the plan has a handoff that commits it."""
+    for owner in ledger.demands["entry"]:
+        assignment = plan.assignments.get(owner)
+        is_starting = assignment is not None and assignment.commit_node_count > 0
+        if is_starting == (owner in ledger.waiting):
+            entry: Pilot | Run = ledger.owners[owner]
+            entry.record.state = "starting" if is_starting else "queued"
+            ledger.save(entry.record)
+            if is_starting:
+                del ledger.waiting[owner]
+            else:
+                ledger.waiting[owner] = entry
+    update_planned_starts(ledger, plan)
