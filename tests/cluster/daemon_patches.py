@@ -102,10 +102,10 @@ def drop_reclaimed_tasks():
 
     end_attempt = TaskQueue._end_attempt
 
-    def end_without_requeue(self, outcome):
-        end_attempt(self, outcome)
-        if outcome.kind == "reclaimed":
-            self.tasks[outcome.attempt_id.task_id].phase = "admitted"
+    def end_without_requeue(self, record):
+        end_attempt(self, record)
+        if record.outcome.kind == "reclaimed":
+            self.tasks[record.outcome.attempt_id.task_id].phase = "admitted"
 
     TaskQueue._end_attempt = end_without_requeue
 

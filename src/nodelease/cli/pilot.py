@@ -219,6 +219,7 @@ def _print_details(pilot: Pilot) -> None:
             "user": pilot.user,
             "state": pilot.state,
             "reason": pilot.reason,
+            "queued tasks": pilot.wait_reason,
             "size": f"{pilot.node_count} of {spec.nodes} nodes (min {spec.min_nodes}, max {spec.node_limit})",
             "nodes": format_nodes(pilot.nodes),
             "loaned nodes": pilot.loaned_node_count,

@@ -3,7 +3,6 @@
 import csv
 import difflib
 import itertools
-import logging
 import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -26,8 +25,6 @@ _DELIMITERS = ",;\t"
 _DELIMITER_LINE = re.compile(r'"?sep=."?\s*')  # Excel's, above the header.
 # A number with a comma, a space between its digits, or a sign that `strtod` does not know.
 _LOCALIZED_NUMBER = re.compile(r"-?\d[\d.]*([,\xa0\u202f]\d[\d.]*)+|\u2212\d[\d.,]*|\(\d[\d.,]*\)|\d[\d.,]*-")
-
-_logger = logging.getLogger(__name__)
 
 
 def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
@@ -71,20 +68,25 @@ def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskS
                 fields = _parse_row(values, header, names)
                 for name in [name for name in unwarned_names if _LOCALIZED_NUMBER.fullmatch(fields[name])]:
                     unwarned_names.remove(name)
-                    _logger.warning(
-                        "%s, line %d: the column %r has %r, which is passed as typed; most programs misread "
-                        "a number unless it is written like -1234.5",
-                        path,
-                        line_number,
-                        name,
-                        fields[name],
-                    )
+                    _warn_of_number(f"{path}, line {line_number}", name, fields[name])
                 yield line_number, _fill_template(template, parts, fields)
         except (csv.Error, ValueError) as error:
             raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
         line_number = header_number + reader.line_num
     if not task_count:
         raise InvalidInputError(f"the task file {path} has no row below its header")
+
+
+def _warn_of_number(location: str, column: str, value: str) -> None:
+    import logging  # Costs 3 ms, which every command would pay.
+
+    logging.getLogger(__name__).warning(
+        "%s: the column %r has %r, which is passed as typed; most programs misread a number unless it is "
+        "written like -1234.5",
+        location,
+        column,
+        value,
+    )
 
 
 def _normalize_name(name: str) -> str:

@@ -91,10 +91,14 @@ class PilotDriver(ABC):
     def _schedule_advance(self) -> None:
         if not self._is_advance_scheduled:
             self._is_advance_scheduled = True
-            self._call_soon(self._advance)
+            self._call_soon(self._run_scheduled_advance)
+
+    def _run_scheduled_advance(self) -> None:
+        """Only it clears the flag. Otherwise each tick would add one more call to each turn of the loop."""
+        self._is_advance_scheduled = False
+        self._advance()
 
     def _advance(self) -> None:
-        self._is_advance_scheduled = False
         if self._has_exited:
             return
         messages, effects = self.core.advance(self._read_clock_s())

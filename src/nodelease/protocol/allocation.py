@@ -87,6 +87,9 @@ class Renew(Message):
     losses: list[NodeLoss] = []  # Of the grants that have ended since the previous `Renew`.
     wait_reason: str = ""  # Why its queued tasks do not run.
 
+    def __post_init__(self) -> None:
+        self.wait_reason = truncate_text(self.wait_reason)
+
 
 class Release(Message):
     """Gives nodes up. What still runs on them is killed."""

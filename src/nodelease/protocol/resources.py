@@ -232,6 +232,7 @@ class Pilot(Struct, kw_only=True):
     start_time: float | None
     end_time: float | None
     reason: str | None
+    wait_reason: str | None = None  # Why its queued tasks do not run.
 
 
 class Node(Struct):

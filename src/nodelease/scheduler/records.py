@@ -115,6 +115,7 @@ class PilotRecord(StoredRecord):
     task_counts: dict[str, int] = {}
     killed_slot_s: float = 0.0
     completed_slot_s: float = 0.0
+    wait_reason: str = ""
     start_call_ids: list[str] = []  # Of the latest calls that have queued it. A retry of one starts nothing.
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.

@@ -125,6 +125,7 @@ class LedgerView:
             service_host=record.incarnation.service_host if record.incarnation else None,
             endpoint=pilot.endpoint,
             task_counts=record.task_counts,
+            wait_reason=record.wait_reason or None,
             killed_slot_s=record.killed_slot_s,
             completed_slot_s=record.completed_slot_s,
             planned_start_time=self._get_planned_start(pilot),

@@ -267,7 +267,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
         # These figures are for display, so they are stored only with the record's next change.
-        record.task_counts = renew.task_counts
+        record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
     if record.state == "stopping" and renew.is_settled:
         record.state = "ended"
