@@ -67,6 +67,8 @@ class NodeSettings(Section, frozen=True, kw_only=True):
     # On a dedicated node, the processes of these accounts, and of those below this id, outlive a grant.
     exempt_users: tuple[str, ...] = ()
     min_user_id: Annotated[int, Meta(ge=1)] = 1000
+    # With cgroups, what commands cannot use. Default: 3% of the memory, and at least 256.
+    reserved_memory_mb: Annotated[int, Meta(ge=0)] | None = None
 
     def __post_init__(self) -> None:
         for name in ("private_directories", "shared_paths"):

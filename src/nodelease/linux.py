@@ -1,5 +1,6 @@
 """The Linux calls that Python 3.11 does not expose, or that conda's builds of Python omit."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -7,8 +8,10 @@ import socket
 import stat
 import struct
 import time
+from collections.abc import Iterator
 from typing import NamedTuple
 
+CAP_DAC_OVERRIDE = 1
 CAP_KILL = 5
 CAP_SYS_ADMIN = 21
 CLONE_NEWNS = 0x00020000
@@ -26,7 +29,8 @@ PR_SET_CHILD_SUBREAPER = 36
 SECCOMP_MODE_STRICT = 1
 
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
-_CAPABILITY_VERSION_3 = 0x20080522
+_CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
+_CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV = 0x6
 _MS_NOEXEC = 0x8
@@ -92,11 +96,22 @@ def set_process_option(option: int, value: int | bytes) -> None:
     _check_result("prctl", _libc.prctl(option, argument, zero, zero, zero))
 
 
-def set_only_capabilities(*capabilities: int) -> None:
-    """Make `capabilities`, which are below 32, effective and drop all others. No program inherits them."""
-    header = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0)
-    mask = sum(1 << capability for capability in capabilities)
-    _check_result("capset", _libc.capset(header, (ctypes.c_uint32 * 6)(mask, mask)))
+def limit_capabilities(effective: int, *permitted: int) -> None:
+    """Drop all others of the calling thread. Each is below 32, and no program inherits it."""
+    permitted_mask = sum(1 << capability for capability in (effective, *permitted))
+    _check_result("capset", _libc.capset(_CAPABILITY_HEADER, _CapabilitySets(1 << effective, permitted_mask)))
+
+
+@contextlib.contextmanager
+def raise_capability(capability: int) -> Iterator[None]:
+    """Make a permitted `capability`, which is below 32, effective in the calling thread."""
+    _check_result("capget", _libc.capget(_CAPABILITY_HEADER, previous_sets := _CapabilitySets()))
+    sets = _CapabilitySets(previous_sets[0] | 1 << capability, *previous_sets[1:])
+    _check_result("capset", _libc.capset(_CAPABILITY_HEADER, sets))
+    try:
+        yield
+    finally:
+        _check_result("capset", _libc.capset(_CAPABILITY_HEADER, previous_sets))
 
 
 def list_group_ids(user: str, group_id: int) -> tuple[int, ...]:

@@ -85,7 +85,13 @@ async def open_node(*extra_options):
         with site.config_path.open("a") as file:
             file.write('node.exempt_users = ["nl-exempt"]\n')
         unit_line = (ROOT / "deploy/nodelease-agent.service").read_text().partition("ExecStart=")[2]
-        site.arguments = ["-m", "nodelease", *unit_line.partition("$")[0].split()[1:], *extra_options]
+        site.arguments = [
+            "-m",
+            "nodelease",
+            *unit_line.partition("$")[0].split()[1:],
+            "--no-cgroups",
+            *extra_options,
+        ]
         site.arguments += [f"--config={site.config_path}", f"--run-directory={site.directory}/run"]
         site.arguments += ["--name=node1", "--address=127.0.0.1:0"]
         await start_agent(site)

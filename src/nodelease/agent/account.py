@@ -44,7 +44,7 @@ class Account:
         """Become the account for good. This clears the parent-death signal.
 
         Without CAP_KILL, no signal reaches a command that has changed its real user id, as `sudo` does.
-        An init also keeps CAP_SYS_ADMIN, for the mounts of `Namespaces.prepare_command`.
+        An init can also raise CAP_SYS_ADMIN for its mounts, and CAP_DAC_OVERRIDE for its cgroups.
         """
         if (owner := self.file_owner) is None:
             return
@@ -54,7 +54,7 @@ class Account:
             linux.set_process_option(linux.PR_SET_KEEPCAPS, may_kill_any_process)
             os.setuid(owner.user_id)
             if may_kill_any_process:
-                linux.set_only_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN)
+                linux.limit_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN, linux.CAP_DAC_OVERRIDE)
         except OSError as error:
             self.error = f"cannot become user={self._user!r}: {error}"
         # This process's memory is a copy of the agent's, with its key.

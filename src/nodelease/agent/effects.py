@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from msgspec import Struct
 
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind
-from nodelease.protocol.message import Command, Message, SignalTarget
+from nodelease.protocol.message import Command, Message, Part, SignalTarget
 from nodelease.protocol.node import NodeReport
 
 RANK_ATTEMPT_ID = AttemptId(0, 0)  # Identifies the command of a Grant. Attempts of tasks count from 1.
@@ -53,6 +53,11 @@ class OpenContainment(Message):
     rank_output_path: str = ""
 
 
+class ResourceLimits(Part, frozen=True):
+    slots: int
+    memory_mb: int  # 0: only the node's limit applies.
+
+
 class StartProcess(Message):
     attempt_id: AttemptId
     command: Command
@@ -61,6 +66,7 @@ class StartProcess(Message):
     stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
     cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
     run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
+    limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
 
 
 class KillAttempt(Message):

@@ -69,8 +69,9 @@ class HookRunner:
             set_daemon_tag(self._daemon_tag)  # The agent's successor kills what remains of the hook.
             bind_to_parent(agent_pid)
 
+        # Popen blocks the agent until the exec, so a shell executes the program: its mount may hang.
         return subprocess.Popen(
-            hook.command,
+            ["/bin/sh", "-c", 'exec "$@"', hook.name, *hook.command],
             stdin=subprocess.DEVNULL,
             stdout=output_descriptor,
             stderr=output_descriptor,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import importlib
+import logging
 import os
 import pwd
 import signal
@@ -14,6 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from nodelease import linux
+from nodelease.agent.containment.cgroups import CgroupTree, create_cgroup_tree, has_unified_hierarchy
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
@@ -38,6 +40,8 @@ from nodelease.transport.connection import Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.tls import Identity, create_context
 
+_logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class AgentOptions:
@@ -59,6 +63,9 @@ class AgentOptions:
     # Ends every process of an owner's account with its grant; see logins.py. It is off by default because
     # on a shared machine it would end that user's other work. The supplied systemd unit turns it on.
     is_dedicated: bool = False
+    # Enforces tasks' memory and cores; see journal/cgroups.md. It is off by default because the agent must
+    # own its cgroup, as in the supplied systemd unit, which turns it on.
+    uses_cgroups: bool = False
 
     def __post_init__(self) -> None:
         validate_name("name", self.name)
@@ -72,6 +79,10 @@ class AgentOptions:
         if self.is_dedicated and (os.geteuid() != 0 or self.is_in_batch_job):
             raise InvalidInputError(
                 "--dedicated needs a root agent that is in no batch job; pass --no-dedicated instead"
+            )
+        if self.uses_cgroups and self.is_in_batch_job:
+            raise InvalidInputError(
+                "--cgroups conflicts with --in-batch-job: the batch system owns the cgroup"
             )
         for parameter, minimum in (("slots", 1), ("memory_mb", 0), ("gpus", 0)):
             if (value := getattr(self, parameter)) < minimum:
@@ -123,6 +134,13 @@ def _create_namespace_settings(
     )
 
 
+def _create_cgroups(config: SiteConfig, options: AgentOptions) -> CgroupTree | None:
+    if has_unified_hierarchy():
+        return create_cgroup_tree(options.slots, config.node.reserved_memory_mb)
+    _logger.warning("memory and cores are not enforced, because /sys/fs/cgroup is not cgroup v2")
+    return None
+
+
 async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witness | None) -> None:
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
@@ -139,6 +157,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         # The port is bound first, so that an agent that is still running keeps its processes.
         listener = await start_listener(options.address, server_context, select_handler)
         await kill_predecessor_processes(daemon_tag)
+        cgroups = _create_cgroups(config, options) if options.uses_cgroups else None  # Before any child.
         host, _, port = (options.advertised_address or options.address).rpartition(":")
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
@@ -159,6 +178,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             options.shares_session,
             requires_init_exit=bool(config.hook) or options.is_dedicated,
             namespaces=namespaces,
+            cgroups=cgroups,
         )
         service = AgentService(
             options.name,

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from nodelease.agent.effects import RANK_ATTEMPT_ID, StartProcess
+from nodelease.agent.effects import RANK_ATTEMPT_ID, ResourceLimits, StartProcess
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankCommand
@@ -130,7 +130,10 @@ class Ownership:
         if launch.array_index is not None:
             variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
         command = self._add_variables(launch.command, variables, attempt)
-        return StartProcess(launch.attempt_id, command, stale_directories=launch.stale_directories)
+        limits = ResourceLimits(launch.slots, launch.memory_mb)
+        return StartProcess(
+            launch.attempt_id, command, stale_directories=launch.stale_directories, limits=limits
+        )
 
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
         """Give a command its whole walltime if an outage has delayed its Grant."""

@@ -47,6 +47,10 @@ def run_agent_daemon(
             help="End ALL processes of an owner's account with its grant, also its logins. Needs root.",
         ),
     ] = False,
+    uses_cgroups: Annotated[
+        bool,
+        typer.Option("--cgroups/--no-cgroups", help="Enforce memory and cores. Needs a delegated cgroup."),
+    ] = False,
     is_service: Annotated[bool, typer.Option("--service", help="Run pilots instead of tasks.")] = False,
     host: Annotated[
         str | None,
@@ -68,6 +72,7 @@ def run_agent_daemon(
         "--label": label,
         "--in-batch-job": is_in_batch_job,
         "--dedicated": is_dedicated,
+        "--cgroups": uses_cgroups,
     }
     for option, value in (node_options if is_service else {"--host": host}).items():
         if value:
@@ -89,6 +94,7 @@ def run_agent_daemon(
         advertised_address,
         is_in_batch_job=is_in_batch_job,
         is_dedicated=is_dedicated,
+        uses_cgroups=uses_cgroups,
     )
     if exit_code := run_agent(load_site_config(config_path), options):
         raise typer.Exit(exit_code)

@@ -152,7 +152,7 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
         task.duration_s, task.cpu_time_s = outcome.duration_s, outcome.cpu_time_s
         task.peak_memory_mb = _convert_to_mb(outcome.peak_memory_bytes)
         if outcome.kind == "exited":
-            task.exit_code = outcome.exit_code
+            task.exit_code, task.reason = outcome.exit_code, outcome.kill_reason or None
         if outcome.kind == "timed_out":
             task.reason = f"killed at time_limit_s={entry.spec.time_limit_s}"
         elif outcome.kind != "exited" or outcome.node_error:

@@ -107,6 +107,7 @@ class Outcome(Part, frozen=True):
     peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
     saved_s: float = 0.0  # The part of `duration_s` before the latest checkpoint that the attempt reported.
     is_directory_missing: bool = False  # The `node_error` is that the working directory does not exist.
+    kill_reason: str = ""  # Why the kernel has killed it, such as its `memory_mb`. `exit_code` is -9.
 
     @property
     def output_error(self) -> str:

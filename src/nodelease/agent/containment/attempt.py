@@ -34,6 +34,7 @@ class Attempt:
     node_error: str = ""
     cpu_time_s: float | None = None
     peak_memory_bytes: int | None = None
+    kill_reason: str = ""
 
     def get_kind(self) -> OutcomeKind:
         # SIGKILL reaches the main process first, so any other exit code means that it had already ended.
@@ -53,6 +54,7 @@ class Attempt:
             self.node_error,
             self.cpu_time_s,
             self.peak_memory_bytes,
+            kill_reason=self.kill_reason,
         )
 
     def list_unsaved_files(self, owner: FileOwner | None) -> UnsavedFiles | None:

@@ -18,6 +18,7 @@ from nodelease import linux
 from nodelease.agent.account import Account
 from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.call_threads import CallThreads
+from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.channel import (
     INIT_DECODER,
     AgentToInit,
@@ -79,6 +80,7 @@ def run_init(
     spool: Spool,
     output_directory: str,
     namespaces: Namespaces,
+    cgroups: ContainmentCgroups | None,
 ) -> None:
     bind_to_keeper(keeper_socket)
     if os.getpid() != 1:
@@ -86,7 +88,7 @@ def run_init(
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
     namespaces.enter()  # Before the first thread, which would stay in the former mount namespace.
     channel = Channel(agent_socket, INIT_DECODER)
-    init = _Init(channel, keeper_socket, spool, namespaces)
+    init = _Init(channel, keeper_socket, spool, namespaces, cgroups)
     keeper_socket.send(b"\0")  # Ready.
     if not keeper_socket.recv(1):  # Sent once the kernel timer is armed.
         return
@@ -105,13 +107,19 @@ class _Init:
     _pipes: OutputPipes
 
     def __init__(
-        self, channel: Channel, keeper_socket: socket.socket, spool: Spool, namespaces: Namespaces
+        self,
+        channel: Channel,
+        keeper_socket: socket.socket,
+        spool: Spool,
+        namespaces: Namespaces,
+        cgroups: ContainmentCgroups | None,
     ) -> None:
         """Prepare all that needs no grant."""
         self._channel = channel
         self._keeper_socket = keeper_socket
         self._spool = spool
         self._namespaces = namespaces
+        self._cgroups = cgroups
         self._process_table = table = ProcessTable()
         self._wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -119,7 +127,7 @@ class _Init:
         self._threads = CallThreads(
             wakeup_writer, lambda thread: table.add_thread(thread.children_descriptor)
         )
-        self._spawner = Spawner(self._threads, table, self._handle_account)
+        self._spawner = Spawner(self._threads, table, cgroups, self._handle_account)
         self._workers = WorkerPool()
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
         self._attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
@@ -270,7 +278,9 @@ class _Init:
             command = self._namespaces.prepare_command(start.command)
             descriptors = {1: writers[0], 2: writers[1]}
             if command.worker_request is not None and self._grant.queue_id:
-                worker = attempt.worker = self._workers.send_request(command, attempt.tag, writers)
+                worker = attempt.worker = self._workers.send_request(
+                    command, start.limits, attempt.tag, writers
+                )
                 self._worker_attempts[worker.socket.fileno()] = attempt
                 self._poller.register(worker.socket, select.POLLIN)
                 if worker.child_socket is None:
@@ -437,6 +447,10 @@ class _Init:
                 if attempt.start.command.worker_request is None:
                     attempt.cpu_time_s = usage.ru_utime + usage.ru_stime
                     attempt.peak_memory_bytes = usage.ru_maxrss * 1024
+                if self._cgroups and attempt.exit_code == -signal.SIGKILL and not attempt.kill_kind:
+                    attempt.kill_reason = self._cgroups.describe_oom_kill(attempt.tag, attempt.start.limits)
+                    if attempt.kill_reason:
+                        self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
                 if not attempt.awaited_pidfds:
                     send_signal(-pid, signal.SIGKILL)  # Its process group.
                 self._end_main_process(attempt)
@@ -504,6 +518,9 @@ class _Init:
         self._pipes.close_pipes(attempt)
         del self._attempts[attempt.start.attempt_id]
         self._channel.enqueue(AttemptEnded(record.outcome, record.unsaved))
+        if self._cgroups and not self._is_closed:  # After the close, the agent removes them.
+            tags = {attempt.tag for attempt in self._attempts.values()}
+            self._cgroups.remove_unused(tags | {worker.tag for worker in self._workers.idle_workers.values()})
 
 
 def _read_attempt_tag(proc_pid: int) -> int | None:

@@ -31,9 +31,9 @@ class KeeperHandle:
         self._is_killed = False
         self.init_pid = 0
         self._init_pidfd: int | None = None
-        self._storage = settings.namespaces.storage
-        self._containment_id = ""
-        self._mount_namespaces: list[int] = []  # Held open, so that the init's exit frees no files.
+        self._settings = settings
+        # By containment id: the descriptor of its mount namespace, so that the init's exit frees no files.
+        self._mount_namespaces: dict[str, list[int]] = {}
 
     async def create_init(self) -> tuple[socket.socket, int]:
         """Return the socket and the pidfd of a new init, or raise OSError. It kills the previous init.
@@ -41,12 +41,15 @@ class KeeperHandle:
         The caller closes the socket. The pidfd and `init_pid` stay valid until `create_init` or `close`.
         """
         self.kill_init()
-        self._delete_files()
-        self._containment_id = secrets.token_hex(CONTAINMENT_ID_LENGTH // 2)
+        previous_ids, containment_id = (
+            list(self._mount_namespaces),
+            secrets.token_hex(CONTAINMENT_ID_LENGTH // 2),
+        )
+        descriptors = self._mount_namespaces[containment_id] = []
         init_socket, init_end = socket.socketpair()
         try:
             with init_end, contextlib.suppress(ConnectionError):
-                socket.send_fds(self._socket, [self._containment_id.encode()], [init_end.fileno()])
+                socket.send_fds(self._socket, [containment_id.encode()], [init_end.fileno()])
             await wait_until_readable(self._socket.fileno())
             answer = b""
             with contextlib.suppress(ConnectionError):
@@ -58,7 +61,8 @@ class KeeperHandle:
             if previous_pidfd is not None:
                 os.close(previous_pidfd)
             with contextlib.suppress(OSError):  # The init was killed.
-                self._mount_namespaces.append(os.open(f"/proc/{self.init_pid}/ns/mnt", os.O_RDONLY))
+                descriptors.append(os.open(f"/proc/{self.init_pid}/ns/mnt", os.O_RDONLY))
+            self._delete_containments(previous_ids)
             if self._is_killed:  # After its answer, by a timer that ran first. The init dies with it.
                 raise OSError("the keeper was killed")
         except BaseException:
@@ -94,12 +98,16 @@ class KeeperHandle:
                 os.waitid(P_PIDFD, pidfd, os.WEXITED)
             os.close(pidfd)
         self._socket.close()
-        self._delete_files()
+        self._delete_containments(list(self._mount_namespaces))
 
-    def _delete_files(self) -> None:
-        if self._containment_id:
-            self._storage.delete_files(self._containment_id, self._mount_namespaces)
-            self._containment_id, self._mount_namespaces = "", []
+    def _delete_containments(self, containment_ids: list[str]) -> None:
+        """Delete the files and the cgroups of containments whose inits have exited."""
+        for containment_id in containment_ids:
+            self._settings.namespaces.storage.delete_files(
+                containment_id, self._mount_namespaces.pop(containment_id)
+            )
+            if self._settings.cgroups is not None:
+                self._settings.cgroups.remove_containment(containment_id)
 
     def _list_pidfds(self) -> list[int]:
         return [self.pidfd] if self._init_pidfd is None else [self.pidfd, self._init_pidfd]

@@ -39,7 +39,7 @@ class NamespaceSettings:
 
 
 class Namespaces:
-    """Only the init may call its methods. `prepare_command` needs CAP_SYS_ADMIN."""
+    """Only the init may call its methods. CAP_SYS_ADMIN must stay permitted."""
 
     def __init__(self, settings: NamespaceSettings, containment_id: str) -> None:
         self._settings = settings

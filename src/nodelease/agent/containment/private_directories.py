@@ -167,6 +167,7 @@ class PrivateDirectories:
                 identity = linux.read_file_identity(source)
             if (previous := self._mounted_files.get(target)) == identity:
                 return
+            stack.enter_context(linux.raise_capability(linux.CAP_SYS_ADMIN))
             if previous is not None:  # The machine's entry was deleted or replaced.
                 del self._mounted_files[target]
                 linux.unmount(target)

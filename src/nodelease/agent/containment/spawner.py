@@ -15,6 +15,7 @@ from typing import Any
 
 from nodelease.agent.account import Account
 from nodelease.agent.containment.call_threads import Call, CallThreads
+from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.posix_spawn import spawn_process
 from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.descriptor_limit import DescriptorLimit
@@ -58,10 +59,15 @@ class Spawner:
     """`on_account` is called once, with the account that this process has just become."""
 
     def __init__(
-        self, threads: CallThreads, process_table: ProcessTable, on_account: Callable[[Account], None]
+        self,
+        threads: CallThreads,
+        process_table: ProcessTable,
+        cgroups: ContainmentCgroups | None,
+        on_account: Callable[[Account], None],
     ) -> None:
         self._threads = threads
         self._process_table = process_table
+        self._cgroups = cgroups
         self._on_account = on_account
         self._descriptor_limit = DescriptorLimit()
         self._account: Account | None = None
@@ -144,6 +150,9 @@ class Spawner:
         try:
             set_attempt_tag(spawn.tag)
             with (
+                self._cgroups.enter_attempt(spawn.tag, spawn.start.limits)
+                if self._cgroups
+                else contextlib.nullcontext(),
                 self._descriptor_limit.apply_inherited_limit(spawn.descriptors) as descriptors,
                 _apply_umask(None if command.inheritance is None else command.inheritance.umask),
             ):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from nodelease.agent.effects import ResourceLimits
 from nodelease.protocol.message import Command
 
 ATTEMPT_VARIABLES = ("NODELEASE_TASK_ID", "NODELEASE_ATTEMPT", "NODELEASE_ARRAY_INDEX")
@@ -17,6 +18,7 @@ ATTEMPT_VARIABLES = ("NODELEASE_TASK_ID", "NODELEASE_ATTEMPT", "NODELEASE_ARRAY_
 class Worker:
     tag: int
     command: Command  # Without the request and `ATTEMPT_VARIABLES`.
+    limits: ResourceLimits | None
     child_socket: socket.socket | None  # The worker's standard input, until its process exists.
     socket: socket.socket
     pid: int = 0
@@ -54,7 +56,9 @@ class WorkerPool:
     def __init__(self) -> None:
         self.idle_workers: dict[int, Worker] = {}  # By pid, least recently used first.
 
-    def send_request(self, command: Command, new_tag: int, writers: list[int]) -> Worker:
+    def send_request(
+        self, command: Command, limits: ResourceLimits | None, new_tag: int, writers: list[int]
+    ) -> Worker:
         """Return the worker that has the request and `writers`, or raise OSError.
 
         If it has a `child_socket`, the caller starts its `command`.
@@ -65,7 +69,7 @@ class WorkerPool:
         )
         message = [header.encode(), b"\n", command.worker_request or b""]
         command = replace(command, environment=environment, worker_request=None)
-        while worker := self._take_idle_worker(command):
+        while worker := self._take_idle_worker(command, limits):
             try:
                 socket.send_fds(worker.socket, message, writers)
                 return worker
@@ -80,14 +84,14 @@ class WorkerPool:
             init_end.setblocking(False)
             socket.send_fds(init_end, message, writers)
             on_failure.pop_all()
-        return Worker(new_tag, command, worker_end, init_end)
+        return Worker(new_tag, command, limits, worker_end, init_end)
 
     def discard_worker(self, pid: int) -> None:
         if (worker := self.idle_workers.pop(pid, None)) is not None:
             worker.kill()
 
-    def _take_idle_worker(self, command: Command) -> Worker | None:
+    def _take_idle_worker(self, command: Command, limits: ResourceLimits | None) -> Worker | None:
         for worker in reversed(self.idle_workers.values()):
-            if worker.command == command:
+            if worker.command == command and worker.limits == limits:
                 return self.idle_workers.pop(worker.pid)
         return None

@@ -1,0 +1,42 @@
+# Enforcing memory and cores
+
+## Problem
+
+A task with `memory_mb=100` used 3 GB unnoticed. One such task can make the kernel kill a neighbor or the agent.
+
+## Getting a child into its cgroup
+
+The init starts commands with `posix_spawn`. These options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| `clone3` with `CLONE_INTO_CGROUP` | It needs no migration, but `posix_spawn` offers it only from glibc 2.39. A raw `clone3` would be a second way to start a process, and would run Python in the child |
+| Write the child's pid after the start | What the child has forked by then stays outside the limit |
+| A shell that moves itself and then executes the command | It changes the errors of a failed start, and dash drops exported Bash functions from the environment |
+| The init enters the cgroup, starts the child and leaves (chosen) | Two migrations for each attempt |
+
+A migration can wait for an RCU grace period, which is milliseconds. So the init of a spare already sits in the cgroup that
+a run's ranks use, and a handoff to an urgent request migrates nothing. The cost for each task has not been measured: the
+only kernel with cgroup v2 controllers at hand was emulated. If it limits a node's task rate, use `CLONE_INTO_CGROUP`.
+
+The limits are written after the init has left. Otherwise a `memory_mb` of 1 would kill the init with the task. Each attempt
+gets a new cgroup, because a reused one would be charged for the files that an earlier task left in `/dev/shm`. For the
+same reason a worker serves only requests with the limits that it started with.
+
+## Decisions
+
+- `memory.oom.group` is set. Without it the kernel kills one process, and a shell script goes on and exits with 0.
+- Cores are a quota and a weight, not a cpuset. Slots need not equal cores, and binding needs the machine's topology.
+- The agent is protected by a limit on all commands together, not by `memory.min`, which has no effect unless
+  `system.slice` has one too. Commands also get a higher `oom_score_adj`, and the highest if they state no `memory_mb`.
+- The files stay root's, so a task cannot raise its limit. The init has become the user by then, so it keeps
+  `CAP_DAC_OVERRIDE` permitted and raises it only around its own writes. If it were effective at the spawn, the child would
+  have it until the exec, and could start in a directory that its user may not enter.
+- The unit passes `--cgroups`, and the agent does not detect a delegation. systemd marks one only in recent versions, and a
+  wrong guess would rearrange somebody else's cgroup.
+
+## The test
+
+The guest boots systemd from a read-only 9p view of the machine and starts the supplied unit. With KVM inside a virtual
+machine the guest hung before its first log line, so it is emulated. The first version of the restart test failed for a
+reason of its own: the restart pulled in `sysinit.target`, which boots the rest of the system.
