@@ -74,7 +74,8 @@ Apple's systems reject a server certificate that is valid for more than 825 days
 browsers see no other, and renewing three is less work than renewing every agent's. Safari itself was not available to test.
 
 An expired token of a beamline fails its trigger at the worst time. So the default lifetime is a year, and `status`, the
-page and an alert warn 14 days ahead. There is no command to extend one: a read followed by a write could undo a
+page and an alert warn 14 days ahead. Stored tokens first got that year too, counted from their creation. The test of a
+token of 0.2.0 then failed, rightly: an upgrade must not lock a beamline out. They now never expire. There is no command to extend one: a read followed by a write could undo a
 concurrent revocation, and replacing the secret is the purpose of the expiry.
 
 ## A mistake

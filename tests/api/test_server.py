@@ -140,11 +140,11 @@ def test_token_expires_although_it_is_cached(mock_api, monkeypatch):
         user.list_nodes()
 
 
-def test_token_of_an_earlier_release_expires_a_year_after_its_creation():
+def test_token_of_an_earlier_release_never_expires():
     record = b'{"version": 1, "token": {"id": "a", "user": "alice", "role": "user", %s}}' % (
         b'"urgent_node_quota": null, "create_time": 1000'
     )
-    assert msgspec.json.decode(record, type=TokenRecord).token.expiry_time == 1000 + 365 * 86400
+    assert msgspec.json.decode(record, type=TokenRecord).token.expiry_time is None
 
 
 def test_only_owner_and_admin_reach_a_resource():

@@ -84,6 +84,8 @@ def revoke_token(token_id: Annotated[str, typer.Argument(metavar="ID")], config:
 
 
 def _describe_expiry(token: Token) -> str:
+    if token.expiry_time is None:
+        return "never"
     return f"{format_time(token.expiry_time)}{' (expired)' if token.expiry_time <= time.time() else ''}"
 
 

@@ -27,11 +27,11 @@ class Token(Struct, frozen=True, kw_only=True):
     urgent_node_quota: int | None
     create_time: float
     has_default_quota: bool = False  # See `Principal`. Before 0.3.0, a token without a quota had no limit.
-    lifetime_s: float = DEFAULT_LIFETIME_S  # A token from before 0.4.0 has the default.
+    lifetime_s: float | None = None  # A token from before 0.4.0 has none, and never expires.
 
     @property
-    def expiry_time(self) -> float:
-        return self.create_time + self.lifetime_s
+    def expiry_time(self) -> float | None:
+        return None if self.lifetime_s is None else self.create_time + self.lifetime_s
 
 
 class TokenRecord(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from pathlib import Path
 
@@ -40,8 +41,8 @@ class Health:
         while True:
             await asyncio.sleep(TOKEN_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
-                tokens = sorted(await self._authenticator.list_tokens(), key=lambda token: token.expiry_time)
-                self.token_expiry_times = {t.user: t.expiry_time for t in tokens if t.role == "urgent"}
+                tokens = [t for t in await self._authenticator.list_tokens() if t.role == "urgent"]
+                self.token_expiry_times = dict(sorted((t.user, t.expiry_time or math.inf) for t in tokens))
 
     async def _probe_store_members(self) -> None:
         channels = self._store_client.channels
