@@ -155,8 +155,8 @@ class Pool(Section, frozen=True, kw_only=True):
     job_name: Annotated[str, Meta(pattern=r"^[\w.-]+$")] = "nodelease"  # The prefix of the bridge's jobs.
     submit_options: tuple[str, ...] = ()  # For each holder, such as an account.
     slots: Annotated[int, Meta(ge=1)] | None = None  # Default: the holder's CPUs.
-    memory_mb: Annotated[int, Meta(ge=0)] = 0
-    gpus: Annotated[int, Meta(ge=0)] = 0
+    memory_mb: Annotated[int, Meta(ge=0)] | None = None  # Default: the node's, as is the next.
+    gpus: Annotated[int, Meta(ge=0)] | None = None
     holder_time_limit_s: Annotated[float, Meta(ge=60)] = 4 * 3600.0
     idle_timeout_s: Seconds = 120.0  # A node that nobody needs for this long is released.
     min_loan_s: Annotated[float, Meta(ge=60)] = 300.0  # The shortest time limit of a loan's holder.

@@ -130,8 +130,11 @@ def test_later_job_resumes_queue_on_other_nodes(tmp_path, ending, first_nodes, s
     wait_until(lambda: not list_processes(tmp_path), WAIT_TIMEOUT_S, "the exit of all processes")
 
     (tmp_path / "proceed").touch()
-    job_id = submit_job(tmp_path, second_nodes, START_PILOT + WAIT_FOR_TASKS)
+    job_id = submit_job(
+        tmp_path, second_nodes, START_PILOT + WAIT_FOR_TASKS + "nodelease node list --json > nodes"
+    )
     assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    assert len(json.loads((tmp_path / "nodes").read_text())) == len(second_nodes.split(","))
     rows = sorted(line.split() for line in (tmp_path / "completed").read_text().splitlines())
     assert [int(index) for index, _ in rows] == list(range(1, TASK_COUNT + 1))
     assert {host for _, host in rows[:2]} <= set(first_nodes.split(","))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease import InvalidInputError
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.commands import SlurmSystem
 from nodelease.protocol.clock import read_clock_s
@@ -40,6 +41,32 @@ def test_pool_grows_with_the_backlog_and_shrinks_when_idle(start_site):
     assert check_gate(site).requeued_task_count == 0
     wait_for(lambda: len(list_holders()) == len(list_pool_nodes(site)) == 1)
     assert len(list_holders("COMPLETED")) == 5
+
+
+def test_features_gpus_and_memory_of_slurm_can_be_requested(start_site, base_port):
+    site = start_site(
+        "GresTypes=gpu",
+        f"NodeName=n[1-6] Port=[{base_port + 1}-{base_port + 6}] CPUs=2 RealMemory=500",
+        f"NodeName=n7 Port={base_port + 7} CPUs=2 RealMemory=2000 Features=ib,rack=r2",
+        f"NodeName=n8 Port={base_port + 8} CPUs=2 RealMemory=500 Features=ib Gres=gpu:2",
+    )
+    client, command = site.client, ["sh", "-c", 'echo "$NODELEASE_NODE:$CUDA_VISIBLE_DEVICES"']
+    wait_for(lambda: not client.get_status().warnings and "submitted" not in site.bridge_log_path.read_text())
+    for options, expected_nodes in (
+        ({"gpus": 2}, ["n8"]),
+        ({"memory_mb": 1000}, ["n7"]),
+        ({"labels": {"rack": "r2"}}, ["n7"]),
+        ({"labels": {"ib": "yes"}}, ["n7", "n8"]),
+    ):
+        job = client.submit_job(command, nodes=len(expected_nodes), walltime_s=60, **options)
+        job = client.wait_for_job(job.id, timeout_s=TIMEOUT_S)
+        assert (job.state, job.nodes) == ("succeeded", expected_nodes)
+    assert set(list_holders("all").values()) - {""} == {"n7", "n8"}
+    for options in ({"nodes": 2, "gpus": 1}, {"nodes": 1, "labels": {"rack": "r3"}}):
+        with pytest.raises(InvalidInputError, match="exceeds"):
+            client.submit_job(command, walltime_s=60, **options)
+    client.start_pilot("gpu", 1)
+    client.wait_for_pilot("gpu", node_count=1, timeout_s=TIMEOUT_S)
 
 
 @pytest.mark.parametrize("proctrack", ["linuxproc", "pgid"])

@@ -1,7 +1,8 @@
-"""An unprivileged bridge, and preemption by QOS. Only `make test-slurm` collects this file."""
+"""An unprivileged bridge, and the policies of a QOS. Only `make test-slurm` collects this file."""
 
 import contextlib
 import pwd
+import resource
 import shutil
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from tests.slurm.support import (
     check_gate,
     fill_pool,
     list_holders,
+    list_pool_nodes,
     read_job,
     wait_for,
     wait_for_probes,
@@ -73,8 +75,8 @@ def test_unprivileged_bridge_borrows_planned_nodes(start_site):
 
 
 @contextlib.contextmanager
-def run_accounting(slurm, port):
-    """Run MariaDB and slurmdbd, and restart slurmctld with preemption by QOS."""
+def run_accounting(slurm, port, *account_commands):
+    """Run MariaDB, slurmdbd and the commands of sacctmgr, and restart slurmctld with preemption by QOS."""
     directory = slurm.directory
     with contextlib.ExitStack() as stack:
 
@@ -100,33 +102,73 @@ def run_accounting(slurm, port):
             "AccountingStorageHost=localhost",
             f"AccountingStoragePort={port}",
             f"AccountingStoragePass={directory}/munge.sock",
-            "AccountingStorageEnforce=qos",
+            "AccountingStorageEnforce=qos,limits",
         ]
         lines = replace_config_lines(slurm.config_path.read_text().splitlines(), new_lines)
         slurm.config_path.write_text("\n".join([*lines, ""]))
         wait_for(lambda: subprocess.run(["sacctmgr", "list", "cluster"], capture_output=True).returncode == 0)
+        for state_path in (directory / "state").iterdir():  # slurmdbd assigns the cluster's id.
+            state_path.unlink()
+        for arguments in account_commands:
+            run_slurm_command("sacctmgr", "--immediate", *arguments.split())
+        slurm.start_controller()
+        slurm.wait_until_idle()
         yield
 
 
-@pytest.mark.skipif(
+needs_accounting = pytest.mark.skipif(
     not all(map(shutil.which, ("mariadbd", "slurmdbd"))),
     reason="needs the packages mariadb-server and slurmdbd",
 )
+
+
+@needs_accounting
+def test_pool_grows_to_the_limit_of_submitted_jobs_and_status_says_why_it_stops(start_site, base_port):
+    site = start_site(starts_bridge=False)
+    commands = ("add cluster private", "modify qos normal set MaxSubmitJobsPerUser=3")
+    with run_accounting(site.slurm, base_port + 98, *commands):
+        site.start_bridge()
+        site.workload.start_pilot("work", 1, max_nodes=NODE_COUNT)
+        site.workload.wait_until_busy(TIMEOUT_S, 3)
+        [warning] = wait_for(
+            lambda: [w for w in site.client.get_status().warnings if "has 3 holder jobs" in w]
+        )
+        assert "QOSMaxSubmitJobPerUserLimit" in warning
+        run_slurm_command(
+            "sacctmgr", "--immediate", "modify", "qos", "normal", "set", "MaxSubmitJobsPerUser=-1"
+        )
+        site.workload.wait_until_busy(TIMEOUT_S, NODE_COUNT)
+        wait_for(lambda: not site.client.get_status().warnings)
+        check_gate(site)
+
+
+def test_holders_and_scripts_have_the_resource_limits_of_slurmd(start_site):
+    site = start_site(starts_bridge=False, min_nodes=1)
+    site.start_bridge(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_MEMLOCK, (4096, 4096)))
+    wait_for(lambda: list_pool_nodes(site))
+    directory, expected = site.workload.evidence.directory, subprocess.check_output(["sh", "-c", "ulimit -l"])
+    (script_path := directory / "limit.sh").write_text('#!/bin/sh\nulimit -l > "$1"\n')
+    job = site.client.submit_job(["sh", str(script_path), str(directory / "job")], nodes=1, walltime_s=60)
+    assert site.client.wait_for_job(job.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "is_batch_script": True}
+    request = site.client.request_urgent(
+        [str(script_path), str(directory / "script")], working_directory=str(directory), **options
+    )
+    assert site.client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    assert (directory / "job").read_bytes() == (directory / "script").read_bytes() == expected != b"4\n"
+
+
+@needs_accounting
 @pytest.mark.parametrize(("mode", "grace_s"), [("cancel", 60), ("requeue", 0)])
 def test_preemption_by_qos_loses_no_task(start_site, base_port, mode, grace_s):
     site = start_site(starts_bridge=False, submit_options=["--qos=low"])
-    with run_accounting(site.slurm, base_port + 98):
-        for state_path in (site.slurm.directory / "state").iterdir():  # slurmdbd assigns the cluster's id.
-            state_path.unlink()
-        for arguments in (
-            f"add qos low PreemptMode={mode} GraceTime={grace_s}",
-            "add qos high Preempt=low",
-            "add cluster private",
-            "modify user root set qos=normal,low,high",
-        ):
-            run_slurm_command("sacctmgr", "--immediate", *arguments.split())
-        site.slurm.start_controller()
-        site.slurm.wait_until_idle()
+    commands = (
+        f"add qos low PreemptMode={mode} GraceTime={grace_s}",
+        "add qos high Preempt=low",
+        "add cluster private",
+        "modify user root set qos=normal,low,high",
+    )
+    with run_accounting(site.slurm, base_port + 98, *commands):
         site.start_bridge()
         fill_pool(site)
         holders = list_holders()

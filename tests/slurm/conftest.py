@@ -11,6 +11,8 @@ from tests.slurm.support import (
     NODE_COUNT,
 )
 
+# It fits in a holder. The first task of a slot takes a random part of it, and should outlast the test.
+LONG_TASK_DURATION_S = 14_000
 POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
 SCHEDULER_LINE = (
     "SchedulerParameters=defer,sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
@@ -28,7 +30,7 @@ def base_port():
 def start_site(base_port):
     with contextlib.ExitStack() as stack:
 
-        def start(*config_lines, task_duration_s=600, starts_bridge=True, **pool):
+        def start(*config_lines, task_duration_s=LONG_TASK_DURATION_S, starts_bridge=True, **pool):
             site = stack.enter_context(
                 start_slurm_site(
                     NODE_COUNT,

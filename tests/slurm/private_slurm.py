@@ -24,6 +24,7 @@ MAX_NODE_COUNT = 1200
 BASE_PORT = 7000  # slurmd binds every address, so its ports stay below those of a local cluster.
 START_TIMEOUT_S = 120.0
 HEAD_HOST = "head"
+DUAL_STACK_NODE = "n2"  # Its name also has an IPv6 address.
 
 _NAMESPACE_VARIABLE = "NODELEASE_SLURM_NAMESPACE"
 _PACKAGES = ("slurmctld", "slurmd", "slurm-client", "slurm-wlm-basic-plugins", "munge", "iproute2")
@@ -31,9 +32,10 @@ _PACKAGES = ("slurmctld", "slurmd", "slurm-client", "slurm-wlm-basic-plugins", "
 _INIT_SCRIPT = f"""set -e
 ip link set lo up
 ip address add 127.0.0.2/8 dev lo
+ip address add fd00::2 dev lo nodad
 hostname {HEAD_HOST}
 mount --bind "$0" /etc/hosts
-rm "$0"
+trap 'rm "$0"' EXIT  # No earlier, because nothing can be mounted over a deleted file.
 "$@"
 exit
 """
@@ -60,6 +62,7 @@ def enter_namespaces(argv: Sequence[str] = ()) -> None:
         print(f"127.0.0.1 localhost {HEAD_HOST}", file=hosts_file)
         for number in range(1, MAX_NODE_COUNT + 1):
             print(f"127.1.{number // 250}.{number % 250 + 1} n{number}", file=hosts_file)
+        print(f"fd00::2 {DUAL_STACK_NODE}", file=hosts_file)
     unshare = ["unshare", "--net", "--pid", "--uts", "--fork", "--kill-child", "--mount-proc"]
     os.execvpe(
         "unshare",
@@ -198,6 +201,8 @@ def start_private_slurm(
             (slurm.directory / name).mkdir()
         config = format_config(slurm.directory, node_count, cpu_count, base_port, config_lines)
         slurm.config_path.write_text(config)
+        if any(line.startswith("GresTypes=") for line in config_lines):  # Any device file stands for a GPU.
+            (slurm.directory / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
         os.environ["SLURM_CONF"] = str(slurm.config_path)
         try:
             slurm._start_munge()

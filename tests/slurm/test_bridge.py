@@ -1,6 +1,7 @@
 """The bridge's decisions on virtual time. `make test-slurm` runs them against a real Slurm."""
 
 import itertools
+import math
 from dataclasses import replace
 
 import msgspec
@@ -12,6 +13,7 @@ from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, Bridge
 from nodelease.integrations.slurm.calls import (
     CancelJobs,
     ListJobs,
+    ListNodeTypes,
     ListWindows,
     ReleaseJob,
     SubmitHolders,
@@ -19,7 +21,7 @@ from nodelease.integrations.slurm.calls import (
     SubmitTransfer,
 )
 from nodelease.protocol.message import Command
-from nodelease.protocol.pool import PoolNode, PoolState, Transfer, TransferReport
+from nodelease.protocol.pool import NodeGroup, NodeType, PoolNode, PoolState, Transfer, TransferReport
 
 STEP_S = 0.125
 ABSENCE_TIMEOUT_S = 600
@@ -35,6 +37,8 @@ TRANSFER = Transfer(
     is_started=False,
     is_cancelled=False,
 )
+GPU_TYPE = NodeType(labels={"a100": "yes"}, gpus=4, memory_mb=1000)
+NODE_TYPES = {"n1": NodeType(), "n2": NodeType(), "n3": GPU_TYPE}
 HELD_JOB = Job("9", "transfer", "held", key="scan.5", user="user")
 
 
@@ -46,7 +50,8 @@ class Driver:
         self.now_s = 0.0
         self.missing_count, self.nodes, self.transfers, self.jobs, self.windows = 0, [], [], [], []
         self.error = self.report = None
-        self.call_times_s = []
+        self.job_limit = math.inf
+        self.call_times_s, self.missing_groups, self.is_job_limit = [], [], False
 
     def add_holders(self, *states, kind="holder"):
         for state in states:
@@ -65,7 +70,11 @@ class Driver:
             self.now_s += STEP_S
             self.report = self.bridge.build_report(self.now_s)
             state = PoolState(
-                version=0, missing_node_count=self.missing_count, nodes=self.nodes, transfers=self.transfers
+                version=0,
+                missing_node_count=self.missing_count,
+                nodes=self.nodes,
+                transfers=self.transfers,
+                missing_groups=self.missing_groups,
             )
             self.bridge.handle_state(state, self.now_s)
             if (call := self.bridge.plan_call(self.now_s)) is None:
@@ -75,8 +84,14 @@ class Driver:
                 self.bridge.handle_jobs(self.jobs, self.now_s)
             elif isinstance(call, ListWindows):
                 self.bridge.handle_windows(self.windows, self.now_s)
+            elif isinstance(call, ListNodeTypes):
+                self.bridge.handle_node_types(NODE_TYPES, self.now_s)
             else:
-                self.bridge.handle_result(call, self.error, self.now_s)
+                self.is_job_limit = (
+                    isinstance(call, SubmitHolders) and len(self.jobs) + call.count > self.job_limit
+                )
+                error = "too many jobs" if self.is_job_limit else self.error
+                self.bridge.handle_result(call, error, self.now_s, is_job_limit=self.is_job_limit)
                 return call
         return None
 
@@ -109,6 +124,53 @@ def test_submission_with_unknown_outcome_is_not_repeated():
     assert driver.run_until_change(9) is None
     driver.add_holders("pending", "pending")
     assert driver.run_until_change() is None
+
+
+@pytest.mark.parametrize("job_limit", [1, 4, 7, 100])
+def test_pool_grows_to_a_limit_of_jobs_and_reports_it(job_limit):
+    driver = Driver(max_nodes=1000)
+    driver.missing_count, driver.job_limit = 1000, job_limit
+    while driver.now_s < 100:
+        call = driver.run_until_change()
+        if not driver.is_job_limit:
+            driver.add_holders(*["starting"] * call.count)
+    assert len(driver.jobs) == job_limit
+    assert driver.report.warnings == [
+        f"the bridge has {job_limit} holder jobs, and cannot submit more: too many jobs"
+    ]
+    started_at_s = driver.now_s
+    assert driver.run_until_change() == SubmitHolders(1) and driver.now_s >= started_at_s + 10  # The poll.
+    driver.job_limit = math.inf
+    while len(driver.jobs) < 1000:
+        driver.add_holders(*["starting"] * driver.run_until_change().count)
+    assert driver.now_s < started_at_s + 60
+    assert driver.run_until_change() is None and driver.report.warnings == []
+
+
+def test_holders_that_a_limit_keeps_waiting_are_reported():
+    driver = Driver()
+    driver.missing_count = 1
+    driver.jobs = [Job("1_1", "holder", "pending", detail="PENDING (PartitionTimeLimit)", is_blocked=True)]
+    assert driver.run_until_change() is None
+    assert driver.report.warnings == ["holder jobs cannot start: PENDING (PartitionTimeLimit)"]
+
+
+def test_demand_for_a_node_type_gets_holders_on_suitable_nodes_first():
+    driver = Driver(max_nodes=3)
+    assert driver.run_until_change() is None
+    assert driver.report.node_groups == [
+        NodeGroup(node_type=NodeType(), node_count=2),
+        NodeGroup(node_type=GPU_TYPE, node_count=1),
+    ]
+    driver.missing_count, driver.missing_groups = 5, [NodeGroup(node_type=NodeType(gpus=2), node_count=1)]
+    call = driver.run_until_change()
+    assert (call.count, call.excluded_nodes) == (1, {"n1", "n2"})
+    driver.jobs = [Job("7_0", "holder", "pending", key=call.key)]
+    assert driver.run_until_change() == SubmitHolders(2)
+    driver.add_holders("pending", "pending")
+    assert driver.run_until_change() is None
+    driver.missing_groups = []
+    assert driver.run_until_change() == CancelJobs(["7_0"], True)
 
 
 def test_calls_keep_their_interval_under_a_growing_backlog():

@@ -11,7 +11,9 @@ from nodelease.integrations.slurm.commands import (
     parse_jobs,
     parse_windows,
 )
+from nodelease.integrations.slurm.node_types import parse_node_types
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.pool import NodeType
 
 JOBS = """\
 5_0|nl-holder|me|RUNNING|9|n1|None|(null)
@@ -44,6 +46,19 @@ def test_parse_jobs():
         ("10", "transfer", "running", "scan.8"),
     ]
     assert [job.id for job in jobs if job.has_crashed] == ["6_0"]
+
+
+def test_parse_node_types():
+    output = (
+        "NodeName=n1 ActiveFeatures=(null) Gres=(null) OS=Linux 6.1 RealMemory=1 Partitions=pool,batch\n"
+        "NodeName=n2 ActiveFeatures=ib,mig=on Gres=gpu:a100:4(S:0,1),shard:gpu:8,gpu:2 RealMemory=9000 "
+        "MemSpecLimit=1000 Partitions=pool CfgTRES=cpu=2,mem=9000M Reason=was RealMemory=5\n"
+        "NodeName=n3 ActiveFeatures=(null) Gres=(null) RealMemory=1 Partitions=pool2\n"
+    )
+    assert parse_node_types(output, "pool") == {
+        "n1": NodeType(),
+        "n2": NodeType(labels={"ib": "yes", "mig": "on"}, gpus=6, memory_mb=8000),
+    }
 
 
 def test_window_ends_at_the_earliest_start_of_another_job():

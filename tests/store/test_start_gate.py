@@ -143,8 +143,11 @@ async def test_empty_disk_joins_with_a_new_id_despite_new_cluster(store):
     assert read_disk_state(store.directory / "a").member_id not in (0, old_member_id)
 
     store.revert_disk("a")  # The disk of the removed membership.
+    (store.directory / "a/replaced-1/snap").mkdir(parents=True)
     store.start_members("a")
     await assert_key_count(store, 10)
+    [replaced_path] = (store.directory / "a").glob("replaced-*")
+    assert (replaced_path / "snap/db").exists()
     store.kill_members("b")
     await write_keys(store, 10, 20)  # Requires the vote of a.
 

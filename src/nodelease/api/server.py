@@ -21,9 +21,9 @@ from nodelease.protocol.errors import (
     TooLargeError,
     UnauthenticatedError,
 )
-from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.tokens import Token, TokenSpec
+from nodelease.transport.endpoints import reserve_port
 from nodelease.transport.tls import Identity, create_context
 
 PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
@@ -44,11 +44,11 @@ async def start_api(
     With port 0, `runner.addresses[0][1]` is the bound port.
     A handler runs to its end even if the client disconnects.
     """
-    host, port = split_address(address)
     context = create_api_context(tls_directory, identity)
     runner = await create_runner(routes, authenticator, "/v1/pilots/{name}/tasks/openapi.json")
     try:
-        await web.TCPSite(runner, host, port, ssl_context=context, backlog=4096).start()
+        with reserve_port(address) as (host, port):
+            await web.TCPSite(runner, host, port, ssl_context=context, backlog=4096).start()
     except OSError as error:
         await runner.cleanup()
         raise InvalidInputError(f"cannot listen on {address=}: {error}") from None

@@ -3,12 +3,12 @@
 Both state a complete state, so a repeated or lost call is harmless. Every `*_s` is a duration.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
-from nodelease.protocol.limits import ShortText, truncate_text
+from nodelease.protocol.limits import Count, ShortText, truncate_text
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import Spec
 
@@ -28,6 +28,26 @@ class TransferReport(Spec, frozen=True, kw_only=True):
         force_setattr(self, "reason", self.reason and truncate_text(self.reason))
 
 
+class NodeType(Spec, frozen=True, kw_only=True):
+    """What a node of the batch system has, or what a demand needs of one."""
+
+    labels: dict[str, str] = {}
+    gpus: Count = 0
+    memory_mb: Count = 0
+
+    def covers(self, requirement: "NodeType") -> bool:
+        return (
+            requirement.labels.items() <= self.labels.items()
+            and requirement.gpus <= self.gpus
+            and requirement.memory_mb <= self.memory_mb
+        )
+
+
+class NodeGroup(Spec, frozen=True, kw_only=True):
+    node_type: NodeType
+    node_count: Count
+
+
 class PoolReport(Spec, frozen=True, kw_only=True):
     bridge_id: ShortText  # Random for each start.
     version: int | None = None  # Of the last `PoolState`. None replaces any other bridge.
@@ -35,6 +55,8 @@ class PoolReport(Spec, frozen=True, kw_only=True):
     # By node: a holder that no longer runs there. A controller that crashed may start one id again elsewhere.
     ended_holder_ids: dict[str, str] = {}
     transfers: list[TransferReport] = []
+    node_groups: list[NodeGroup] | None = None  # The nodes on which holders can run, once they are known.
+    warnings: Annotated[list[ShortText], Meta(max_length=16)] = []  # Why the pool lacks nodes.
 
 
 class PoolNode(Struct, frozen=True):
@@ -64,3 +86,4 @@ class PoolState(Struct, frozen=True, kw_only=True):
     missing_node_count: int | None  # None while a new leader has not heard from all nodes.
     nodes: list[PoolNode]
     transfers: list[Transfer]
+    missing_groups: list[NodeGroup] = []  # Further missing nodes, which must cover a type.

@@ -16,7 +16,7 @@ from msgspec import Struct
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
-from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.integrity import list_differing_members
@@ -33,6 +33,7 @@ from nodelease.store.process import (
 )
 from nodelease.store.versions import read_etcd_version, record_data_version
 from nodelease.store.writer import GENERATION_KEY, decode_generation
+from nodelease.transport.endpoints import resolve_address
 
 MAX_GENERATION = (1 << 53 - GENERATION_SHIFT) - 1
 SNAPSHOT_TIMEOUT_S = 3600.0
@@ -138,9 +139,8 @@ def _select_generation(config: SiteConfig, name: str, source_generation: int, ge
 
 def _create_staging_member(member: StoreMember) -> StoreMember:
     """Return `member` on unused ports, where no daemon connects to it."""
-    host, _ = split_address(member.address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
+        family, host, _ = resolve_address(member.address)
         with (
             socket.create_server((host, 0), family=family) as client_socket,
             socket.create_server((host, 0), family=family) as peer_socket,

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import shutil
 import time
 from pathlib import Path
 from typing import Any
@@ -197,6 +198,8 @@ class StartGate:
         # This process has held the lock of the directory since the copy began, so the copy cannot be old.
         # A second pass through the gate would block if another member failed meanwhile.
         await self._join_as_learner(client, leader)
+        for path in sorted(self._data_directory.glob("replaced-*"))[:-1]:  # Each has the size of the store.
+            shutil.rmtree(path)
 
     def _find_own_entry(self, entries: Any) -> Any | None:
         return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)

@@ -11,11 +11,11 @@ from pathlib import Path
 
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_etcd
 from nodelease.store.credentials import find_credentials
 from nodelease.store.maintenance import get_backend_quota_bytes
 from nodelease.store.redo_log import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+from nodelease.transport.endpoints import resolve_address
 
 # prctl(PR_SET_PDEATHSIG, SIGKILL) and exec. A preexec_fn is unsafe beside gRPC's threads.
 _EXEC_WITH_DEATH_SIGNAL = """
@@ -93,13 +93,11 @@ def create_etcd_command(
 
 def _resolve_listen_url(address: str) -> str:
     """Return the URL of `address` with an IP address, because etcd does not listen on a DNS name."""
-    host, port = split_address(address)
     try:
-        family, _, _, _, socket_address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        family, host, port = resolve_address(address)
     except OSError as error:
         raise InvalidInputError(f"cannot resolve {address=}: {error}") from None
-    ip_address = f"[{socket_address[0]}]" if family == socket.AF_INET6 else socket_address[0]
-    return f"https://{ip_address}:{port}"
+    return f"https://[{host}]:{port}" if family == socket.AF_INET6 else f"https://{host}:{port}"
 
 
 def create_etcd_environment() -> dict[str, str]:

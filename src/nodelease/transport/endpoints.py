@@ -1,11 +1,14 @@
 """Listening for connections, and dialing with reconnection."""
 
 import asyncio
+import contextlib
+import errno
 import logging
+import math
 import random
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
@@ -17,24 +20,61 @@ CONNECT_TIMEOUT_S = 3.0
 LISTEN_BACKLOG = 65535
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 2.0
+WARNING_DELAY_S = 10.0  # A peer that restarts is unreachable for less.
 SERVICE_SERVER_NAME = "service.nodelease.invalid"  # Pilots and service hosts ask a scheduler for this name.
 
 _logger = logging.getLogger(__name__)
 
 
+@contextlib.contextmanager
+def reserve_port(address: str) -> Iterator[tuple[str, int]]:
+    """Yield the host and the port on which to listen. Port 0 becomes one port for all addresses of the host.
+
+    A listener would otherwise get a different port on each address, and advertise only one of them.
+    """
+    host, port = split_address(address)
+    entries = dict.fromkeys(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    if port or len(entries) == 1:
+        yield host, port
+        return
+    while True:
+        with contextlib.ExitStack() as reservations:
+            try:
+                for family, _, _, _, (ip_address, _, *scope) in entries:
+                    reservation = reservations.enter_context(socket.socket(family))
+                    reservation.bind((ip_address, port, *scope))
+                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # For the listener.
+                    port = reservation.getsockname()[1]
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE or not port:
+                    raise
+                port = 0
+                continue
+            yield host, port
+            return
+
+
+def resolve_address(address: str) -> tuple[socket.AddressFamily, str, int]:
+    """Return the one IP address on which to listen: the first of IPv4, and otherwise the first of IPv6."""
+    host, port = split_address(address)
+    entries = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    family, _, _, _, socket_address = min(entries, key=lambda entry: entry[0])
+    return family, str(socket_address[0]), port
+
+
 async def start_listener(
     address: str, context: ssl.SSLContext, select_handler: Callable[[Identity], Handler | None]
 ) -> asyncio.Server:
-    host, port = split_address(address)
     try:
-        return await asyncio.get_running_loop().create_server(
-            lambda: Connection(select_handler),
-            host,
-            port,
-            ssl=context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-            backlog=LISTEN_BACKLOG,
-        )
+        with reserve_port(address) as (host, port):
+            return await asyncio.get_running_loop().create_server(
+                lambda: Connection(select_handler),
+                host,
+                port,
+                ssl=context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+                backlog=LISTEN_BACKLOG,
+            )
     except OSError as error:
         raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
 
@@ -50,6 +90,7 @@ async def maintain_connection(
     """Keep one connection to `expected_peer` open until cancelled. Without `pool` it starts no thread."""
     loop = asyncio.get_running_loop()
     backoff_s = MIN_BACKOFF_S
+    warning_time_s = loop.time() + WARNING_DELAY_S
     while True:
         connection = Connection(lambda peer: handler if peer == expected_peer else None)
         try:
@@ -57,10 +98,13 @@ async def maintain_connection(
             await TlsLayer(context, server_name).open(tcp_socket, connection, pool)
             opened_at_s = loop.time()
             await connection.closed.wait()
+            warning_time_s = loop.time() + WARNING_DELAY_S
             if loop.time() - opened_at_s > MAX_BACKOFF_S:
                 backoff_s = MIN_BACKOFF_S
         except OSError as error:
             level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
+            if loop.time() >= warning_time_s:  # Once for each outage.
+                level, warning_time_s = logging.WARNING, math.inf
             _logger.log(level, "cannot connect to %s %s at %s: %r", *expected_peer, address, error)
         finally:
             connection.close()
@@ -77,9 +121,17 @@ async def is_connection_refused(address: str, timeout_s: float) -> bool:
 
 
 async def _connect_socket(address: str, timeout_s: float) -> socket.socket:
-    loop = asyncio.get_running_loop()
     host, port = split_address(address)
-    tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    with contextlib.suppress(socket.gaierror):  # A host name means its IPv4 address, if it has one.
+        if ":" not in host:
+            return await _connect_in_family(socket.AF_INET, host, port, timeout_s)
+    return await _connect_in_family(socket.AF_INET6, host, port, timeout_s)
+
+
+async def _connect_in_family(
+    family: socket.AddressFamily, host: str, port: int, timeout_s: float
+) -> socket.socket:
+    loop, tcp_socket = asyncio.get_running_loop(), socket.socket(family)
     try:
         tcp_socket.setblocking(False)
         enable_keepalive(tcp_socket)  # The handshake's own timeout is minutes.

@@ -10,8 +10,7 @@ import ssl
 from collections.abc import Callable
 
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.identifiers import split_address
-from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME
+from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME, resolve_address
 from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, MAX_RECORD_BYTES, HandshakePool, TlsLayer
 
 # In one iteration of the event loop. The kernel's queue has no priorities and overflows, so this is several
@@ -24,9 +23,8 @@ _logger = logging.getLogger(__name__)
 
 
 def create_listening_socket(address: str) -> socket.socket:
-    host, port = split_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
+        family, host, port = resolve_address(address)
         listening_socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
     except OSError as error:
         raise InvalidInputError(f"cannot listen on {address=}: {error}") from None

@@ -1,4 +1,4 @@
 """A cluster inside one Slurm job, and the bridge to a Slurm site.
 
-Only `allocation.SlurmAllocation` and `commands.SlurmSystem` call Slurm.
+Only `allocation.SlurmAllocation`, `commands.SlurmSystem` and `node_types` call Slurm.
 """

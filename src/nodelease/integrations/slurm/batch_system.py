@@ -4,12 +4,17 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-from nodelease.protocol.pool import Transfer
+from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.pool import NodeType, Transfer
 
 JobKind = Literal["holder", "loan", "transfer"]
 # ending: its processes are being killed. failed: it started, and did not exit with code 0.
 # not_started: it has ended without ever having had nodes.
 JobState = Literal["held", "pending", "running", "ending", "succeeded", "failed", "not_started"]
+
+
+class JobLimitError(UnavailableError):
+    """Nothing was submitted, because the account would have too many jobs."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,10 +23,11 @@ class Job:
     kind: JobKind
     state: JobState
     node: str = ""  # Of a holder that has started.
-    key: str = ""  # Of a transfer.
+    key: str = ""  # Of a transfer, or of the node type for which a holder was submitted.
     user: str | None = None  # None if every job runs under the bridge's account.
     detail: str = ""  # The batch system's own words for the state.
     has_crashed: bool = False  # Its script failed by itself.
+    is_blocked: bool = False  # It waits because of a limit or a setting, and not for its turn.
 
     @property
     def is_waiting(self) -> bool:
@@ -48,7 +54,10 @@ class BatchSystem(Protocol):
 
     def list_windows(self) -> list[Window]: ...
 
-    def submit_holders(self, count: int, excluded_nodes: Collection[str]) -> None:
+    def list_node_types(self) -> dict[str, NodeType]:
+        """Return the type of each node on which a holder can run."""
+
+    def submit_holders(self, count: int, excluded_nodes: Collection[str], key: str) -> None:
         """Submit at most `count` jobs, each of which runs an agent on one whole node."""
 
     def submit_loans(self, count: int, time_limit_s: float, window: Window) -> None:

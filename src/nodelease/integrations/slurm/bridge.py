@@ -8,16 +8,19 @@ import math
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, Window
-from nodelease.integrations.slurm.calls import Call, ListJobs, ListWindows
+from nodelease.integrations.slurm.calls import Call, ListJobs, ListNodeTypes, ListWindows
 from nodelease.integrations.slurm.holders import HolderPlanner
 from nodelease.integrations.slurm.transfers import TransferPlanner
-from nodelease.protocol.pool import PoolReport, PoolState
+from nodelease.protocol.limits import truncate_text
+from nodelease.protocol.pool import NodeType, PoolReport, PoolState
 
 SYNC_INTERVAL_S = 1.0
 # From the end of one call to the start of the next, so a slow batch system gets fewer calls.
 CALL_INTERVAL_S = 1.0
 URGENT_CALL_INTERVAL_S = 0.05
 URGENT_POLL_INTERVAL_S = 0.25
+NODE_TYPE_INTERVAL_S = 600.0
+NODE_TYPE_RETRY_INTERVAL_S = 60.0
 
 
 class Bridge:
@@ -30,7 +33,8 @@ class Bridge:
         self._jobs: dict[str, Job] = {}
         self._is_listing_valid = False  # No call has changed a job since it began.
         self._ended_holder_ids: dict[str, str] = {}
-        self._listed_at_s = self._called_at_s = self._failed_at_s = -math.inf
+        self._listed_at_s = self._called_at_s = self._failed_at_s = self._node_types_due_s = -math.inf
+        self._listing_errors: dict[type[Call], str] = {}
 
     def build_report(self, now_s: float) -> PoolReport:
         return PoolReport(
@@ -42,6 +46,11 @@ class Bridge:
             ],
             ended_holder_ids=self._ended_holder_ids,
             transfers=self._transfers.list_reports(self._jobs) if self._is_listing_valid else [],
+            node_groups=self._holders.node_groups,
+            warnings=[
+                truncate_text(warning)
+                for warning in (*self._listing_errors.values(), *self._holders.list_warnings(now_s))
+            ],
         )
 
     def get_wait_s(self, now_s: float) -> float:
@@ -66,11 +75,14 @@ class Bridge:
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
         if is_recent and not self._transfers.is_active and (call := self._holders.plan_call(now_s)):
             return call
-        return ListJobs() if now_s >= listing_time_s else None
+        if now_s >= listing_time_s:
+            return ListJobs()
+        return ListNodeTypes() if now_s >= self._node_types_due_s and not self._transfers.is_active else None
 
     def handle_jobs(self, jobs: list[Job], now_s: float) -> None:
         self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True
         self._listed_at_s = self._called_at_s = now_s
+        self._listing_errors.pop(ListJobs, None)
         # The state is older than the listing, so each of its holders had started before the listing began.
         live = {(job.node, job.id) for job in jobs if not job.has_ended}
         nodes = self._state.nodes if self._state else []
@@ -80,12 +92,24 @@ class Bridge:
         self._called_at_s = now_s
         self._holders.update_windows(windows, now_s)
 
-    def handle_result(self, call: Call, error: str | None, now_s: float) -> None:
+    def handle_node_types(self, node_types: dict[str, NodeType], now_s: float) -> None:
+        self._called_at_s, self._node_types_due_s = now_s, now_s + NODE_TYPE_INTERVAL_S
+        self._listing_errors.pop(ListNodeTypes, None)
+        self._holders.update_node_types(node_types)
+
+    def handle_result(
+        self, call: Call, error: str | None, now_s: float, *, is_job_limit: bool = False
+    ) -> None:
         """`call` has failed with `error`, or it has changed jobs."""
         self._called_at_s = now_s
-        if error is not None:
+        if error is not None and not is_job_limit:
             self._failed_at_s = now_s
-        self._is_listing_valid &= isinstance(call, ListWindows)
+        if isinstance(call, ListNodeTypes):
+            self._node_types_due_s = now_s + NODE_TYPE_RETRY_INTERVAL_S
+        if isinstance(call, ListJobs | ListNodeTypes):
+            self._listing_errors[type(call)] = f"the bridge cannot read the batch system's state: {error}"
+        self._is_listing_valid &= is_job_limit or isinstance(call, ListWindows | ListNodeTypes)
+        self._holders.handle_result(call, error, is_job_limit)
         self._transfers.handle_result(call, error, now_s)
 
     def _get_next_call_time(self) -> float:

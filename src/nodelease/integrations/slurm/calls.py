@@ -17,9 +17,15 @@ class ListWindows:
 
 
 @dataclass(frozen=True)
+class ListNodeTypes:
+    pass
+
+
+@dataclass(frozen=True)
 class SubmitHolders:
     count: int
     excluded_nodes: frozenset[str] = frozenset()
+    key: str = ""
 
 
 @dataclass(frozen=True)
@@ -47,4 +53,13 @@ class CancelJobs:
     is_waiting_only: bool
 
 
-Call = ListJobs | ListWindows | SubmitHolders | SubmitLoans | SubmitTransfer | ReleaseJob | CancelJobs
+Call = (
+    ListJobs
+    | ListWindows
+    | ListNodeTypes
+    | SubmitHolders
+    | SubmitLoans
+    | SubmitTransfer
+    | ReleaseJob
+    | CancelJobs
+)

@@ -158,6 +158,11 @@ class JobCluster:
 
             _stop_pilots(client)  # Those of a job that was killed.
             self._wait_until(lambda: names <= list_names(), "the agents", STARTUP_TIMEOUT_S)
+            # Those of a larger job would count for the headroom and for the size of a request.
+            if absent_names := [
+                n.name for n in client.list_nodes() if n.name not in names and n.owner is None
+            ]:
+                client.remove_nodes(absent_names)
             client.resume_nodes(names)
             self._wait_until(
                 lambda: names <= list_names("quarantined", "draining"), "the agents", STARTUP_TIMEOUT_S

@@ -21,11 +21,12 @@ from ClusterShell.RangeSet import RangeSet
 from nodelease.agent.account import create_base_environment
 from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
-from nodelease.integrations.slurm.batch_system import Job, JobKind, JobState, Window
+from nodelease.integrations.slurm.batch_system import Job, JobKind, JobLimitError, JobState, Window
 from nodelease.integrations.slurm.command_line import get_site_variables, run_command
+from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.pool import Transfer
+from nodelease.protocol.pool import NodeType, Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
 JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "transfer")
@@ -34,6 +35,19 @@ FAILED_STATES = (
     *("BOOT_FAIL", "CANCELLED", "DEADLINE", "FAILED", "NODE_FAIL"),
     *("OUT_OF_MEMORY", "PREEMPTED", "REVOKED", "TIMEOUT"),
 )
+HOLDER_COMMENT_PREFIX = "node-type:"
+# Of a pending job's reason, such as QOSMaxJobsPerUserLimit or PartitionTimeLimit.
+BLOCKING_REASON_PREFIXES = (
+    "Account",
+    "Assoc",
+    "BadConstraints",
+    "Invalid",
+    "JobHeld",
+    "Max",
+    "Partition",
+    "QOS",
+)
+JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
 MAX_UNDEFERRED_NODE_COUNT = 400  # See journal/slurm-congestion.md.
 
 _logger = logging.getLogger(__name__)
@@ -88,9 +102,14 @@ class SlurmSystem:
         rows = _read_job_rows(("%S", "%Y", "%j"), "--states=PENDING")
         return parse_windows(rows, idle_nodes, self._names.values(), time.time())
 
-    def submit_holders(self, count: int, excluded_nodes: Collection[str]) -> None:
+    def list_node_types(self) -> dict[str, NodeType]:
+        node_types = read_node_types(partition=self._pool.partition)
+        return {name: apply_pool_settings(node_type, self._pool) for name, node_type in node_types.items()}
+
+    def submit_holders(self, count: int, excluded_nodes: Collection[str], key: str) -> None:
+        pool, options = self._pool, [f"--comment={HOLDER_COMMENT_PREFIX}{key}"] if key else []
         self._submit_array(
-            "holder", self._pool.partition, count, self._pool.holder_time_limit_s, excluded_nodes
+            "holder", pool.partition, count, pool.holder_time_limit_s, excluded_nodes, *options
         )
 
     def submit_loans(self, count: int, time_limit_s: float, window: Window) -> None:
@@ -145,7 +164,8 @@ class SlurmSystem:
 
     def _create_sbatch_command(self, kind: JobKind, partition: str) -> list[str]:
         options = [f"--job-name={self._names[kind]}", f"--partition={partition}"]
-        return ["sbatch", "--parsable", "--exclusive", "--no-requeue", *options]
+        # By default a job gets the resource limits of sbatch, which are those of the bridge's service.
+        return ["sbatch", "--parsable", "--exclusive", "--no-requeue", "--propagate=NONE", *options]
 
     def _submit_array(
         self,
@@ -166,11 +186,20 @@ class SlurmSystem:
             *("--nodes=1", "--mem=0", f"--array=0-{count - 1}", f"--time={int(time_limit_s // 60)}"),
             "--signal=B:USR1@0",  # With 0 seconds, Slurm sends it only at a preemption.
             *("--chdir=/", f"--output={self._log_directory}/%N.log", "--open-mode=truncate"),
-            *([f"--exclude={NodeSet.fromlist(excluded_nodes)}"] if excluded_nodes else []),
-            *options,
             *self._pool.submit_options,
+            *options,
         ]
-        output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
+        if excluded_nodes:  # The last --exclude replaces the others.
+            node_lists = [
+                o.partition("=")[2] for o in self._pool.submit_options if o.startswith("--exclude=")
+            ]
+            argv.append(f"--exclude={NodeSet.fromlist([*excluded_nodes, *node_lists])}")
+        try:
+            output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
+        except UnavailableError as error:
+            if re.search(JOB_LIMIT_PATTERN, str(error)):
+                raise JobLimitError(error) from None
+            raise
         _logger.info("submitted %d %s jobs as array %s", count, kind, output.strip())
 
     def _list_loan_nodes(self) -> dict[str, str]:
@@ -209,8 +238,14 @@ def parse_jobs(rows: list[list[str]], job_name: str, own_user: str, *, has_other
                 Job(job_id, "transfer", state, "", comment, user if has_other_users else None, detail)
             )
         elif user == own_user:
+            key = (
+                comment.removeprefix(HOLDER_COMMENT_PREFIX)
+                if comment.startswith(HOLDER_COMMENT_PREFIX)
+                else ""
+            )
+            is_blocked = reason.startswith(BLOCKING_REASON_PREFIXES)
             jobs.append(
-                Job(job_id, kinds[name], state, nodes, detail=detail, has_crashed=state_name == "FAILED")
+                Job(job_id, kinds[name], state, nodes, key, None, detail, state_name == "FAILED", is_blocked)
             )
     return jobs
 

@@ -11,13 +11,17 @@ import sys
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from nodelease.agent.departure import EXIT_TIMEOUT_S, HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import SlurmAllocation
+from nodelease.integrations.slurm.node_types import apply_pool_settings, count_allocated_gpus, read_node_types
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.node import Holder
+from nodelease.protocol.pool import NodeType
 
 END_MARGIN_S = EXIT_TIMEOUT_S + 3.0  # From the leave time until the job's limit, or the end of its grace.
 
@@ -32,14 +36,22 @@ def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
         started_at_s + SlurmAllocation().read_initial_time_left_s() - END_MARGIN_S,
         None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
     )
+    name = os.environ["SLURMD_NODENAME"]
+    try:
+        node_type = read_node_types(name).get(name, NodeType())
+    except UnavailableError as error:  # As with PrivateData=nodes.
+        print(f"warning: this node gets no labels and no memory_mb: {error}", file=sys.stderr)
+        node_type = NodeType()
+    node_type = apply_pool_settings(replace(node_type, gpus=count_allocated_gpus()), pool)
     with tempfile.TemporaryDirectory(prefix="nodelease-", ignore_cleanup_errors=True) as run_directory:
         options = AgentOptions(
-            os.environ["SLURMD_NODENAME"],
+            name,
             f"{socket.gethostname()}:0",
             Path(run_directory),
             pool.slots or int(os.environ["SLURM_CPUS_ON_NODE"]),
-            pool.memory_mb,
-            pool.gpus,
+            node_type.memory_mb,
+            node_type.gpus,
+            node_type.labels,
             is_in_batch_job=True,
             holder=holder,
         )

@@ -1,15 +1,22 @@
 """The size of the pool: which holder jobs to submit, release and cancel. It does no I/O."""
 
+import hashlib
 import math
+import sys
+from collections import Counter
 from collections.abc import Mapping
+
+import msgspec
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, Window
 from nodelease.integrations.slurm.calls import Call, CancelJobs, ListWindows, SubmitHolders, SubmitLoans
-from nodelease.protocol.pool import PoolState
+from nodelease.protocol.host_lists import format_host_list
+from nodelease.protocol.pool import NodeGroup, NodeType, PoolState
 
 EXCLUSION_S = 600.0  # A node on which an agent could not start gets no holder for this long.
 TIME_LIMIT_STEP_S = 60.0
+ANY_NODE_KEY = ""
 
 
 class HolderPlanner:
@@ -26,10 +33,20 @@ class HolderPlanner:
         self._joined_ids: set[str] = set()
         self._crashes: dict[str, tuple[str, float]] = {}  # By node: the holder, and when it was noticed.
         self._windows: list[tuple[frozenset[str], float]] = []  # With the planned start.
-        self._next_submission_s = self._next_plan_s = -math.inf
+        self._next_plan_s = -math.inf
+        self._next_submissions_s: dict[str, float] = {}  # By key, while that time is in the future.
+        self._max_submission_count = sys.maxsize
+        self._submission_error: str | None = None
+        self._node_types: dict[str, NodeType] = {}  # By node.
+        self._missing_groups: dict[str, NodeGroup] = {}  # By key.
+        self.node_groups: list[NodeGroup] | None = None
 
     def update_state(self, state: PoolState, jobs: Mapping[str, Job], now_s: float) -> None:
         self._missing_count = state.missing_node_count
+        self._missing_groups = {_format_key(group.node_type): group for group in state.missing_groups}
+        self._next_submissions_s = {
+            key: at_s for key, at_s in self._next_submissions_s.items() if at_s > now_s
+        }
         holders = [job for job in jobs.values() if job.kind != "transfer"]
         self._jobs = {job.id: job for job in holders if not job.has_ended and job.state != "ending"}
         states = {job.id: "absent" for job in holders if job.state == "running"}
@@ -47,6 +64,12 @@ class HolderPlanner:
 
     def update_windows(self, windows: list[Window], now_s: float) -> None:
         self._windows = sorted(((w.nodes, now_s + w.remaining_s) for w in windows), key=lambda pair: pair[1])
+
+    def update_node_types(self, node_types: dict[str, NodeType]) -> None:
+        self._node_types = node_types
+        types_by_key = {_format_key(node_type): node_type for node_type in node_types.values()}
+        counts = Counter(map(_format_key, node_types.values()))
+        self.node_groups = [NodeGroup(node_type=types_by_key[key], node_count=counts[key]) for key in counts]
 
     def list_released_ids(self, now_s: float) -> list[str]:
         """Return the holders that have long been surplus, and any above `max_nodes`."""
@@ -67,25 +90,85 @@ class HolderPlanner:
         lost_ids = self._list_ids("absent", "unreachable", since_s=now_s - self._absence_timeout_s)
         if lost_ids := [id for id in lost_ids if id in self._jobs]:
             return CancelJobs(lost_ids, is_waiting_only=False)
-        incoming = [job for job in self._jobs.values() if job.id not in self._joined_ids]
-        starting_count = sum(not job.is_waiting for job in incoming)
-        waiting_ids = [job.id for job in incoming if job.is_waiting and job.kind == "holder"]
+        shortages, incoming = self._compute_shortages(), self._list_incoming_jobs()
+        waiting_ids: dict[str, list[str]] = {key: [] for key in shortages}
+        for job in incoming:
+            if job.is_waiting and job.kind == "holder":
+                waiting_ids.setdefault(job.key, []).append(job.id)
         waiting_loan_ids = [job.id for job in incoming if job.is_waiting and job.kind == "loan"]
-        held_count = len(self._joined_ids.intersection(self._list_ids("used", "surplus", "unreachable")))
-        shortage = min(max(self._missing_count, pool.min_nodes - held_count), pool.max_nodes - held_count)
-        shortage = max(0, shortage - starting_count)
         # Either kind may be unable to start, so each covers the whole shortage.
-        if surplus_ids := waiting_ids[shortage:] + waiting_loan_ids[shortage:]:
+        surplus_ids = [id for key, ids in waiting_ids.items() for id in ids[shortages.get(key, 0) :]]
+        if surplus_ids := surplus_ids + waiting_loan_ids[shortages[ANY_NODE_KEY] :]:
             return CancelJobs(surplus_ids, is_waiting_only=True)
-        excluded_nodes = frozenset(n for n, (_, at_s) in self._crashes.items() if now_s < at_s + EXCLUSION_S)
-        if shortage > len(waiting_ids) and now_s >= self._next_submission_s:
-            self._next_submission_s = now_s + pool.poll_interval_s
-            if not waiting_ids:  # They may start at once.
-                self._next_plan_s = max(self._next_plan_s, self._next_submission_s)
-            return SubmitHolders(shortage - len(waiting_ids), excluded_nodes)
+        excluded_nodes = self._list_excluded_nodes(now_s)
+        for key, shortage in shortages.items():
+            is_due = key not in self._next_submissions_s and (key == ANY_NODE_KEY or self._node_types)
+            if shortage > len(waiting_ids[key]) and is_due:
+                self._next_submissions_s[key] = now_s + pool.poll_interval_s
+                if not waiting_ids[key]:  # They may start at once.
+                    self._next_plan_s = max(self._next_plan_s, now_s + pool.poll_interval_s)
+                count = min(shortage - len(waiting_ids[key]), self._max_submission_count)
+                return SubmitHolders(count, excluded_nodes | self._list_unsuitable_nodes(key), key)
         if pool.loan_partition is None or (waiting_loan_ids and not self._windows):
             return None
-        return self._plan_loans(shortage - len(waiting_loan_ids), excluded_nodes, now_s)
+        count = min(shortages[ANY_NODE_KEY] - len(waiting_loan_ids), self._max_submission_count)
+        return self._plan_loans(count, excluded_nodes, now_s)
+
+    def handle_result(self, call: Call, error: str | None, is_job_limit: bool) -> None:
+        """Find by bisection how many jobs a limit admits, because an array is rejected as a whole."""
+        if not isinstance(call, SubmitHolders | SubmitLoans):
+            return
+        self._submission_error, previous_count = error, self._max_submission_count
+        if is_job_limit:
+            self._max_submission_count = max(1, call.count // 2)
+        elif error is None and call.count == previous_count:
+            self._max_submission_count *= 2
+        if isinstance(call, SubmitHolders) and self._max_submission_count not in (previous_count, call.count):
+            self._next_submissions_s.pop(call.key, None)
+
+    def list_warnings(self, now_s: float) -> list[str]:
+        """Return why the pool has fewer nodes than are needed."""
+        warnings = []
+        waiting_jobs = [job for job in self._list_incoming_jobs() if job.is_waiting]
+        waiting_count = sum(job.kind == "holder" for job in waiting_jobs)
+        if self._submission_error and sum(self._compute_shortages().values()) > waiting_count:
+            job_count, error = len(self._jobs), self._submission_error
+            warnings.append(f"the bridge has {job_count} holder jobs, and cannot submit more: {error}")
+        if details := sorted({job.detail for job in waiting_jobs if job.is_blocked}):
+            warnings.append(f"holder jobs cannot start: {', '.join(details)}")
+        if nodes := self._list_excluded_nodes(now_s):
+            node_list = format_host_list(nodes)
+            warnings.append(f"an agent could not start on {node_list}; see output_directory/holders/NODE.log")
+        return warnings
+
+    def _compute_shortages(self) -> dict[str, int]:
+        """Return how many holders should wait in the batch system, by the key of the required node type."""
+        pool = self._pool
+        held_count = len(self._joined_ids.intersection(self._list_ids("used", "surplus", "unreachable")))
+        missing_counts = {key: group.node_count for key, group in self._missing_groups.items()}
+        missing_counts[ANY_NODE_KEY] = max(
+            self._missing_count or 0, pool.min_nodes - held_count - sum(missing_counts.values())
+        )
+        starting_counts = Counter(
+            job.key if job.key in missing_counts else ANY_NODE_KEY
+            for job in self._list_incoming_jobs()
+            if not job.is_waiting
+        )
+        shortages, remaining_count = {}, pool.max_nodes - held_count
+        for key, missing_count in missing_counts.items():
+            shortages[key] = max(0, min(missing_count, remaining_count) - starting_counts[key])
+            remaining_count -= shortages[key] + starting_counts[key]
+        return shortages
+
+    def _list_incoming_jobs(self) -> list[Job]:
+        return [job for job in self._jobs.values() if job.id not in self._joined_ids]
+
+    def _list_excluded_nodes(self, now_s: float) -> frozenset[str]:
+        return frozenset(node for node, (_, at_s) in self._crashes.items() if now_s < at_s + EXCLUSION_S)
+
+    def _list_unsuitable_nodes(self, key: str) -> set[str]:
+        requirement = self._missing_groups[key].node_type if key != ANY_NODE_KEY else NodeType()
+        return {name for name, node_type in self._node_types.items() if not node_type.covers(requirement)}
 
     def _plan_loans(self, count: int, excluded_nodes: frozenset[str], now_s: float) -> Call | None:
         pool = self._pool
@@ -102,3 +185,7 @@ class HolderPlanner:
 
     def _list_ids(self, *states: str, since_s: float = math.inf) -> list[str]:
         return [id for id, (state, time_s) in self._states.items() if state in states and time_s <= since_s]
+
+
+def _format_key(node_type: NodeType) -> str:
+    return hashlib.sha256(msgspec.json.encode(node_type, order="sorted")).hexdigest()[:16]

@@ -12,6 +12,7 @@ import tempfile
 import threading
 from pathlib import Path
 
+from nodelease.integrations.slurm.node_types import count_allocated_gpus
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
 from nodelease.linux import bind_to_parent
 
@@ -25,7 +26,7 @@ def supervise_agent(state: JobStateDirectory, index: int, host_name: str, slots:
         command = [sys.executable, "-P", "-m", "nodelease", "agent", "run", f"--name={name}"]
         command += [f"--config={state.site_config_path}", f"--run-directory={run_directory}"]
         command += [f"--address={socket.gethostname()}:0", f"--slots={slots}", f"--label=host={host_name}"]
-        command.append("--in-batch-job")
+        command += [f"--gpus={count_allocated_gpus()}", "--in-batch-job"]
         agent = subprocess.Popen(
             command,
             stdin=subprocess.DEVNULL,

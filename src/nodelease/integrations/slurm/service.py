@@ -8,7 +8,7 @@ from typing import NoReturn, assert_never
 from nodelease import Client
 from nodelease.config import Pool
 from nodelease.integrations.slurm import calls
-from nodelease.integrations.slurm.batch_system import BatchSystem
+from nodelease.integrations.slurm.batch_system import BatchSystem, JobLimitError
 from nodelease.integrations.slurm.bridge import SYNC_INTERVAL_S, Bridge
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
@@ -19,10 +19,14 @@ _logger = logging.getLogger(__name__)
 def run_bridge(client: Client, system: BatchSystem, pool: Pool, absence_timeout_s: float) -> NoReturn:
     """Any signal may end it at any time. The holders run on, and the next bridge adopts them."""
     bridge = Bridge(uuid.uuid4().hex, pool, absence_timeout_s)
+    warnings: list[str] = []
     while True:
-        now_s = read_clock_s()
+        report = bridge.build_report(now_s := read_clock_s())
+        for warning in set(report.warnings).difference(warnings):
+            _logger.warning("%s", warning)
+        warnings = report.warnings
         try:
-            state = client.sync_pool(bridge.build_report(now_s), wait_s=bridge.get_wait_s(now_s))
+            state = client.sync_pool(report, wait_s=bridge.get_wait_s(now_s))
         except UnavailableError as error:
             _logger.warning("the scheduler is unavailable: %s", error)
             time.sleep(SYNC_INTERVAL_S)
@@ -32,8 +36,10 @@ def run_bridge(client: Client, system: BatchSystem, pool: Pool, absence_timeout_
             try:
                 _execute_call(system, bridge, call)
             except NodeleaseError as error:
-                _logger.warning("%s failed: %s", type(call).__name__, error)
-                bridge.handle_result(call, str(error), read_clock_s())
+                is_limit = isinstance(error, JobLimitError)
+                bridge.handle_result(call, str(error), read_clock_s(), is_job_limit=is_limit)
+                if not is_limit:  # It recurs at each poll, so it is logged with the other warnings.
+                    _logger.warning("%s failed: %s", type(call).__name__, error)
 
 
 def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None:
@@ -44,8 +50,11 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.ListWindows():
             bridge.handle_windows(system.list_windows(), read_clock_s())
             return
+        case calls.ListNodeTypes():
+            bridge.handle_node_types(system.list_node_types(), read_clock_s())
+            return
         case calls.SubmitHolders():
-            system.submit_holders(call.count, call.excluded_nodes)
+            system.submit_holders(call.count, call.excluded_nodes, call.key)
         case calls.SubmitLoans():
             system.submit_loans(call.count, call.time_limit_s, call.window)
         case calls.SubmitTransfer():

@@ -1,0 +1,56 @@
+"""What Slurm knows of a node: its features, GPUs and memory."""
+
+import os
+import re
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from nodelease.config import Pool
+from nodelease.integrations.slurm.command_line import run_command
+from nodelease.protocol.pool import NodeType
+
+FEATURE_VALUE = "yes"  # Of the label of a feature that has no `=`.
+
+
+def read_node_types(*names: str, partition: str | None = None) -> dict[str, NodeType]:
+    """Return the type of each node by its name. The default is all nodes."""
+    return parse_node_types(
+        run_command(["scontrol", "--all", "--oneliner", "show", "nodes", *names]), partition
+    )
+
+
+def count_allocated_gpus() -> int:
+    """Return the GPUs of this node that belong to the calling job or step."""
+    return int(os.environ.get("SLURM_GPUS_ON_NODE", 0))
+
+
+def parse_node_types(output: str, partition: str | None) -> dict[str, NodeType]:
+    node_types = {}
+    for line in output.splitlines():
+        # The first occurrence of a key counts, because an administrator's free text comes last.
+        fields = dict(reversed(re.findall(r"(?:^| )(\w+)=(\S*)", line)))
+        if "NodeName" in fields and partition in (None, *fields.get("Partitions", "").split(",")):
+            node_types[fields["NodeName"]] = _create_node_type(fields)
+    return node_types
+
+
+def _create_node_type(fields: Mapping[str, str]) -> NodeType:
+    features = [
+        name.partition("=") for name in fields["ActiveFeatures"].split(",") if name not in ("", "(null)")
+    ]
+    gres = re.sub(r"\([^)]*\)", "", fields["Gres"])  # Without the sockets, as in "gpu:a100:4(S:0,1)".
+    memory_mb = int(fields["RealMemory"]) - int(fields.get("MemSpecLimit", 0))
+    return NodeType(
+        labels={key: value or FEATURE_VALUE for key, _, value in features},
+        gpus=sum(int(count) for count in re.findall(r"(?:^|,)gpu:(?:[^,]*:)?(\d+)(?=,|$)", gres)),
+        memory_mb=memory_mb if memory_mb > 1 else 0,  # 1 is Slurm's default for a node without RealMemory.
+    )
+
+
+def apply_pool_settings(node_type: NodeType, pool: Pool) -> NodeType:
+    return replace(
+        node_type,
+        gpus=node_type.gpus if pool.gpus is None else pool.gpus,
+        memory_mb=node_type.memory_mb if pool.memory_mb is None else pool.memory_mb,
+    )
