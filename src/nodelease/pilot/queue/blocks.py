@@ -102,6 +102,7 @@ class BlockSize:
 BLOCK_DECODER = msgspec.msgpack.Decoder(PackedBlock)
 SPEC_DECODER = msgspec.msgpack.Decoder(TaskSpec)
 _SPEC_ENCODER = msgspec.msgpack.Encoder(order="deterministic")  # Equal specs have equal encodings.
+_MAP16_PREFIX, _FIXMAP, _FIXMAP_LIMIT = b"\xde\x00", 0x80, 16  # From the MessagePack specification.
 _PAGE_DECODER = msgspec.msgpack.Decoder(_SpecPage)
 _LANE_DECODER = msgspec.msgpack.Decoder(list[StoredLane])
 
@@ -173,7 +174,12 @@ def merge_blocks(blocks: Sequence[Block]) -> Block:
 
 
 def encode_spec(spec: TaskSpec) -> Raw:
-    return Raw(_SPEC_ENCODER.encode(spec))
+    """Stored digests cover these bytes, so a new field of `TaskSpec` must not change them."""
+    encoded = _SPEC_ENCODER.encode(spec)
+    # For a type with 16 fields or more, msgspec writes a long header however many of them are set.
+    if encoded[:2] == _MAP16_PREFIX and encoded[2] < _FIXMAP_LIMIT:
+        encoded = bytes([_FIXMAP | encoded[2]]) + encoded[3:]
+    return Raw(encoded)
 
 
 class _DecodedBlock:
