@@ -38,7 +38,11 @@ class IdlenessCheck(Check):
             for entry in state.queue:
                 if entry.kind == "job" and self._can_start(entry, idle_nodes):
                     conditions["idle_job", f"{entry.owner} fits on idle nodes"] = IDLE_TIMEOUT_S
-        if not (state.queue or state.pending_requests):
+        # A pilot that was shrunk for a running request gets its own nodes back afterwards.
+        has_requests = any(
+            e.kind == "urgent" and (e.is_waiting or e.is_running) for e in state.entries.values()
+        )
+        if pilots and not (state.queue or has_requests):
             timeout_s = state.config.policy.reclaim_grace_s + SHARING_TIMEOUT_S
             conditions |= {
                 ("unfair_growth", detail): timeout_s for detail in self._list_unfair_shares(pilots)
@@ -51,10 +55,17 @@ class IdlenessCheck(Check):
         backoff_s = state.config.timeouts.offer_timeout_s * 2 ** min(pilot.decline_count, 20)
         return (
             len(pilot.tasks) < min(pilot.desired_node_count, pilot.spec.node_limit)
+            and not self._is_held_back_by_its_minimum(pilot)
             and pilot.model.answer_delay_s < math.inf
             and state.now_s > pilot.decline_time_s + backoff_s
             and state.now_s < pilot.entry.resource.end_time - MIN_LOAN_WINDOW_S
         )
+
+    def _is_held_back_by_its_minimum(self, pilot):
+        """No request could take the next node of such a pilot, so it must leave the headroom."""
+        state = self.state
+        headroom = state.get_headroom() * state.config.policy.headroom_limits_jobs
+        return len(pilot.tasks) < pilot.spec.min_nodes and count_least_available_nodes(state) <= headroom
 
     def _list_unclaimed_nodes(self):
         """Return the idle nodes that no request is about to use."""
@@ -86,6 +97,8 @@ class IdlenessCheck(Check):
         state, spec = self.state, job.spec
         groups = group_nodes([node for node in idle_nodes if node in job.matching_nodes], spec)
         if max(map(len, groups)) < spec.nodes or not self._is_plan_certain():
+            return False
+        if any(entry is not job and entry.resource.state == "starting" for entry in state.queue):
             return False
         headroom = state.get_headroom() * state.config.policy.headroom_limits_jobs
         if count_least_available_nodes(state) - spec.nodes < headroom or state.reservations:

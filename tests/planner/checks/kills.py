@@ -17,6 +17,7 @@ from tests.planner.traffic import SLOT_COUNT
 MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unless other nodes still exit.
 DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
 WITHDRAWAL_TIMEOUT_S = 1.0
+SAME_ROUND_S = 0.2  # A node that is revoked later than this after another's kill is a substitute.
 DRY_RUN_TOLERANCE_S = 3.5
 DRY_RUN_TOLERANCE_FACTOR = 1.25
 # After one of these, an emptied node may rightly stay unused.
@@ -28,6 +29,7 @@ PLAN_CHANGES = (
 
 @dataclass
 class EmptiedNode:
+    name: str
     owner: str
     time_s: float  # Of the revocation, or of the release after a reclaim.
     idle_since_s: float
@@ -114,12 +116,14 @@ class KillCheck(Check):
         if self._has_own_cause(node, pilot):
             self._dry_runs.clear()  # Its loss may or may not be charged to a request.
             return
+        self._record_ongoing_changes()
         recipients = self._list_recipients(node, pilot)
         if not recipients and not self.is_after_failover():
             state.report_violation("no_demand", f"{pilot.entry.owner} loses {node.name}")
         # A pilot releases a node up to one task and one notice before the kill, when no more tasks fit.
         drain_s = 0.0 if tasks.duration_s == math.inf else tasks.duration_s + pilot.spec.notice_s
         emptied = self._emptied_nodes[node] = EmptiedNode(
+            node.name,
             pilot.entry.owner,
             state.now_s,
             idle_since_s,
@@ -234,7 +238,20 @@ class KillCheck(Check):
         if is_settled:
             self._dry_runs[request] = DryRun(estimate, [])
 
-    def handle_answer(self, request):
+    def handle_answer(self, entry):
+        self._excuse_replaced_nodes(entry)
+        self._check_dry_run(entry)
+
+    def _excuse_replaced_nodes(self, entry):
+        """A slow node may be replaced by one for which no more work is lost."""
+        names = entry.resource.nodes
+        last_time_s = max((e.time_s for e in self._emptied_nodes.values() if e.name in names), default=0.0)
+        for node, emptied in self._emptied_nodes.items():
+            is_exiting = node.is_slow and node.agent.get_state(self.state.now_s) == "draining"
+            if names and is_exiting and entry.owner in emptied.recipients:
+                emptied.is_excused |= last_time_s < node.agent.kill_time_s + SAME_ROUND_S
+
+    def _check_dry_run(self, request):
         state, dry_run = self.state, self._dry_runs.pop(request, None)
         if dry_run is None or any(
             n.is_slow and n.agent.empty_time_s > request.submit_time_s
@@ -249,7 +266,8 @@ class KillCheck(Check):
             )
 
     def _find_mismatch(self, request, estimate, emptied_nodes):
-        now_s, node_count = self.state.now_s, len(request.resource.nodes)
+        now_s, names, node_count = self.state.now_s, request.resource.nodes, len(request.resource.nodes)
+        emptied_nodes = [e for e in emptied_nodes if e.name in names or e.recipients == {request.owner}]
         if estimate.is_feasible != (node_count > 0):
             return f"is {request.resource.status}"
         if not estimate.is_feasible:

@@ -12,6 +12,7 @@ TOLERANCE_S = 0.5
 # Loans and later entries of the queue are no cause, and neither is work that ends early.
 CAUSES = (
     "request",
+    "pending_request",
     "queue_order",
     "resize",
     "extension",
@@ -34,13 +35,15 @@ class PlannedStartCheck(Check):
             self._replanned_owners.add(event.owner)
 
     def handle_answer(self, entry):
+        if entry.kind == "urgent":
+            self.state.change_times_s["pending_request"] = self.state.now_s
         if entry in self._promises and entry.resource.nodes:
             self._check_start(entry, entry.resource.start_time)
 
     def check_state(self):
         state = self.state
         if state.pending_requests:
-            state.change_times_s["request"] = max(state.change_times_s["request"], state.now_s - 1e-6)
+            state.change_times_s["pending_request"] = state.now_s
         if any(
             node.is_slow and node.agent.get_state(state.now_s) in ("draining", "ended")
             for node in state.nodes.values()
