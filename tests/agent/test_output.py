@@ -184,3 +184,25 @@ def test_output_directory_that_is_no_directory_is_rejected(tmp_path, name):
     require_writable_directory(str(tmp_path))
     with pytest.raises(InvalidInputError, match=f"output_directory=.*{name}"):
         require_writable_directory(str(tmp_path / name))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount a small file system")
+@pytest.mark.parametrize("options", ["size=100k", "nr_inodes=1"], ids=["blocks", "inodes"])
+def test_full_disk_of_the_node_loses_no_output(options):
+    prologue = f"""
+import os, sys
+from nodelease import linux
+linux.enter_mount_namespace()
+os.makedirs(f"{{sys.argv[1]}}/run/staging")
+linux.mount_file_system("tmpfs", f"{{sys.argv[1]}}/run/staging", "{options}")
+"""
+
+    async def run_task():
+        async with open_patched_site(prologue) as site:
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "seq 4000000")
+            output = (await pilot.receive_outcome(1)).stdout
+            assert output.error == ""
+            assert Path(output.path).read_bytes() == subprocess.check_output(["seq", "4000000"])
+
+    asyncio.run(run_task())

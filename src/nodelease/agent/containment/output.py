@@ -37,7 +37,7 @@ class OutputCapture:
                 self.file = self._stage_file()
             self.file.append(data)
         except OSError as error:
-            self.error = f"cannot write to the run_directory of the node: {error.strerror}"
+            self.error = f"cannot write to the node's run_directory or /dev/shm: {error.strerror}"
 
     def copy_from_pipe(self, descriptor: int) -> bool:
         """Copy one read from a non-blocking pipe, and return whether it had data."""

@@ -15,9 +15,9 @@ from nodelease.agent.output.staging import (
     StagedFile,
     StagingDirectory,
     UnsavedFiles,
+    create_job_name,
     format_task_output_path,
 )
-from nodelease.agent.spool import Spool
 
 BACKLOG_POLL_INTERVAL_S = 0.005
 
@@ -28,7 +28,7 @@ class OutputPipes:
     def __init__(
         self,
         grant: OpenContainment,
-        spool: Spool,
+        staging: StagingDirectory,
         output_directory: str,
         channel: Channel,
         poller: "select.poll",
@@ -42,11 +42,7 @@ class OutputPipes:
         self._paused_readers: set[int] = set()  # Their captures wait for the copier.
         self._rank_log = OutputCapture(partial(self._stage_file, grant.rank_output_path), 0)
         self._is_rank_error_sent = False
-        self._staging: StagingDirectory | OSError
-        try:
-            self._staging = StagingDirectory(spool.run_directory)
-        except OSError as error:
-            self._staging = error
+        self._staging = staging.open_disk()
 
     def __contains__(self, descriptor: int) -> bool:
         return descriptor in self._captures
@@ -109,10 +105,9 @@ class OutputPipes:
                 capture.file.close()
 
     def close(self) -> None:
-        for file in (self._rank_log.file, self._staging):
-            if isinstance(file, StagedFile | StagingDirectory):
-                with contextlib.suppress(OSError):
-                    file.close()
+        if self._rank_log.file is not None:
+            self._rank_log.file.close()
+        self._staging.close()
 
     def _open_pipe(self, attempt: Attempt, capture: OutputCapture) -> int:
         reader, writer = os.pipe()
@@ -123,10 +118,8 @@ class OutputPipes:
         return writer
 
     def _stage_file(self, path: str) -> StagedFile:
-        if isinstance(self._staging, OSError):
-            raise self._staging
         file = StagedFile(
-            self._staging, CopyJob(self._grant.epoch, path, not self._grant.queue_id, self.owner)
+            self._staging, CopyJob(create_job_name(), self._grant.epoch, path, not self._grant.queue_id, self.owner)
         )
         self._channel.enqueue(OutputStaged(file.job))
         return file

@@ -156,11 +156,9 @@ class _Copier:
 
     def _read_stream(self, request: ReadStream) -> bytes:
         index, offset = divmod(request.offset, SEGMENT_BYTES)
-        with (
-            contextlib.suppress(OSError),
-            contextlib.closing(StagingDirectory(self._run_directory)) as staging,
-        ):
-            return _read_and_close(staging.open_file(f"{request.job.name}.{index}"), offset)
+        with contextlib.closing(StagingDirectory(self._run_directory).open_disk()) as staging:
+            if (descriptor := staging.open_segment(request.job, index)) is not None:
+                return _read_and_close(descriptor, offset)
         with contextlib.suppress(OSError), _access_files_as(self._owner):
             return _read_and_close(os.open(request.job.path, os.O_RDONLY | os.O_NOFOLLOW), request.offset)
         return b""
@@ -191,7 +189,7 @@ class _Copy:
         self.requests: queue.SimpleQueue[tuple[FollowStream | SyncStream, _Reply]] = queue.SimpleQueue()
         self._job = job
         self._name = job.name
-        self._staging = StagingDirectory(run_directory)
+        self._staging = StagingDirectory(run_directory).open_disk()
         self._descriptor: int | None = None
         self._directory_descriptor: int | None = None
         self._offset = 0
@@ -283,9 +281,7 @@ class _Copy:
         first_offset = self._offset
         for _ in range(MAX_SEGMENT_COUNT + 2):
             index, offset = divmod(self._offset, SEGMENT_BYTES)
-            try:
-                descriptor = self._staging.open_file(f"{self._name}.{index}")
-            except FileNotFoundError:
+            if (descriptor := self._staging.open_segment(self._job, index)) is None:
                 break
             with open(descriptor, "rb", buffering=0) as segment:
                 segment.seek(offset)

@@ -58,15 +58,16 @@ class OutputSaver:
             self._streams[job] = _Stream(self._start_task(await_error()))
 
     def close_streams(self) -> None:
-        """Finish the copy of each stream, also of one that no message has named. No init may have a grant."""
-        jobs = list(self._streams)
-        with (
-            contextlib.suppress(OSError),
-            contextlib.closing(StagingDirectory(self._run_directory)) as staging,
-        ):
-            jobs += staging.list_jobs()
-        for job in jobs:
+        """Finish the copy of each known stream, because its init has ended."""
+        for job in list(self._streams):
             self._close_stream(job, 0)
+
+    def close_abandoned_streams(self, live_epoch: int | None) -> None:
+        """Also finish those that an earlier agent left, or whose init was killed before it named them."""
+        with contextlib.closing(StagingDirectory(self._run_directory).open_disk()) as staging:
+            for job in staging.list_jobs():
+                if job.epoch != live_epoch:
+                    self._close_stream(job, 0)
 
     def read_stream(self, path: str, offset: int, on_data: Callable[[bytes], None]) -> bool:
         """Return False, and do nothing, unless the stream whose copy has the suffix `path` is staged."""

@@ -2,11 +2,14 @@
 
 A stream has the manifest `NAME`, which holds its `CopyJob`, and the segments `NAME.0`, `NAME.1` and so on.
 The init appends to the last segment. The copier deletes each full one after it has synced its copy.
+A segment that the disk does not take is in the machine's /dev/shm instead.
 """
 
 import contextlib
-import hashlib
+import errno
 import os
+import secrets
+import stat
 from pathlib import Path
 
 import msgspec
@@ -18,16 +21,17 @@ from nodelease.protocol.message import Part
 SEGMENT_BYTES = 4 * 2**20
 MAX_SEGMENT_COUNT = 4  # Above it, the init stops reading the stream's pipe, and so the command blocks.
 
+_MEMORY_DIRECTORY = "/dev/shm"
+_DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY
+_CREATION_FLAGS = os.O_RDWR | os.O_CREAT | os.O_EXCL
+
 
 class CopyJob(Part, frozen=True):
+    name: str
     epoch: int
     path: str  # Under `output_directory`.
     is_rank_log: bool
     owner: FileOwner | None  # None: the agent's own account.
-
-    @property
-    def name(self) -> str:
-        return hashlib.sha256(os.fsencode(f"{self.epoch}:{self.path}")).hexdigest()[:32]
 
 
 class UnsavedFiles(Part, frozen=True):
@@ -38,56 +42,84 @@ class UnsavedFiles(Part, frozen=True):
     owner: FileOwner | None
 
 
+def create_job_name() -> str:
+    return f"nodelease-{secrets.token_hex(16)}"
+
+
 def format_task_output_path(queue_id: str, attempt_id: AttemptId, stream: str) -> str:
     """Return what follows `output_directory` in the path."""
     return f"/tasks/{queue_id}/{attempt_id.task_id}.{attempt_id.attempt}.{stream}"
 
 
 class StagingDirectory:
-    """The parent admits only the agent, so an init keeps access through this descriptor alone."""
+    """Create it where the machine's /dev/shm is visible, and call `open_disk` with the agent's privileges.
+
+    The directory on disk admits every account, and its parent only the agent.
+    """
 
     def __init__(self, run_directory: Path) -> None:
-        path = run_directory / "staging" / "files"
-        try:
-            self.descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-        except FileNotFoundError:
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.mkdir(exist_ok=True)
-            path.chmod(0o777)
-            self.descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        self._path = run_directory / "staging" / "files"
+        self._disk_descriptor: int | None = None
+        self._memory_descriptor: int | None = None
+        with contextlib.suppress(OSError):
+            self._memory_descriptor = os.open(_MEMORY_DIRECTORY, _DIRECTORY_FLAGS)
+
+    def open_disk(self) -> "StagingDirectory":
+        with contextlib.suppress(OSError):
+            if not self._path.exists():
+                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                self._path.mkdir(exist_ok=True)
+                self._path.chmod(0o777)
+            self._disk_descriptor = os.open(self._path, _DIRECTORY_FLAGS)
+        return self
 
     def close(self) -> None:
-        os.close(self.descriptor)
+        for descriptor in self._list_descriptors():
+            os.close(descriptor)
 
-    def open_file(self, name: str, flags: int = os.O_RDONLY) -> int:
-        return os.open(name, flags | os.O_NOFOLLOW, 0o600, dir_fd=self.descriptor)
+    def create_file(self, name: str, *, is_in_memory: bool) -> int:
+        descriptor = self._memory_descriptor if is_in_memory else self._disk_descriptor
+        if descriptor is None:
+            raise OSError(errno.ENOENT, os.strerror(errno.ENOENT))
+        return os.open(name, _CREATION_FLAGS, 0o600, dir_fd=descriptor)
+
+    def open_segment(self, job: CopyJob, index: int) -> int | None:
+        """Return None if it does not exist. Any user can create a file in /dev/shm, so its owner is checked."""
+        user_ids = (os.geteuid(), job.owner and job.owner.user_id)
+        flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+        for directory in self._list_descriptors():
+            with contextlib.suppress(OSError):
+                status = os.fstat(descriptor := os.open(f"{job.name}.{index}", flags, dir_fd=directory))
+                if directory == self._disk_descriptor or (stat.S_ISREG(status.st_mode) and status.st_uid in user_ids):
+                    return descriptor
+                os.close(descriptor)
+        return None
 
     def has_file(self, name: str) -> bool:
-        return os.access(name, os.F_OK, dir_fd=self.descriptor)
+        return any(os.access(name, os.F_OK, dir_fd=descriptor) for descriptor in self._list_descriptors())
 
     def delete_file(self, name: str) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(name, dir_fd=self.descriptor)
+        for descriptor in self._list_descriptors():
+            with contextlib.suppress(OSError):
+                os.unlink(name, dir_fd=descriptor)
 
     def list_segment_indices(self, job: CopyJob) -> list[int]:
-        prefix = f"{job.name}."
-        names = self._list_names()
-        return sorted(int(name.removeprefix(prefix)) for name in names if name.startswith(prefix))
+        names = (name for descriptor in self._list_descriptors() for name in os.listdir(descriptor))
+        parts = (name.partition(".") for name in names)
+        return sorted({int(index) for name, _, index in parts if name == job.name and index.isdecimal()})
 
     def list_jobs(self) -> list[CopyJob]:
         jobs = []
-        for name in (name for name in self._list_names() if "." not in name):
+        names = [] if self._disk_descriptor is None else os.listdir(self._disk_descriptor)
+        for name in (name for name in names if "." not in name):
             # An init may be writing the manifest, and a copier deleting it.
-            with contextlib.suppress(OSError, msgspec.DecodeError), open(self.open_file(name), "rb") as file:
-                jobs.append(msgspec.msgpack.decode(file.read(), type=CopyJob))
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                jobs.append(msgspec.msgpack.decode((self._path / name).read_bytes(), type=CopyJob))
         return jobs
 
-    def _list_names(self) -> list[str]:
-        descriptor = self.open_file(".")  # Threads must not share the offset of a listing.
-        try:
-            return os.listdir(descriptor)
-        finally:
-            os.close(descriptor)
+    def _list_descriptors(self) -> list[int]:
+        """A segment in memory replaces the one on disk."""
+        return [each for each in (self._memory_descriptor, self._disk_descriptor) if each is not None]
 
 
 class StagedFile:
@@ -97,19 +129,24 @@ class StagedFile:
         self.job = job
         self.size_bytes = 0
         self._directory = directory
-        self._name = job.name
         self._blocking_segment = ""
-        with open(directory.open_file(self._name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), "wb") as file:
+        # Without the manifest, the next agent finds the stream only through the outcome in the spool.
+        with contextlib.suppress(OSError), open(directory.create_file(job.name, is_in_memory=False), "wb") as file:
             file.write(msgspec.msgpack.encode(job))
         self._descriptor = self._create_segment()
 
     def append(self, data: bytes) -> None:
         while data:
-            byte_count = os.write(self._descriptor, data[: SEGMENT_BYTES - self.size_bytes % SEGMENT_BYTES])
+            try:
+                byte_count = os.write(self._descriptor, data[: SEGMENT_BYTES - self.size_bytes % SEGMENT_BYTES])
+            except OSError:
+                if self._is_in_memory:
+                    raise
+                self._move_segment_to_memory()
+                continue
             data, self.size_bytes = data[byte_count:], self.size_bytes + byte_count
             if self.size_bytes % SEGMENT_BYTES == 0:
-                full_descriptor, self._descriptor = self._descriptor, self._create_segment()
-                os.close(full_descriptor)
+                self._replace_descriptor(self._create_segment())
 
     def is_backlogged(self) -> bool:
         if self._blocking_segment and not self._directory.has_file(self._blocking_segment):
@@ -121,6 +158,21 @@ class StagedFile:
 
     def _create_segment(self) -> int:
         index = self.size_bytes // SEGMENT_BYTES
+        self._segment_name, self._is_in_memory = f"{self.job.name}.{index}", False
         if index >= MAX_SEGMENT_COUNT:
-            self._blocking_segment = f"{self._name}.{index - MAX_SEGMENT_COUNT}"
-        return self._directory.open_file(f"{self._name}.{index}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            self._blocking_segment = f"{self.job.name}.{index - MAX_SEGMENT_COUNT}"
+        with contextlib.suppress(OSError):
+            return self._directory.create_file(self._segment_name, is_in_memory=False)
+        self._is_in_memory = True
+        return self._directory.create_file(self._segment_name, is_in_memory=True)
+
+    def _move_segment_to_memory(self) -> None:
+        data = os.pread(self._descriptor, self.size_bytes % SEGMENT_BYTES, 0)
+        self._replace_descriptor(self._directory.create_file(self._segment_name, is_in_memory=True))
+        self._is_in_memory = True
+        while data:
+            data = data[os.write(self._descriptor, data) :]
+
+    def _replace_descriptor(self, descriptor: int) -> None:
+        os.close(self._descriptor)
+        self._descriptor = descriptor
