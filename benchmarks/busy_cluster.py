@@ -11,6 +11,7 @@ from command_line import create_parser, parse_count, run_main
 
 from nodelease.local.cluster import LocalCluster
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.verify.checker import Verdict
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.waiting import wait_until
@@ -49,6 +50,11 @@ def start_busy_cluster(
         workload.fill_cluster(options.pilots)
         yield cluster, workload
         verdict = workload.finish()
+    print_verdict(options, verdict)
+
+
+def print_verdict(options: argparse.Namespace, verdict: Verdict) -> None:
+    """Raise NodeleaseError if the gate has failed."""
     print(
         f"{options.nodes} nodes, {options.slots} slots, {options.pilots} pilots, "
         f"{len(os.sched_getaffinity(0))} cores, real processes"

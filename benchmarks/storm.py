@@ -23,7 +23,12 @@ from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples
 from nodelease.protocol.durations import parse_duration
 from nodelease.verify.evidence import Evidence
 from nodelease.verify.history import UrgentCall
-from nodelease.verify.metrics import measure_regrowth, measure_start_latency, measure_waste
+from nodelease.verify.metrics import (
+    count_needless_reclaims,
+    measure_regrowth,
+    measure_start_latency,
+    measure_waste,
+)
 from nodelease.verify.waste import format_waste
 
 STEP_NAMES = (
@@ -44,7 +49,8 @@ def measure_steps(evidence: Evidence, call: UrgentCall, timeline: dict[str, floa
 def measure_storm(options: argparse.Namespace) -> bool:
     """Print the figures, and return whether every request was granted."""
     task_duration_s = parse_duration("--task-duration", options.task_duration)
-    grace_s, pause_s = parse_duration("--grace", options.grace), parse_duration("--pause", options.pause)
+    grace_s = None if options.grace == "default" else parse_duration("--grace", options.grace)
+    pause_s = parse_duration("--pause", options.pause)
     warm_up_s = max(options.warm_up, 0.0) * task_duration_s
     with start_busy_cluster(options, task_duration_s, options.sigma) as (_, workload):
         print(f"the cluster is busy; warming up for {warm_up_s:g} s", file=sys.stderr)
@@ -64,6 +70,7 @@ def measure_storm(options: argparse.Namespace) -> bool:
 
     wastes = measure_waste(evidence, calls, options.slots)
     print(f"granted: {len(granted_calls)} of {len(calls)} requests for {options.request_nodes} nodes")
+    print(f"nodes emptied for nobody: {count_needless_reclaims(evidence, workload.history)}")
     print(f"waste, first request: {format_waste(wastes[:1])}")
     print(f"waste, mean of all requests: {format_waste(wastes)}")
     samples: Samples = {}
@@ -79,7 +86,7 @@ def measure_storm(options: argparse.Namespace) -> bool:
 if __name__ == "__main__":
     parser = create_cluster_parser(__doc__)
     parser.add_argument("--count", type=parse_count, default=MIN_P99_SAMPLE_COUNT, help="requests")
-    parser.add_argument("--grace", default="0", help="the time before victims get SIGKILL")
+    parser.add_argument("--grace", default="0", help="the time before victims get SIGKILL, or 'default'")
     parser.add_argument("--task-duration", default="30", help="the mean")
     parser.add_argument("--warm-up", type=float, default=1.0, help="in task durations; waste needs 1")
     parser.add_argument("--sigma", type=float, default=0.0, help="of log-normal task durations")

@@ -9,7 +9,12 @@ from nodelease.protocol.tasks import Attempt, Task
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence, Record
 from nodelease.verify.history import History, Interruption, LoanedNode, UrgentCall
-from nodelease.verify.metrics import measure_regrowth, measure_start_latency, measure_waste
+from nodelease.verify.metrics import (
+    count_needless_reclaims,
+    measure_regrowth,
+    measure_start_latency,
+    measure_waste,
+)
 
 PILOT, URGENT = "pilot:a", "urgent:u"
 
@@ -166,6 +171,15 @@ def test_signal_between_the_end_record_and_the_exit_explains_a_repeat(tmp_path):
     run = Run()
     repeat_reclaimed_task(run, exit_code=-15)
     assert check_gate(run.create_evidence(tmp_path), run.history).violations == []
+
+
+@pytest.mark.parametrize(("has_request", "is_loan", "expected_count"), [(1, 0, 0), (0, 1, 0), (0, 0, 1)])
+def test_reclaim_is_needless_without_a_run_or_a_loan(tmp_path, has_request, is_loan, expected_count):
+    run = Run()
+    run.records = [record for record in run.records if has_request or record.owner != URGENT]
+    if is_loan:
+        run.history.loaned_nodes["n1", 2] = LoanedNode("n1", PILOT, 2, 10, False)
+    assert count_needless_reclaims(run.create_evidence(tmp_path), run.history) == expected_count
 
 
 def test_metrics_of_one_request(tmp_path):

@@ -29,7 +29,7 @@ CLOCK_RESOLUTION_S = 1e-6  # Of the times in the records, which are readings of 
 _CLOCK_GETTIME_SYSCALLS = {"x86_64": 228, "aarch64": 113, "riscv64": 113, "ppc64le": 246, "s390x": 260}
 
 Variant = Literal["plain", "ignores_sigterm", "exits_on_sigterm", "leaves_daemon", "fails"]
-RecordKind = Literal["start", "end", "signal", "overlap", "concurrent_attempt"]
+RecordKind = Literal["start", "loaded", "end", "signal", "overlap", "concurrent_attempt"]
 TaskKey = tuple[str, int]  # (owner, task id)
 
 VARIANT_WEIGHTS: Mapping[Variant, float] = {
@@ -73,6 +73,7 @@ class Execution(Struct, gc=False):
     ended_at_s: float | None = None
     exit_code: int | None = None
     is_signalled: bool = False
+    is_loaded: bool = False  # A heavy probe has touched all of its memory.
 
     @property
     def is_task(self) -> bool:
@@ -117,8 +118,12 @@ class Evidence:
     def close(self) -> None:
         os.close(self._wakeup_descriptor)
 
-    def create_command(self, owner: str, duration_s: float, variant: Variant = "plain") -> tuple[str, ...]:
-        return (*self._command_prefix, owner, variant, f"{max(duration_s, 0.001):.3f}")
+    def create_command(
+        self, owner: str, duration_s: float, variant: Variant = "plain", *, memory_mb: int = 0
+    ) -> tuple[str, ...]:
+        """With `memory_mb` the probe is heavy: it touches that much, burns a core and prints 40 KiB/s."""
+        load = [str(memory_mb)] if memory_mb else []
+        return (*self._command_prefix, owner, variant, f"{max(duration_s, 0.001):.3f}", *load)
 
     def finish_probes(self) -> None:
         """Make every running and future probe complete without waiting for its duration."""
@@ -163,6 +168,8 @@ class Evidence:
             self._open_executions[key].ended_at_s = record.time_s
             self._open_executions[key].exit_code = int(record.detail)
             self.completed_task_ids.setdefault(record.owner, set()).add(record.task_id)
+        elif record.kind == "loaded":
+            self._open_executions[key].is_loaded = True
         elif record.kind == "signal":
             self._open_executions[key].is_signalled = True
 

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Sequence
 
 from nodelease.verify.evidence import CLOCK_RESOLUTION_S, Evidence
-from nodelease.verify.history import UrgentCall
+from nodelease.verify.history import History, UrgentCall
 from nodelease.verify.waste import AttemptPeriod, Handoff, Waste, compute_wastes
 
 REGROWTH_FRACTION = 0.9
@@ -37,6 +37,20 @@ def measure_regrowth(evidence: Evidence, call: UrgentCall) -> float:
         later_tasks = (executions[later] for later in range(index, len(executions)))
         start_times_s.append(next((task.started_at_s for task in later_tasks if task.is_task), math.inf))
     return max(compute_percentile(start_times_s, REGROWTH_FRACTION) - max(end_times_s), 0.0)
+
+
+def count_needless_reclaims(evidence: Evidence, history: History) -> int:
+    """Return how many ownerships had tasks killed, although no run came next on their node and no loan ended.
+
+    It also counts a node that a new pilot has taken from another, so start all pilots on free nodes.
+    """
+    repeated = (each for attempts in evidence.group_attempts().values() for each in attempts[:-1])
+    count = 0
+    for node, epoch in {(each.node, each.epoch) for each in repeated} - history.loaned_nodes.keys():
+        executions = evidence.executions_by_node[node]
+        index = bisect_right(executions, epoch, key=lambda execution: execution.epoch)
+        count += index == len(executions) or executions[index].is_task
+    return count
 
 
 def measure_waste(evidence: Evidence, calls: Sequence[UrgentCall], slots: int) -> list[Waste]:

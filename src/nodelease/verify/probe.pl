@@ -1,9 +1,9 @@
 # A task or an urgent command that leaves evidence of where, when and for whom it ran.
-# Usage: perl probe.pl CLOCK_GETTIME_SYSCALL EVIDENCE_DIRECTORY OWNER VARIANT DURATION_S
+# Usage: perl probe.pl CLOCK_GETTIME_SYSCALL EVIDENCE_DIRECTORY OWNER VARIANT DURATION_S [MEMORY_MB]
 #
 # OWNER comes from the submitter, so a system that mislabels a process cannot hide it. evidence.py describes
 # the files. The probe is one process and loads no module, because a storm starts thousands of them.
-my ($clock_syscall, $directory, $owner, $variant, $duration_s) = @ARGV;
+my ($clock_syscall, $directory, $owner, $variant, $duration_s, $memory_mb) = @ARGV;
 my ($LOCK_SH, $LOCK_EX, $LOCK_NB, $CLOCK_BOOTTIME) = (1, 2, 4, 7);
 my ($node, $epoch) = @ENV{"NODELEASE_NODE", "NODELEASE_EPOCH"};
 my ($task_id, $attempt) = ($ENV{NODELEASE_TASK_ID} // -1, $ENV{NODELEASE_ATTEMPT} // 1);
@@ -63,7 +63,18 @@ if ($variant eq "leaves_daemon") {
 }
 
 my ($end_s, $wakeup) = (read_clock_s() + $duration_s, open_file("+<", "$directory/wakeup"));
+my $memory = "x";
+if ($memory_mb && !-e "$directory/finished") {
+    $memory x= $memory_mb << 20;
+    write_record("loaded");
+}
 until (-e "$directory/finished" or (my $remaining_s = $end_s - read_clock_s()) <= 0) {
+    if ($memory_mb) {
+        syswrite STDERR, "x" x 4095 . "\n";
+        my $print_at_s = read_clock_s() + 0.1;
+        do { 1 for 1 .. 10000 } until read_clock_s() > $print_at_s;
+        next;
+    }
     vec(my $descriptors, fileno $wakeup, 1) = 1;
     select $descriptors, undef, undef, $remaining_s;
 }

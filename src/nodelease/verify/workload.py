@@ -119,7 +119,7 @@ class Workload:
         node_count: int,
         *,
         deadline_s: float = 30.0,
-        grace_s: float = 0.0,
+        grace_s: float | None = 0.0,  # None: the default of a request.
         start_after_s: float = 0.0,
         duration_s: float = 0.5,
         labels: Mapping[str, str] | None = None,
@@ -248,5 +248,8 @@ class Workload:
         if is_first_of_slot:
             duration_s *= generator.uniform(0.001, 1.0)
         [variant] = generator.choices(list(self._variant_weights), list(self._variant_weights.values()))
-        command = self.evidence.create_command(owner, duration_s, variant)
+        command = self._create_task_command(owner, duration_s, variant)
         return TaskSpec(command=command, estimate_s=self._estimate_s or duration_s, working_directory="/")
+
+    def _create_task_command(self, owner: str, duration_s: float, variant: Variant) -> tuple[str, ...]:
+        return self.evidence.create_command(owner, duration_s, variant)

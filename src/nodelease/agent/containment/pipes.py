@@ -1,6 +1,5 @@
 """The pipes of an init's attempts, and the local files into which it copies them."""
 
-import contextlib
 import os
 import select
 from functools import partial
@@ -119,7 +118,8 @@ class OutputPipes:
 
     def _stage_file(self, path: str) -> StagedFile:
         file = StagedFile(
-            self._staging, CopyJob(create_job_name(), self._grant.epoch, path, not self._grant.queue_id, self.owner)
+            self._staging,
+            CopyJob(create_job_name(), self._grant.epoch, path, not self._grant.queue_id, self.owner),
         )
         self._channel.enqueue(OutputStaged(file.job))
         return file

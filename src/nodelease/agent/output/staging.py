@@ -90,7 +90,9 @@ class StagingDirectory:
         for directory in self._list_descriptors():
             with contextlib.suppress(OSError):
                 status = os.fstat(descriptor := os.open(f"{job.name}.{index}", flags, dir_fd=directory))
-                if directory == self._disk_descriptor or (stat.S_ISREG(status.st_mode) and status.st_uid in user_ids):
+                if directory == self._disk_descriptor or (
+                    stat.S_ISREG(status.st_mode) and status.st_uid in user_ids
+                ):
                     return descriptor
                 os.close(descriptor)
         return None
@@ -131,14 +133,19 @@ class StagedFile:
         self._directory = directory
         self._blocking_segment = ""
         # Without the manifest, the next agent finds the stream only through the outcome in the spool.
-        with contextlib.suppress(OSError), open(directory.create_file(job.name, is_in_memory=False), "wb") as file:
+        with (
+            contextlib.suppress(OSError),
+            open(directory.create_file(job.name, is_in_memory=False), "wb") as file,
+        ):
             file.write(msgspec.msgpack.encode(job))
         self._descriptor = self._create_segment()
 
     def append(self, data: bytes) -> None:
         while data:
             try:
-                byte_count = os.write(self._descriptor, data[: SEGMENT_BYTES - self.size_bytes % SEGMENT_BYTES])
+                byte_count = os.write(
+                    self._descriptor, data[: SEGMENT_BYTES - self.size_bytes % SEGMENT_BYTES]
+                )
             except OSError:
                 if self._is_in_memory:
                     raise
