@@ -63,6 +63,7 @@ static void *release_memory(void *released_semaphore) {
         syscall(SYS_PROCESS_MRELEASE, pidfd, 0);
         sem_post(released_semaphore);
     }
+    return NULL;
 }
 
 static void kill_processes(int thread_count, sem_t *released_semaphore) {

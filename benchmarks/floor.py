@@ -1,9 +1,9 @@
 """The floor of a storm on this machine: kill, reap and start, by agents in C that do nothing else.
 
 A round kills the tasks of every node, waits until all are reaped, and starts one command on each node. There
-is no namespace, TLS, commit, client, pilot, output or other busy node. The floor runs the storm's probes, until
-the last start record. The sleep floor runs `sleep`, until its exec. With --node-memory-mb, the tasks are those
-of heavy_storm.py, and the floor is measured with and without process_mrelease. It needs a C compiler.
+is no namespace, TLS, commit, client, pilot, output or other busy node. The floor runs the storm's probes,
+until the last start record. The sleep floor runs `sleep`, until its exec. With --node-memory-mb, tasks are
+heavy_storm.py's, and the floor is measured with and without process_mrelease. It needs a C compiler.
 """
 
 import argparse

@@ -128,7 +128,7 @@ def test_read_only_result_directory_is_published():
         attempt_path.mkdir(mode=0o555, parents=True)
         for path in (directory, attempt_path.parent, attempt_path):
             shutil.chown(path, user if os.geteuid() == 0 else os.geteuid())
-        request = msgspec.json.encode(PublicationRequest([(str(attempt_path.parent), 1, 1)]))
+        request = msgspec.json.encode(PublicationRequest([(str(attempt_path.parent), 1, 1, None)]))
         command = [sys.executable, "-m", "nodelease.agent.publisher", user]
         reply = msgspec.json.decode(subprocess.check_output(command, input=request), type=PublicationReply)
         assert reply.errors == []

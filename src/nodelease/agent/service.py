@@ -139,7 +139,7 @@ class AgentService:
             queue_id, outcome, unsaved, _ = self._unsaved_records.pop()
             assert unsaved is not None
             self._save_outcome(queue_id, outcome, unsaved)
-        self._saver.close_streams()
+        self._close_abandoned_streams()
         self._handle_timer()
         self._health_task = self._loop.create_task(self._health.run())
         self._health_task.add_done_callback(self._finish_task)
@@ -285,6 +285,10 @@ class AgentService:
         if self._is_live(epoch):
             self._apply_effects(self._fence.handle_rank_output_error(error, read_clock_s()))
 
+    def _close_abandoned_streams(self) -> None:
+        if not self._is_stopping:
+            self._saver.close_abandoned_streams(None if self._grant is None else self._grant.epoch)
+
     def _record_empty_memory(self) -> None:
         self._empty_memory_kib = read_anonymous_memory_kib()
 
@@ -318,6 +322,7 @@ class AgentService:
         self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
         self._saver.close_streams()
+        self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
 
     def _apply_effects(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -339,7 +344,7 @@ class AgentService:
                     if effect.queue_id:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
-                    self._loop.call_soon(self._record_empty_memory)
+                    self._deferral.submit_call(self._record_empty_memory)
                     if self._logins is not None:
                         self._logins.admit_user(effect.user)
                 case RunHooks():

@@ -6,7 +6,6 @@ Its main thread touches only /proc and the run directory. spawner.py and ../outp
 import contextlib
 import itertools
 import logging
-import math
 import os
 import select
 import signal
@@ -48,6 +47,7 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
+from nodelease.agent.output.staging import StagingDirectory
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG, read_tags
 from nodelease.agent.spool import Spool, SpoolRecord, write_record
 from nodelease.protocol.attempts import AttemptId, OutcomeKind, OutputChunk
@@ -57,6 +57,7 @@ EXEC_FAILURE_EXIT_CODE = 127
 # The outcomes of a close are sent together, unless a process takes longer than this to die.
 CLOSE_BATCH_S = 0.25
 _MAX_ERROR_LENGTH = 1000
+_MAX_POLL_TIMEOUT_S = 3600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -86,6 +87,7 @@ def run_init(
     if os.getpid() != 1:
         raise RuntimeError(f"the init has pid {os.getpid()}, so it is not in a new PID namespace")
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
+    staging = StagingDirectory(spool.run_directory)
     namespaces.enter()  # Before the first thread, which would stay in the former mount namespace.
     channel = Channel(agent_socket, INIT_DECODER)
     init = _Init(channel, keeper_socket, spool, namespaces, cgroups)
@@ -98,7 +100,7 @@ def run_init(
         if channel.is_at_end:
             return
         poller.poll()
-    init.open_grant(commands[0], output_directory)
+    init.open_grant(commands[0], staging, output_directory)
     init.run(commands[1:])
 
 
@@ -144,10 +146,10 @@ class _Init:
         self._channel_events = 0
         self._spool_descriptor: int | None = None
 
-    def open_grant(self, grant: OpenContainment, output_directory: str) -> None:
+    def open_grant(self, grant: OpenContainment, staging: StagingDirectory, output_directory: str) -> None:
         """Open, while still privileged, what the owner's account could not. No failure is fatal."""
         self._grant = grant
-        self._pipes = OutputPipes(grant, self._spool, output_directory, self._channel, self._poller)
+        self._pipes = OutputPipes(grant, staging, output_directory, self._channel, self._poller)
         if grant.queue_id:
             try:
                 self._spool_descriptor = self._spool.open_writer()
@@ -159,8 +161,9 @@ class _Init:
         while not self._channel.is_at_end:
             for command in commands:
                 self._apply_command(command)
-            self._apply_deadlines()
-            self._finish_attempts()
+            timeout_ms = self._apply_deadlines() if self._has_deadlines() else None
+            if self._ending:
+                self._finish_attempts()
             if self._is_closed and not self._attempts:
                 self._pipes.close()
                 if self._spool_descriptor is not None:
@@ -170,22 +173,15 @@ class _Init:
                     wait_in_strict_mode(self._channel)
                 self._channel.flush()
                 return  # The agent reads from the spool what the socket did not take.
-            commands = self._handle_events([descriptor for descriptor, _ in self._flush_and_poll()])
+            commands = self._handle_events([descriptor for descriptor, _ in self._flush_and_poll(timeout_ms)])
 
-    def _flush_and_poll(self) -> list[tuple[int, int]]:
+    def _flush_and_poll(self, timeout_ms: float | None) -> list[tuple[int, int]]:
         is_held = self._batch_end_s is not None
         events = select.POLLIN if is_held or self._channel.flush() else select.POLLIN | select.POLLOUT
         if events != self._channel_events:
             self._channel_events = events
             self._poller.register(self._channel.socket, events)
-        notice_end_s = self._notice.timeout_at_s if self._notice and self._notice.stopping_pids else None
-        times_s = (self._batch_end_s, notice_end_s, *(attempt.start_by_s for attempt in self._timed_starts))
-        timeout_s = min(
-            (time_s - read_clock_s() for time_s in times_s if time_s is not None), default=math.inf
-        )
-        if self._pipes.has_paused_pipes:
-            timeout_s = min(timeout_s, BACKLOG_POLL_INTERVAL_S)
-        return self._poller.poll(None if timeout_s == math.inf else 1000 * min(max(timeout_s, 0.0), 3600.0))
+        return self._poller.poll(timeout_ms)
 
     def _handle_events(self, descriptors: list[int]) -> list[AgentToInit]:
         """Return the commands that have arrived."""
@@ -207,7 +203,6 @@ class _Init:
         if has_wakeup:
             self._reap_children()
             self._threads.finish_blocked_calls()
-        self._pipes.resume_pipes()
         return commands
 
     def _apply_command(self, command: AgentToInit) -> None:
@@ -223,8 +218,8 @@ class _Init:
                 self._is_closed, self._batch_end_s = True, read_clock_s() + CLOSE_BATCH_S
                 for attempt in list(self._attempts.values()):
                     self._kill_attempt(attempt, command.kind)
-                self._process_table.kill_all_processes()
                 self._threads.stop_idle_threads()
+                self._process_table.kill_all_processes()
             case ReadAttemptOutput():
                 attempt = self._attempts.get(command.attempt_id)
                 capture = None if attempt is None else attempt.captures.get(command.stream)
@@ -235,8 +230,13 @@ class _Init:
             case _:
                 assert_never(command)
 
-    def _apply_deadlines(self) -> None:
+    def _has_deadlines(self) -> bool:
+        return bool(self._timed_starts or self._notice or self._is_closed or self._pipes.has_paused_pipes)
+
+    def _apply_deadlines(self) -> float:
+        """Return the milliseconds until the next one."""
         now_s = read_clock_s()
+        self._pipes.resume_pipes()
         self._timed_starts = [attempt for attempt in self._timed_starts if attempt.start_by_s is not None]
         for attempt in self._timed_starts:
             if attempt.start_by_s is not None and now_s > attempt.start_by_s:
@@ -253,6 +253,12 @@ class _Init:
                 # Only this ends a blocked thread, whose lock on a directory can keep a process from dying.
                 self._channel.flush()
                 os._exit(0)
+        times_s = [self._batch_end_s, *(attempt.start_by_s for attempt in self._timed_starts)]
+        times_s.append(self._notice.timeout_at_s if self._notice else None)
+        times_s.append(
+            now_s + (BACKLOG_POLL_INTERVAL_S if self._pipes.has_paused_pipes else _MAX_POLL_TIMEOUT_S)
+        )
+        return 1000 * max(min(time_s for time_s in times_s if time_s is not None) - now_s, 0.0)
 
     def _handle_account(self, account: Account) -> None:
         bind_to_keeper(self._keeper_socket)

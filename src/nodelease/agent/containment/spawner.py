@@ -7,7 +7,6 @@ that the whole init shares, so the main thread waits until the child exists. It 
 import contextlib
 import errno
 import os
-import stat
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -184,16 +183,18 @@ def _find_program(spawn: Spawn, search_path: str) -> str:
     program, working_directory = spawn.command.argv[0], spawn.command.working_directory
     if "/" in program:
         return program
-    search_error = OSError(errno.ENOENT, f"Not found in PATH={search_path}", program)
-    for directory in search_path.split(os.pathsep):
-        path = os.path.join(directory, program)
-        absolute_path = os.path.join(working_directory, path)
+    paths = [f"{directory or '.'}/{program}" for directory in search_path.split(os.pathsep)]
+    absolute_paths = [path if path[0] == "/" else f"{working_directory}/{path}" for path in paths]
+    for path, absolute_path in zip(paths, absolute_paths, strict=True):
+        if os.access(absolute_path, os.X_OK) and not os.path.isdir(absolute_path):
+            return path
+    for absolute_path in absolute_paths:
         try:
-            if not stat.S_ISDIR(os.stat(absolute_path).st_mode) and os.access(absolute_path, os.X_OK):
-                return path
+            os.stat(absolute_path)
         except OSError as error:
-            search_error = error if is_node_error(error) else search_error
-    raise search_error
+            if is_node_error(error):
+                raise
+    raise OSError(errno.ENOENT, f"Not found in PATH={search_path}", program)
 
 
 def _raise_cause(error: OSError, command: Command, path: str) -> None:

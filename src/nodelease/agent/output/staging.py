@@ -84,7 +84,7 @@ class StagingDirectory:
         return os.open(name, _CREATION_FLAGS, 0o600, dir_fd=descriptor)
 
     def open_segment(self, job: CopyJob, index: int) -> int | None:
-        """Return None if it does not exist. Any user can create a file in /dev/shm, so its owner is checked."""
+        """Return None if it is missing. Any user can create a file in /dev/shm, so its owner is checked."""
         user_ids = (os.geteuid(), job.owner and job.owner.user_id)
         flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
         for directory in self._list_descriptors():
