@@ -14,7 +14,7 @@ from nodelease.protocol.durations import MAX_DURATION_S, parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.message import LeaseTimeouts
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.validation import create_validation_error
 
 Seconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
@@ -235,9 +235,10 @@ def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
     """Read and validate a configuration file. A key that ends in `_s` also takes a duration such as "2m"."""
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        return msgspec.convert(_resolve_values(table, path.absolute().parent), section_type)
+        document = _resolve_values(table, path.absolute().parent)
+        return msgspec.convert(document, section_type)
     except msgspec.ValidationError as error:
-        cause = str(error) if error.__cause__ else describe_validation_error(error, table, section_type)
+        cause = str(error if error.__cause__ else create_validation_error(error, document, section_type))
     except tomllib.TOMLDecodeError as error:
         cause = f"it is not valid TOML: {error}"
     except RecursionError:

@@ -1,3 +1,4 @@
+import re
 import shlex
 import subprocess
 import sys
@@ -30,7 +31,7 @@ URGENT = "urgent request --nodes 2 --deadline 5 --walltime 5"
         ("task submit --pilot tomo --array 5-1 -- true", ["--array='5-1'"]),
         ("task submit --pilot tomo --estimate 0 -- true", ["--estimate=0"]),
         ("task submit --pilot ../x -- true", ["--pilot='../x'"]),
-        ("task submit --pilot tomo python fit.py --retries 3", ["COMMAND=['python', 'fit.py']", "then --"]),
+        ("task submit --pilot tomo python fit.py --retries 3", ["`python fit.py`", "then --"]),
         ("task list --pilot tomo --state done", ["--state", "done"]),
         ("task wait --pilot tomo --timeout soon", ["--timeout='soon'"]),
         ("task cancel --pilot tomo", ["--all"]),
@@ -70,7 +71,7 @@ def test_shared_options_work_anywhere(mock_api, run_text, command_line):
 
 def test_server_error_names_the_option(mock_api, run_json):
     async def reject(request):
-        raise InvalidInputError("min_nodes=3 exceeds nodes=2")
+        raise InvalidInputError("$min_nodes exceeds $nodes", min_nodes=3, nodes=2)
 
     config_path = mock_api.write_config(mock_api.start_server(web.post("/v1/pilots", reject)))
     error = run_json(
@@ -90,7 +91,7 @@ def test_submission_without_an_answer_names_its_key(mock_api, run_json):
     config_path = mock_api.write_config(mock_api.reserve_closed_port())
     config_path.write_text(f"{config_path.read_text()}timeout_s = 0.1\n")
     error = run_json("--config", config_path, "task", "submit", "--pilot=p", "--", "true", exit_code=4)
-    assert len(error["message"].partition("repeat only with --key=")[2]) == 32
+    assert re.search(r"repeat only with --key='[0-9a-f]{32}'$", error["message"])
 
 
 def test_wrong_token_has_exit_code_3(mock_api, run_json):

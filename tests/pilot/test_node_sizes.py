@@ -25,10 +25,13 @@ def test_only_the_largest_nodes_are_listed():
 @pytest.mark.parametrize(
     ("fields", "expected_message"),
     [
-        ({"slots": 65}, "tasks[1].slots=65 fits no node: the largest has slots=64"),
-        ({"memory_mb": 8001}, "tasks[1].memory_mb=8001 fits no node: the largest has memory_mb=8000"),
-        ({"gpus": 3}, "tasks[1].gpus=3 fits no node: the largest has gpus=2"),
-        ({"slots": 9, "gpus": 1}, "slots=9, gpus=1 together fit no node: the largest have (slots=64, "),
+        ({"slots": 65}, "tasks[1].slots=65 fits no node: the largest has 64"),
+        ({"memory_mb": 8001}, "tasks[1].memory_mb=8001 fits no node: the largest has 8000"),
+        ({"gpus": 3}, "tasks[1].gpus=3 fits no node: the largest has 2"),
+        (
+            {"slots": 9, "gpus": 1},
+            "slots=9 and tasks[1].gpus=1 together fit no node: the largest have (64 slots, ",
+        ),
     ],
 )
 def test_task_that_fits_no_node_rejects_the_whole_submission(fields, expected_message):

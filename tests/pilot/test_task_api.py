@@ -83,7 +83,7 @@ def test_results_and_output_survive_the_pilot_process(cluster, client):
 
 
 def test_restarted_pilot_resumes_its_unfinished_tasks(client, tmp_path):
-    with pytest.raises(InvalidInputError, match="slots=3 fits no node: the largest has slots=2"):
+    with pytest.raises(InvalidInputError, match="slots=3 fits no node: the largest has 2"):
         client.submit_tasks("p", [create_shell_task("true", slots=3)])
     gate_path = tmp_path / "gate"
     client.submit_tasks("p", [create_shell_task(f"test -e {gate_path} || sleep 600", array=((1, 6, 1),))])

@@ -3,15 +3,16 @@ import pytest
 
 from nodelease.protocol.tasks import Submission
 from nodelease.protocol.tokens import TokenSpec
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.validation import create_validation_error
 
 TOKEN = {"sha256": "0" * 64, "user": "alice", "role": "user"}
 
 
 def describe_error(document, document_type):
-    with pytest.raises(msgspec.ValidationError) as error:
+    """The text of msgspec's error is replaced, because any release may change it."""
+    with pytest.raises(msgspec.ValidationError):
         msgspec.json.decode(msgspec.json.encode(document), type=document_type)
-    return describe_validation_error(error.value, document, document_type)
+    return str(create_validation_error(msgspec.ValidationError("reworded"), document, document_type))
 
 
 @pytest.mark.parametrize(
@@ -22,8 +23,12 @@ def describe_error(document, document_type):
         ({"slots": "2"}, "tasks[0].slots='2' must be an integer"),
         ({"key": 1}, "tasks[0].key=1 must be a string or null"),
         ({"array": [[1, 2]]}, "tasks[0].array[0]=[1, 2] must have exactly 3 items"),
-        ({"environment": {"A": 1}}, "each value of tasks[0].environment={'A': 1} must be a string"),
-        ({"worker_request": "?"}, "tasks[0].worker_request='?' must be a base64 string"),
+        ({"environment": {"A": 1}}, "tasks[0].environment['A']=1 must be a string"),
+        ({"worker_request": "?"}, "tasks[0].worker_request='?' must be a base64 string or null"),
+        ({"array": [[1, -2, 1]]}, "tasks[0].array[0][1]=-2 must be at least 0"),
+        ({"after": [1, None]}, "tasks[0].after[1]=None must be an integer or a string"),
+        ({"command": "true"}, "tasks[0].command='true' must be a list"),
+        ({"retries": True}, "tasks[0].retries=True must be an integer"),
         ({"slot": "secret"}, "'tasks[0].slot' is not a known key; did you mean slots?"),
     ],
 )

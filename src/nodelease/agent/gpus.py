@@ -30,7 +30,8 @@ def select_gpu_devices(gpu_count: int, environment: Mapping[str, str]) -> tuple[
         devices.append(item)
     if len(devices) < gpu_count:
         raise InvalidInputError(
-            f"gpus={gpu_count} exceeds the {len(devices)} devices of CUDA_VISIBLE_DEVICES={text!r}; "
-            "lower --gpus, or list a distinct index or UUID for each GPU"
+            f"$gpus exceeds the {len(devices)} devices of CUDA_VISIBLE_DEVICES={text!r}; "
+            "lower --gpus, or list a distinct index or UUID for each GPU",
+            gpus=gpu_count,
         )
     return tuple(devices[:gpu_count])

@@ -15,7 +15,7 @@ from nodelease.api.authentication import require_role
 from nodelease.api.call_order import CallOrder
 from nodelease.protocol.errors import InvalidInputError, TooLargeError
 from nodelease.protocol.resources import Duration, Principal, Role
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.validation import create_validation_error
 
 MAX_BODY_BYTES = 8 * 2**20
 MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, however short its text is.
@@ -116,7 +116,7 @@ async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
             return msgspec.json.decode(body, type=body_type)
         except msgspec.ValidationError as error:
             document = msgspec.json.decode(body) if len(body) <= MAX_QUOTED_BODY_BYTES else msgspec.UNSET
-            raise InvalidInputError(describe_validation_error(error, document, body_type)) from None
+            raise create_validation_error(error, document, body_type) from None
     except RecursionError:
         raise InvalidInputError("the request body is nested deeper than any field's type") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -127,7 +127,7 @@ def _convert_parameter(name: str, text: str, value_type: Any) -> Any:
     try:
         return msgspec.convert(text, value_type, strict=False)
     except msgspec.ValidationError as error:
-        raise InvalidInputError(describe_validation_error(error, text, value_type, name)) from None
+        raise create_validation_error(error, text, value_type, name, strict=False) from None
 
 
 def create_response(value: object, status: int = 200) -> web.Response:

@@ -1,9 +1,7 @@
 """What the client commands share: the connection, and options that become API fields."""
 
-import re
+import shlex
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any, overload
 
@@ -12,20 +10,8 @@ import typer
 from nodelease.cli.common import COMMAND_LINE
 from nodelease.client.client import Client
 from nodelease.protocol.durations import parse_duration
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.resources import MAX_NODE_COUNT
-
-# An error of the SDK or of a server says `field=value`. On the command line it names the option instead.
-_OPTIONS_BY_FIELD = {
-    field: "--" + field.removesuffix("_s").replace("_", "-")
-    for field in (
-        *("nodes", "min_nodes", "max_nodes", "walltime_s", "deadline_s", "grace_s", "start_after_s"),
-        *("priority", "pilot", "key", "estimate_s", "time_limit_s", "retries", "slots", "memory_mb", "gpus"),
-        *("array", "after", "rank", "attempt", "timeout_s", "notice_s", "reason"),
-        *("ranks_per_node", "restarts", "kill_on_failure", "same_label", "duration_s"),
-    )
-} | {"labels": "--label", "signal_number": "--signal", "is_once": "--once", "start_time": "--start"}
-_FIELD_PATTERN = re.compile(rf"(?<![\w.'\"/-])({'|'.join(_OPTIONS_BY_FIELD)})(?==)")
 
 
 def create_node_count_option(help_text: str, minimum: int = 1) -> Any:
@@ -44,7 +30,8 @@ def _validate_command_position(command: list[str] | None) -> list[str] | None:
     """Reject `fit.py --retries 3` without `--`, where an option could belong to either program."""
     if command and COMMAND_LINE.get()[-len(command) :] != list(command):
         raise InvalidInputError(
-            f"COMMAND={list(command)} is mixed with options; write the options, then --, then the command"
+            f"the command `{shlex.join(command)}` is mixed with options; write the options, then --, "
+            "then the command"
         )
     return command
 
@@ -68,15 +55,8 @@ DirectoryOption = Annotated[
 FollowOption = Annotated[bool, typer.Option("--follow", "-f", help="Keep printing until the command ends.")]
 
 
-@contextmanager
-def open_client(config_path: Path | None) -> Iterator[Client]:
-    with Client(config_path) as client:
-        try:
-            yield client
-        except NodeleaseError as error:
-            raise type(error)(
-                _FIELD_PATTERN.sub(lambda match: _OPTIONS_BY_FIELD[match[1]], str(error))
-            ) from None
+def open_client(config_path: Path | None) -> Client:
+    return Client(config_path)
 
 
 @overload

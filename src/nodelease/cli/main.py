@@ -5,10 +5,12 @@ import importlib
 import io
 import os
 import sys
+from collections.abc import Collection
 
 import typer
 
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
+from nodelease.cli.errors import format_error
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.version import VERSION
@@ -117,12 +119,18 @@ def _dispatch_command(arguments: list[str]) -> int:
     command = typer.main.get_group(app) if has_verbs else typer.main.get_command(app)
     command.params = [option for option in command.params if not str(option.name).endswith("_completion")]
     command.help = command.help or NOUNS.get(noun)
-    for subcommand in (command, *getattr(command, "commands", {}).values()):
+    commands = (command, *getattr(command, "commands", {}).values())
+    for subcommand in commands:
         subcommand.epilog = subcommand.epilog or _JSON_HELP
     if has_verbs and not arguments and not is_json_output():
         command.main(["--help"], name, standalone_mode=False)
         return InvalidInputError.exit_code
-    exit_code = command.main(arguments, name, standalone_mode=False, help_option_names=["--help", "-h"])
+    try:
+        exit_code = command.main(arguments, name, standalone_mode=False, help_option_names=["--help", "-h"])
+    except NodeleaseError as error:
+        return _report_error(
+            error, [flag for each in commands for option in each.params for flag in option.opts]
+        )
     return exit_code if isinstance(exit_code, int) else 0
 
 
@@ -134,8 +142,9 @@ def _create_overview() -> typer.Typer:
     return app
 
 
-def _report_error(error: NodeleaseError) -> int:
-    message = str(error).encode(errors="backslashreplace").decode()  # A path may have undecodable bytes.
+def _report_error(error: NodeleaseError, options: Collection[str] = ()) -> int:
+    # A path may have undecodable bytes.
+    message = format_error(error, options).encode(errors="backslashreplace").decode()
     try:
         sys.stdout.flush()
         print_result(ErrorBody(error.code, message), lambda: print(f"nodelease: {message}", file=sys.stderr))

@@ -83,9 +83,7 @@ def start_pilot(
     worker_argv = None if worker_command is None else _parse_worker_command(worker_command)
     worker_environment = parse_assignments("--env", environment)
     if worker_argv is None and (environment or working_directory or export != "ALL"):
-        raise InvalidInputError(
-            f"{environment=}, {export=} and {working_directory=} apply only to --worker-command"
-        )
+        raise InvalidInputError("--env, --export and --working-directory apply only to --worker-command")
     with open_client(config) as client:
         pilot = client.start_pilot(
             name,

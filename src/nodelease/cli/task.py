@@ -152,7 +152,7 @@ def purge_tasks(
 def _parse_selection(task_ids: list[str] | None, *, is_all: bool) -> list[tuple[int, int]] | None:
     if bool(task_ids) == is_all:
         raise InvalidInputError(
-            f"expected either task ids or --all, and got ID={task_ids or None} and --all={is_all}"
+            f"expected either task ids or --all, and got {'both' if is_all else 'neither'}"
         )
     id_ranges = []
     for text in task_ids or ():

@@ -23,7 +23,7 @@ from nodelease.cli.task_display import report_receipt
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import iterate_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
-from nodelease.protocol.errors import InvalidInputError, RefusedError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, RefusedError
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_DEPENDENCY_IDS = 100_000
@@ -71,12 +71,10 @@ def submit_tasks(
     """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
     if bool(command) == (file is not None):
         raise InvalidInputError(
-            f"expected either --file or a command after --; got --file={file!r}, COMMAND={command or None}"
+            f"expected either --file or a command after --; got {'both' if command else 'neither'}"
         )
     if sum(path is not None for path in (file, each_line, each_row)) > 1:
-        raise InvalidInputError(
-            f"expected one task file; got --file={file!r}, --each-line={each_line!r}, --each-row={each_row!r}"
-        )
+        raise InvalidInputError("--file, --each-line and --each-row exclude each other; keep one")
     fields: dict[str, Any] = {
         "array": None if array is None else parse_ranges("--array", array),
         "estimate_s": parse_duration_option("--estimate", estimate),
@@ -125,9 +123,7 @@ def submit_tasks(
                 result_directory=result_directory,
             )
         except (InvalidInputError, RefusedError) as error:
-            raise type(error)(_locate_entry(str(error), file, line_numbers)) from None
-        except UnavailableError as error:
-            raise UnavailableError(str(error).replace("only with key=", "only with --key=")) from None
+            raise _locate_entry(error, file, line_numbers) from None
         report_receipt(client, pilot, receipt, result_directory, wait=wait)
 
 
@@ -148,18 +144,22 @@ def _parse_dependencies(texts: list[str]) -> list[int | str]:
         ((first, last, _),) = parse_ranges("--after", item)
         if len(dependencies) + last - first >= MAX_DEPENDENCY_IDS:
             raise InvalidInputError(
-                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS=}; submit the array as a row of --file with "
-                "a key, and name that key"
+                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS} ids; submit the array as a row of --file "
+                "with a key, and name that key"
             )
         dependencies += range(first, last + 1)
     return dependencies
 
 
-def _locate_entry(message: str, file: str | None, line_numbers: Sequence[int]) -> str:
-    """Replace the server's `tasks[INDEX]` with the line of the file, or remove it for a single command."""
-    return re.sub(
-        r"^tasks\[(\d+)\](?:\.|: )?",
-        lambda match: "" if file is None else f"{file}, line {line_numbers[int(match[1])]}: ",
-        message,
-        count=1,
-    )
+def _locate_entry(error: NodeleaseError, file: str | None, line_numbers: Sequence[int]) -> NodeleaseError:
+    """Restate an error that starts with the path `tasks[INDEX]`, which only the request's body has.
+
+    In a file, the entry is a line with the same keys. A single command has options instead.
+    """
+    match = re.match(r"tasks\[(\d+)\](?:\.|: )?", str(error))
+    if match is None:
+        return error
+    if file is not None:
+        return type(error)(f"{file}, line {line_numbers[int(match[1])]}: {str(error).removeprefix(match[0])}")
+    parameters = {name.removeprefix(match[0]): value for name, value in error.parameters.items()}
+    return type(error)(error.template.replace(match[0], ""), **parameters)

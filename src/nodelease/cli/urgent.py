@@ -22,6 +22,7 @@ from nodelease.cli.connection import (
 from nodelease.cli.display import (
     format_assignments,
     format_duration,
+    format_loss,
     format_nodes,
     format_time,
 )
@@ -169,6 +170,7 @@ def show_request(request_id: IdArgument, config: ConfigOption = None) -> None:
         "earliest start": format_time(request.submit_time + request.start_after_s),
         "deadline": format_time(request.deadline_time),
         "reclaimed nodes": format_assignments(request.reclaimed_node_counts),
+        "work lost": format_loss(request),
         "estimated waste": f"{request.estimated_waste_slot_s:.1f} slot-seconds",
         "timeline": format_assignments(
             {step: format_duration(at_s) for step, at_s in request.timeline.items()}

@@ -19,7 +19,9 @@ def add_result_directory(
     staging_directory = get_staging_directory(pilot, result_directory)
     for task in tasks:
         if task.worker_request is not None:
-            raise NodeleaseError(f"{result_directory=} cannot be combined with worker_request")
+            raise NodeleaseError(
+                "$result_directory cannot be combined with worker_request", result_directory=result_directory
+            )
         environment = {**task.environment, STAGING_VARIABLE: staging_directory}
         yield replace(task, command=wrap_command(task.command), environment=environment)
 

@@ -233,4 +233,4 @@ def _decode_error(response: Response) -> NodeleaseError:
         body = msgspec.json.decode(response.body, type=ErrorBody)
     except msgspec.DecodeError:
         return NodeleaseError(f"HTTP status {response.status}: {response.body[:200]!r}")
-    return ERROR_TYPES.get(body.error, NodeleaseError)(body.message)
+    return ERROR_TYPES.get(body.error, NodeleaseError)(body.template or body.message, **body.parameters)

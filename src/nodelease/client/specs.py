@@ -11,7 +11,7 @@ from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.message import Command
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.validation import create_validation_error
 
 DurationLike = float | str  # Seconds, or text such as "2m".
 PathLike = str | os.PathLike[str]
@@ -30,7 +30,7 @@ def create_spec(spec_type: type[SpecT], /, **fields: Any) -> SpecT:
     try:
         return msgspec.convert(document, spec_type, strict=False)
     except msgspec.ValidationError as error:
-        raise InvalidInputError(describe_validation_error(error, document, spec_type)) from None
+        raise create_validation_error(error, document, spec_type, strict=False) from None
 
 
 def encode_json(value: object) -> bytes:

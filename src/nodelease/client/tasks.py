@@ -93,7 +93,7 @@ class TaskMethods(PilotMethods):
             return await self._send_submission(pilot, "", submission, query, is_new=is_new)
         except UnavailableError as error:
             raise UnavailableError(
-                f"{error}; the tasks may be accepted, so repeat only with key={submission.key}"
+                f"{error}; the tasks may be accepted, so repeat only with $key", key=submission.key
             ) from None
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:

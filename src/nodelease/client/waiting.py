@@ -43,7 +43,7 @@ async def wait_until(
             return value
         now_s = read_clock_s()
         if now_s >= end_s:
-            raise WaitTimeoutError(f"{describe(value)} after timeout_s={limit_s:g}")
+            raise WaitTimeoutError(f"{describe(value)} after $timeout_s", timeout_s=limit_s)
         await session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, end_s))
         polled_at_s = read_clock_s()
         deadline_s = min(now_s + OUTAGE_TIMEOUT_S, end_s + 2 * RESPONSE_TIMEOUT_S)

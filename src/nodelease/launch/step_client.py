@@ -63,14 +63,18 @@ async def fetch_own_access() -> RunAccess:
 def select_node_indices(access: RunAccess, node: str | None, *, all_nodes: bool) -> list[int]:
     """Return all nodes that the run still holds, `node`, or by default the first."""
     if node is not None and all_nodes:
-        raise InvalidInputError(f"{node=} and all_nodes=True exclude each other; remove one")
+        raise InvalidInputError(
+            "$node and $all_nodes exclude each other; remove one", node=node, all_nodes=True
+        )
     if node is None:
         indices = [index for index, address in enumerate(access.addresses) if address] or [0]
         return indices if all_nodes else indices[:1]
     if node not in access.nodes:
-        raise NotFoundError(f"{node=} is not a node of the run, whose first nodes are {access.nodes[:10]}")
+        raise NotFoundError(
+            f"$node is not a node of the run, whose first nodes are {', '.join(access.nodes[:10])}", node=node
+        )
     if not access.addresses[index := access.nodes.index(node)]:
-        raise ConflictError(f"{node=} has left the run, or its agent is too old to start a step")
+        raise ConflictError("$node has left the run, or its agent is too old to start a step", node=node)
     return [index]
 
 
@@ -78,7 +82,9 @@ def select_ranks_per_node(access: RunAccess, ranks_per_node: int | None, *, all_
     if ranks_per_node is None:
         return access.ranks_per_node if all_nodes else 1
     if not 1 <= ranks_per_node <= MAX_RANKS_PER_NODE:
-        raise InvalidInputError(f"{ranks_per_node=} is not between 1 and {MAX_RANKS_PER_NODE}")
+        raise InvalidInputError(
+            f"$ranks_per_node is not between 1 and {MAX_RANKS_PER_NODE}", ranks_per_node=ranks_per_node
+        )
     return ranks_per_node
 
 

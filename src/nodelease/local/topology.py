@@ -53,7 +53,7 @@ class Topology(Struct, frozen=True, kw_only=True):
             if not 1 <= value <= limit:
                 raise InvalidInputError(f"{name}={value} is not between 1 and {limit}")
         if self.replicas not in REPLICA_COUNTS:
-            raise InvalidInputError(f"replicas={self.replicas} is not one of {REPLICA_COUNTS}")
+            raise InvalidInputError(f"$replicas is not one of {REPLICA_COUNTS}", replicas=self.replicas)
 
     def list_daemons(self, *kinds: DaemonKind) -> list[Daemon]:
         """Return the daemons of `kinds`, or all. More nodes leave the existing addresses unchanged."""

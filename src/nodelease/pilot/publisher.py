@@ -65,8 +65,8 @@ class Publisher:
         request = PublicationRequest(checked_directory=staging_directory)
         if errors := (await self._process.send_request(staging_directory, request)).errors:
             raise InvalidInputError(
-                f"result_directory={os.path.dirname(staging_directory)!r} must be writable on the pilot's "
-                f"service host too, where {errors[0]}"
+                f"$result_directory must be writable on the pilot's service host too, where {errors[0]}",
+                result_directory=os.path.dirname(staging_directory),
             )
 
     async def run_retries(self, wait_for_commit: CommitWaiter) -> None:

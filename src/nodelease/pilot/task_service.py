@@ -18,7 +18,7 @@ from nodelease.pilot.queue.validation import validate_submission
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NotFoundError
+from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
 from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
@@ -117,8 +117,9 @@ class TaskService:
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}
-        if message := find_oversized_task(shapes, (await self._read_conditions(shapes)).node_sizes):
-            raise InvalidInputError(message.removeprefix("tasks[0]").lstrip(".: "))
+        node_sizes = (await self._read_conditions(shapes)).node_sizes
+        if error := find_oversized_task(shapes, node_sizes, is_entry=False):
+            raise error
         return await self._service.workers.start_pool(spec)
 
     async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
@@ -147,7 +148,9 @@ class TaskService:
             if attempt is None:
                 return b""
             attempts = [record.outcome.attempt_id.attempt for record in history]
-            raise NotFoundError(f"{task_id=} has no {attempt=}; its ended attempts are {attempts}")
+            raise NotFoundError(
+                f"{task_id=} has no $attempt; its ended attempts are {attempts}", attempt=attempt
+            )
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
         return await read_output(output, offset, self._config.output_directory)
 

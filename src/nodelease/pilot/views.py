@@ -154,7 +154,7 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
         if outcome.kind == "exited":
             task.exit_code, task.reason = outcome.exit_code, outcome.kill_reason or None
         if outcome.kind == "timed_out":
-            task.reason = f"killed at time_limit_s={entry.spec.time_limit_s}"
+            task.reason = f"killed at its time limit of {entry.spec.time_limit_s:g} s"
         elif outcome.kind != "exited" or outcome.node_error:
             task.reason = explain_exhausted_attempts(status)
         if error := outcome.output_error:

@@ -1,14 +1,36 @@
 """Errors that cross a process boundary, with their HTTP status and CLI exit code."""
 
-from typing import ClassVar
+import re
+from collections.abc import Callable, Mapping
+from typing import Any, ClassVar
+
+
+def format_field(name: str, value: Any) -> str:
+    """Return a parameter as the SDK and the HTTP API name it."""
+    return f"{name}={value!r}"
 
 
 class NodeleaseError(Exception):
-    """Base class. `code` is the stable name of the error in JSON output."""
+    """Base class. `code` is the stable name of the error in JSON output.
+
+    `$name` in `template` stands for the keyword argument `name` with its value, which is a JSON value. Each
+    interface writes that in its own terms: `deadline_s=90.0` here, `--deadline=1m30s` on the command line.
+    """
 
     code: ClassVar[str] = "failed"
     http_status: ClassVar[int] = 500
     exit_code: ClassVar[int] = 1
+
+    def __init__(self, template: str = "", /, **parameters: Any) -> None:
+        self.template = template
+        self.parameters: Mapping[str, Any] = parameters
+        super().__init__(self.format_message(format_field))
+
+    def format_message(self, format_parameter: Callable[[str, Any], str]) -> str:
+        if not self.parameters:
+            return self.template
+        pattern = rf"\$({'|'.join(map(re.escape, self.parameters))})(?!\w)"
+        return re.sub(pattern, lambda m: format_parameter(m[1], self.parameters[m[1]]), self.template)
 
 
 class InvalidInputError(NodeleaseError):

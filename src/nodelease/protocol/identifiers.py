@@ -28,8 +28,9 @@ def validate_name(parameter: str, value: str) -> str:
     """Return `value` if it is safe as a store key, a URL segment and a file name."""
     if not _NAME_PATTERN.fullmatch(value):
         raise InvalidInputError(
-            f"{parameter}={value!r} is not a valid name; use 1 to 64 letters, digits, '.', '_' or '-', "
-            "starting with a letter or a digit"
+            f"${parameter} is not a valid name; use 1 to 64 letters, digits, '.', '_' or '-', "
+            "starting with a letter or a digit",
+            **{parameter: value},
         )
     return value
 

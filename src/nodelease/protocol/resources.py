@@ -1,6 +1,6 @@
 """Bodies of the scheduler's HTTP API. Every `*_time` is Unix time, and every `*_s` is a duration."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
@@ -323,6 +323,8 @@ class Overview(Struct):
     principal: Principal | None = None  # The caller.
 
 
-class ErrorBody(Struct):
+class ErrorBody(Struct, omit_defaults=True):
     error: str  # A key of `ERROR_TYPES`.
     message: str
+    template: str | None = None  # `message`, with `$name` for each of `parameters`.
+    parameters: dict[str, Any] = {}

@@ -1,87 +1,164 @@
-"""Validation errors that name the field, its value and what is expected of it."""
+"""Validation errors that name the field, its value and what is expected of it.
+
+msgspec decides what is valid. This module asks it about ever smaller parts of a document until it has the
+invalid one, and describes that from its declared type. It reads nothing from the text of msgspec's errors.
+"""
 
 import difflib
+import math
+import operator
 import re
 import reprlib
-from typing import Any
+import types
+from collections.abc import Iterator, Mapping
+from typing import Annotated, Any, Literal, Union, get_args, get_origin
 
 import msgspec
 
-_TYPE_NAMES = {
-    "int": "an integer",
-    "float": "a number",
-    "str": "a string",
-    "bytes": "a base64 string",
-    "bool": "true or false",
-    "array": "a list",
-    "object": "a mapping",
-    "null": "null",
+from nodelease.protocol.errors import InvalidInputError
+
+MAX_PARAMETER_LENGTH = 30  # The representation of a longer value is abbreviated.
+
+_TYPE_NAMES: dict[object, str] = {
+    int: "an integer",
+    float: "a number",
+    str: "a string",
+    bytes: "a base64 string",
+    bool: "true or false",
+    list: "a list",
+    tuple: "a list",
+    dict: "a mapping",
+    types.NoneType: "null",
 }
-_COMPARISONS = {">=": "at least", "<=": "at most", ">": "greater than", "<": "less than"}
+_COMPARISONS = {"ge": "at least", "le": "at most", "gt": "greater than", "lt": "less than"}
 
 
-def describe_validation_error(
-    error: msgspec.ValidationError, document: Any, document_type: Any, name: str = ""
-) -> str:
-    """Return a message such as `tasks[2].slots=0 must be at least 1`. `name` is that of `document`.
+def create_validation_error(
+    error: msgspec.ValidationError, document: Any, document_type: Any, name: str = "", *, strict: bool = True
+) -> InvalidInputError:
+    """Return an error such as `tasks[2].slots=0 must be at least 1`. `name` is that of `document`.
 
-    Without the document, pass `msgspec.UNSET`; the message then omits the value.
+    `strict` is that of the failed conversion. Without the document, pass `msgspec.UNSET`.
     """
-    from msgspec import inspect  # Costs 5 ms, which a valid input never pays.
+    own_error = None
+    if document is not msgspec.UNSET:
+        own_error = _Validator(strict).find_error(document, document_type, name)
+    # The `__post_init__` of a struct whose fields are all valid has raised the cause.
+    return own_error or InvalidInputError(f"{name or 'the document'} is invalid: {error.__cause__ or error}")
 
-    problem, _, location = str(error).rpartition(" - at `")
-    if not problem:
-        problem, location = location, ""
-    path = location.rpartition("$")[2].removesuffix("`")
-    value = document
-    node: Any = inspect.type_info(document_type)
-    for field, index in re.findall(r"\.(\w+)|\[(\d+)\]", path):
-        value = _get_item(value, field or int(index))
-        node = _get_fields(node).get(field) if field else getattr(node, "item_type", None)
-    is_in_mapping = path.endswith("[...]") or location.startswith("key")
-    path = (name + path.removesuffix("[...]")).removeprefix(".")
-    prefix = f"{path}." if path else ""
-    if match := re.fullmatch(r"Object missing required field `(.*)`", problem):
-        return f"{prefix}{match[1]} is required"
-    if match := re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL):
+
+class _Validator:
+    def __init__(self, strict: bool) -> None:
+        self._strict = strict
+
+    def _convert(self, value: Any, value_type: Any) -> Any:
+        """Return `msgspec.UNSET` if `value` is invalid."""
+        try:
+            return msgspec.convert(value, value_type, strict=self._strict, str_keys=True)
+        except msgspec.ValidationError:
+            return msgspec.UNSET
+
+    def find_error(self, value: Any, value_type: Any, path: str) -> InvalidInputError | None:
+        if self._convert(value, value_type) is not msgspec.UNSET:
+            return None
+        members = list(_iterate_members(value_type))
+        for member, constraints in members:
+            kind = _get_kind(member)
+            if kind in (list, tuple, dict):
+                if not isinstance(value, Mapping if kind is dict else list | tuple):
+                    continue
+                converted = value
+            elif (converted := self._convert(value, kind)) is msgspec.UNSET:
+                continue
+            if requirement := _find_violation(converted, member, constraints):
+                return _create_error(path, value, requirement)
+            if kind in (list, tuple, dict):
+                return self._find_item_error(value, member, path)
+        names = dict.fromkeys(_TYPE_NAMES.get(_get_kind(member), "valid") for member, _ in members)
+        return _create_error(path, value, f"must be {' or '.join(names)}")
+
+    def _find_item_error(self, value: Any, container_type: Any, path: str) -> InvalidInputError | None:
+        item_types = get_args(container_type)
+        items: Iterator[tuple[Any, Any, str]]
+        if _is_struct(container_type):
+            fields = {field.encode_name: field for field in msgspec.structs.fields(container_type)}
+            prefix = f"{path}." if path else ""
+            if error := _find_key_error(value, container_type, fields, prefix):
+                return error
+            items = ((value[key], field.type, prefix + key) for key, field in fields.items() if key in value)
+        elif isinstance(value, Mapping):
+            for key in value:
+                if error := self.find_error(key, item_types[0], f"a key of {path}"):
+                    return error
+            items = ((item, item_types[1], f"{path}[{reprlib.repr(key)}]") for key, item in value.items())
+        else:
+            is_fixed = _get_fixed_length(container_type) is not None
+            items = ((item, item_types[i if is_fixed else 0], f"{path}[{i}]") for i, item in enumerate(value))
+        return next(filter(None, (self.find_error(*item) for item in items)), None)
+
+
+def _iterate_members(value_type: Any) -> Iterator[tuple[Any, list[msgspec.Meta]]]:
+    """Yield each alternative of a union, or the type itself, with its constraints."""
+    origin, arguments = get_origin(value_type), get_args(value_type)
+    if origin is Annotated:
+        for member, constraints in _iterate_members(arguments[0]):
+            yield member, [*constraints, *(meta for meta in arguments[1:] if isinstance(meta, msgspec.Meta))]
+    elif origin in (Union, types.UnionType):
+        for argument in arguments:
+            yield from _iterate_members(argument)
+    else:
+        yield value_type, []
+
+
+def _is_struct(value_type: Any) -> bool:
+    return isinstance(value_type, type) and issubclass(value_type, msgspec.Struct)
+
+
+def _get_kind(value_type: Any) -> Any:
+    """Return the built-in type in which a document holds a value of `value_type`."""
+    if get_origin(value_type) is Literal:
+        return type(get_args(value_type)[0])
+    return dict if _is_struct(value_type) else get_origin(value_type) or value_type
+
+
+def _get_fixed_length(value_type: Any) -> int | None:
+    arguments = get_args(value_type)
+    return len(arguments) if get_origin(value_type) is tuple and ... not in arguments else None
+
+
+def _find_violation(value: Any, value_type: Any, constraints: list[msgspec.Meta]) -> str | None:
+    if get_origin(value_type) is Literal:
+        return f"must be one of {', '.join(sorted(map(str, get_args(value_type))))}"
+    if (length := _get_fixed_length(value_type)) is not None and len(value) != length:
+        return f"must have exactly {length} items"
+    unit = "character" if isinstance(value, str) else "item"
+    for meta in constraints:
+        for name, words in _COMPARISONS.items():
+            if (bound := getattr(meta, name)) is not None and not getattr(operator, name)(value, bound):
+                return f"must be {words} {str(bound).removesuffix('.0')}"
+        for name, count in (("ge", meta.min_length), ("le", meta.max_length)):
+            if count is not None and not getattr(operator, name)(len(value), count):
+                return f"must have {_COMPARISONS[name]} {count} {unit}{'' if count == 1 else 's'}"
+        if meta.pattern is not None and not re.search(meta.pattern, value):
+            return "must match " + re.sub(r"\\[AZ]", "", meta.pattern)
+    return None
+
+
+def _find_key_error(
+    value: Mapping[Any, Any], struct_type: Any, fields: dict[str, msgspec.structs.FieldInfo], prefix: str
+) -> InvalidInputError | None:
+    unknown_keys = [str(key)[:100] for key in value if key not in fields]
+    if unknown_keys and struct_type.__struct_config__.forbid_unknown_fields:
         # The value is omitted because it may be a secret under a misspelled key.
-        key, known_keys = match[1][:100], list(_get_fields(node))
-        similar_keys = difflib.get_close_matches(key, known_keys, 1)
-        remedy = f"did you mean {similar_keys[0]}?" if similar_keys else f"use {', '.join(known_keys)}"
-        return f"{prefix + key!r} is not a known key; {remedy}"
-    subject = path or "the document"
-    if value is not msgspec.UNSET:
-        subject += f"={reprlib.repr(value)}"
-    if is_in_mapping:
-        subject = f"each {'key' if location.startswith('key') else 'value'} of {subject}"
-    return f"{subject} {_describe_requirement(problem, node)}"
+        similar_keys = difflib.get_close_matches(unknown_keys[0], fields, 1)
+        remedy = f"did you mean {similar_keys[0]}?" if similar_keys else f"use {', '.join(fields)}"
+        return InvalidInputError(f"{prefix + unknown_keys[0]!r} is not a known key; {remedy}")
+    missing_keys = [key for key, field in fields.items() if field.required and key not in value]
+    return InvalidInputError(f"{prefix}{missing_keys[0]} is required") if missing_keys else None
 
 
-def _get_item(container: Any, key: str | int) -> Any:
-    try:
-        return container[key]
-    except (LookupError, TypeError):
-        return msgspec.UNSET
-
-
-def _get_fields(node: Any) -> dict[str, Any]:
-    members = getattr(node, "types", [node])
-    return {field.name: field.type for member in members for field in getattr(member, "fields", ())}
-
-
-def _describe_requirement(problem: str, node: Any) -> str:
-    if match := re.fullmatch(r"Expected `\w+` ([<>]=?) (\S+)", problem):
-        return f"must be {_COMPARISONS[match[1]]} {match[2].removesuffix('.0')}"
-    if match := re.match(r"Expected `(\w+)` of length (?:([<>]=) )?(\d+)", problem):
-        unit = ("character" if match[1] == "str" else "item") + ("" if match[3] == "1" else "s")
-        return f"must have {_COMPARISONS.get(match[2], 'exactly')} {match[3]} {unit}"
-    if match := re.fullmatch(r"Expected `str` matching regex '(.*)'", problem):
-        return "must match " + re.sub(r"\\+[AZ]", "", match[1])
-    if match := re.match(r"Expected `([\w |]+)`(, got|$)", problem):
-        return "must be " + " or ".join(_TYPE_NAMES.get(name, name) for name in match[1].split(" | "))
-    if problem.startswith("Invalid enum value"):
-        values = [v for member in getattr(node, "types", [node]) for v in getattr(member, "values", ())]
-        return f"must be one of {', '.join(map(str, values))}"
-    if problem.startswith("Invalid base64"):
-        return f"must be {_TYPE_NAMES['bytes']}"
-    return "is out of range" if problem.endswith("out of range") else f"is invalid: {problem}"
+def _create_error(path: str, value: Any, requirement: str) -> InvalidInputError:
+    is_scalar = isinstance(value, str | int) or (isinstance(value, float) and math.isfinite(value))
+    if path and is_scalar and len(repr(value)) <= MAX_PARAMETER_LENGTH:
+        return InvalidInputError(f"${path} {requirement}", **{path: value})
+    return InvalidInputError(f"{path or 'the document'}={reprlib.repr(value)} {requirement}")

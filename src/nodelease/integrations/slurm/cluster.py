@@ -57,7 +57,8 @@ class JobCluster:
         remaining_s = self._read_time_limit()
         if not MIN_MARGIN_S <= self._margin_s < remaining_s:
             raise InvalidInputError(
-                f"margin_s={self._margin_s:g} is not between {MIN_MARGIN_S:g} and the job's {remaining_s=:g}"
+                f"$margin_s is not between {MIN_MARGIN_S:g} and the job's {remaining_s=:g}",
+                margin_s=self._margin_s,
             )
         try:
             with self._state.claim(self._allocation), contextlib.ExitStack() as cleanup:

@@ -198,7 +198,7 @@ class SlurmSystem:
             output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
         except UnavailableError as error:
             if re.search(JOB_LIMIT_PATTERN, str(error)):
-                raise JobLimitError(error) from None
+                raise JobLimitError(str(error)) from None
             raise
         _logger.info("submitted %d %s jobs as array %s", count, kind, output.strip())
 

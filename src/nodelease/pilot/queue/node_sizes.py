@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 
 from nodelease.pilot.queue.entries import Capacity, Shape
+from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import NodeSize
 
 _REMEDY = "request less, or first start the agent of a larger node"
@@ -22,30 +23,30 @@ def list_minimal_sizes(sizes: Collection[NodeSize]) -> list[NodeSize]:
     return [] if minimal == [(1, 0, 0)] else minimal
 
 
-def find_oversized_task(shapes: Mapping[Shape, int], node_sizes: Sequence[NodeSize]) -> str | None:
-    """Return the error message for the first entry that fits no node. Without `node_sizes`, all fit.
+def find_oversized_task(
+    shapes: Mapping[Shape, int], node_sizes: Sequence[NodeSize], *, is_entry: bool = True
+) -> InvalidInputError | None:
+    """Return the error for the first entry that fits no node. Without `node_sizes`, all fit.
 
-    `shapes` has the index of the first entry of each.
+    `shapes` has the index of the first entry of each. Without `is_entry`, the error names no index.
     """
     capacities = [Capacity(*size) for size in node_sizes]
     for shape, index in shapes.items():
         if capacities and not any(capacity.count_tasks(shape) for capacity in capacities):
-            return _describe_problem(index, shape, capacities)
+            return _create_error(f"tasks[{index}]." if is_entry else "", shape, capacities)
     return None
 
 
-def _describe_problem(index: int, shape: Shape, capacities: list[Capacity]) -> str:
+def _create_error(prefix: str, shape: Shape, capacities: list[Capacity]) -> InvalidInputError:
     requested = {name: value for name in Capacity._fields if (value := getattr(shape, name))}
     for name, value in requested.items():
         limits = [getattr(capacity, name) for capacity in capacities]
         if value > max(limits) and (name != "memory_mb" or all(limits)):
-            return (
-                f"tasks[{index}].{name}={value} fits no node: the largest has {name}={max(limits)}; {_REMEDY}"
-            )
-    nodes = " or ".join(f"({_format_values(capacity._asdict())})" for capacity in capacities)
-    values = _format_values(requested)
-    return f"tasks[{index}]: {values} together fit no node: the largest have {nodes}; {_REMEDY}"
-
-
-def _format_values(values: Mapping[str, int]) -> str:
-    return ", ".join(f"{name}={value}" for name, value in values.items())
+            template = f"${prefix}{name} fits no node: the largest has {max(limits)}; {_REMEDY}"
+            return InvalidInputError(template, **{prefix + name: value})
+    nodes = " or ".join(f"({c.slots} slots, {c.memory_mb} MB, {c.gpus} GPUs)" for c in capacities)
+    parameters = {prefix + name: value for name, value in requested.items()}
+    names = " and ".join(f"${name}" for name in parameters)
+    return InvalidInputError(
+        f"{names} together fit no node: the largest have {nodes}; {_REMEDY}", **parameters
+    )

@@ -55,7 +55,7 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
             if len(record.blocks) > 1:
                 await queue.finish_jobs()
     if stored.digest not in (validated.digest, validated.legacy_digest):
-        raise ConflictError(f"key={validated.key!r} was already submitted with other content")
+        raise ConflictError("$key was already submitted with other content", key=validated.key)
     return await expand_receipt(queue, stored, is_duplicate=is_duplicate)
 
 
@@ -144,7 +144,8 @@ class SubmissionPlan:
         else:
             return False
         if not is_same:
-            raise ConflictError(f"tasks[{self._entry_count}].{key=} was already submitted with other content")
+            name = f"tasks[{self._entry_count}].key"
+            raise ConflictError(f"${name} was already submitted with other content", **{name: key})
         self._add_run(ids.start, len(ids), 1, is_new=new is not None)
         return True
 
@@ -170,8 +171,8 @@ class SubmissionPlan:
 
 
 def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> None:
-    if message := find_oversized_task(validated.shapes, conditions.node_sizes):
-        raise InvalidInputError(message)
+    if error := find_oversized_task(validated.shapes, conditions.node_sizes):
+        raise error
     require_few_shapes(len(validated.shapes.keys() | queue.groups))
     unfinished_count = queue.counts["queued"] + queue.counts["running"] + validated.task_count
     if unfinished_count > MAX_UNFINISHED_TASKS:

@@ -28,7 +28,7 @@ from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.inheritance import Inheritance, validate_inheritance
 from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
-from nodelease.protocol.validation import describe_validation_error
+from nodelease.protocol.validation import create_validation_error
 
 MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
@@ -89,7 +89,9 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
     submission = _decode_environment(submission)
     _require_few_variables("", submission.environment)
     if not submission.working_directory.startswith("/"):
-        raise InvalidInputError(f"working_directory={submission.working_directory!r} is not absolute")
+        raise InvalidInputError(
+            "$working_directory is not absolute", working_directory=submission.working_directory
+        )
     context = SubmissionContext(submission.working_directory, submission.environment, submission.inheritance)
     validated = ValidatedSubmission(submission.key, context)
     environments = (submission.environment, context.convert_to_legacy().environment)
@@ -172,7 +174,7 @@ def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT
             document = msgspec.json.decode(item)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             document = msgspec.UNSET
-        raise InvalidInputError(describe_validation_error(error, document, value_type, parameter)) from None
+        raise create_validation_error(error, document, value_type, parameter) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"{parameter} is not valid JSON: {error}") from None
 

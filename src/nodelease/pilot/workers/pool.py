@@ -87,8 +87,9 @@ class WorkerPool:
             return
         if spec.slots is None and (spec.memory_mb or spec.gpus):
             raise InvalidInputError(
-                f"memory_mb={spec.memory_mb} and gpus={spec.gpus} need slots; without it a worker gets the "
-                "whole node"
+                "$memory_mb and $gpus need slots; without it a worker gets the whole node",
+                memory_mb=spec.memory_mb,
+                gpus=spec.gpus,
             )
         run_synchronously(
             validate_submission(_create_submission(spec, "validation", [LARGEST_NODE]), NoPages())
@@ -116,7 +117,7 @@ class WorkerPool:
             reason = (
                 self._ended_pool[1] if self._ended_pool[0] == pool_id else "it was stopped or has expired"
             )
-            raise ConflictError(f"the worker pool with id={pool_id!r} has ended: {reason}")
+            raise ConflictError(f"the worker pool with $id has ended: {reason}", id=pool_id)
         return self.spec
 
     def advance(self, now_s: float) -> None:

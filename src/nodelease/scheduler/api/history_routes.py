@@ -39,7 +39,9 @@ class HistoryRoutes:
     async def _lock_event_log(self, call: Call) -> AsyncIterator[EventLog]:
         user, event_log = call.principal.user, call.replica.event_log
         if self._replay_counts[user] >= MAX_USER_REPLAY_COUNT:
-            raise UnavailableError(f"{user=} already has {MAX_USER_REPLAY_COUNT=} open queries; retry later")
+            raise UnavailableError(
+                f"$user already has {MAX_USER_REPLAY_COUNT=} open queries; retry later", user=user
+            )
         self._replay_counts[user] += 1
         try:
             async with self._lock:
@@ -67,7 +69,7 @@ class HistoryRoutes:
         if events:
             return events
         if node is not None and node not in call.scheduler.ledger.nodes:
-            raise NotFoundError(f"{node=} is not in the cluster")
+            raise NotFoundError("$node is not in the cluster", node=node)
 
         def has_new_event() -> bool:
             """It reads each event once, because every waiter calls it after every event."""
@@ -106,7 +108,7 @@ class HistoryRoutes:
     ) -> UsageReport:
         """Node-seconds, completed work and lost work. The roles `user` and `urgent` get only their own."""
         if since is not None and until is not None and since > until:
-            raise InvalidInputError(f"{since=} is after {until=}")
+            raise InvalidInputError("$since is after $until", since=since, until=until)
         async with self._lock_event_log(call) as event_log:
             return await event_log.get_usage(
                 since, until, None if call.sees_all_users else call.principal.user

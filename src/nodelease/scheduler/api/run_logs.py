@@ -33,9 +33,11 @@ class _LogFile(NamedTuple):
 def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFile:
     record = run.record
     if rank >= len(record.nodes):
-        raise NotFoundError(f"{rank=} does not exist: {run.owner} has {len(record.nodes)} ranks")
+        raise NotFoundError(f"$rank does not exist: {run.owner} has {len(record.nodes)} ranks", rank=rank)
     if restart is not None and restart > record.restart_count:
-        raise NotFoundError(f"{restart=} does not exist: {run.owner} has {record.restart_count} restarts")
+        raise NotFoundError(
+            f"$restart does not exist: {run.owner} has {record.restart_count} restarts", restart=restart
+        )
     path = Path(get_output_path(call.scheduler.ledger, run, rank, restart))
     # The file of an open rank can still grow, which would move the notice.
     if (

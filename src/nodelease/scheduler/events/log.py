@@ -210,7 +210,7 @@ class EventLog:
             if at is not None and latest.start_time > at and latest.end_time is not None:
                 break
         if not ownerships and node not in self._ledger.nodes:
-            raise NotFoundError(f"{node=} is not in the cluster")
+            raise NotFoundError("$node is not in the cluster", node=node)
         ownerships = [o if o.end_time is not None else replace(o, end_reason=None) for o in ownerships]
         started = [ownership for ownership in ownerships if at is None or ownership.start_time <= at]
         is_owned = started and (

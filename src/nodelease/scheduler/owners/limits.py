@@ -34,15 +34,15 @@ def validate_node_count(ledger: Ledger, spec: JobSpec | PilotSpec) -> None:
     if spec.nodes > matching_count:
         same_label = f" that share a value of the label {label_key}" if label_key else ""
         raise InvalidInputError(
-            f"nodes={spec.nodes} exceeds the cluster's {matching_count} nodes"
-            f"{constraints.describe()}{same_label}"
+            f"$nodes exceeds the cluster's {matching_count} nodes{constraints.describe()}{same_label}",
+            nodes=spec.nodes,
         )
 
 
 def check_walltime_limit(ledger: Ledger, walltime_s: float) -> None:
     if walltime_s > (max_walltime_s := ledger.policy.max_walltime_s):
         raise ForbiddenError(
-            f"walltime_s={walltime_s:g} exceeds the site's limit for users, {max_walltime_s:g} s"
+            f"$walltime_s exceeds the site's limit for users, {max_walltime_s:g} s", walltime_s=walltime_s
         )
 
 
@@ -52,7 +52,7 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
     check_walltime_limit(ledger, spec.walltime_s)
     if spec.priority > policy.max_priority:
         raise ForbiddenError(
-            f"priority={spec.priority} exceeds the site's limit for users, {policy.max_priority}"
+            f"$priority exceeds the site's limit for users, {policy.max_priority}", priority=spec.priority
         )
     if isinstance(spec, UrgentSpec):
         return
@@ -71,8 +71,9 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
             max_count := math.ceil(policy.max_user_min_nodes_fraction * node_count)
         ):
             raise ForbiddenError(
-                f"min_nodes={spec.min_nodes} and the {other_count} of the other pilots of user {user!r} "
-                f"exceed the site's limit of {max_count} nodes"
+                f"$min_nodes and the {other_count} of the other pilots of user {user!r} "
+                f"exceed the site's limit of {max_count} nodes",
+                min_nodes=spec.min_nodes,
             )
 
 
@@ -105,8 +106,10 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
     held_count = count_urgent_nodes(ledger, principal.user)
     if held_count + spec.nodes > max(quota, reserved_count):
         raise ForbiddenError(
-            f"nodes={spec.nodes} and the {held_count} nodes of open requests exceed "
-            f"urgent_node_quota={quota} of user {principal.user!r}; ask for a token with a larger one"
+            f"$nodes and the {held_count} nodes of open requests exceed "
+            f"$urgent_node_quota of user {principal.user!r}; ask for a token with a larger one",
+            nodes=spec.nodes,
+            urgent_node_quota=quota,
         )
 
 
@@ -124,7 +127,8 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
                         and start_time_s < booking.end_time_s
                     ):
                         raise ConflictError(
-                            f"{walltime_s=} cannot be granted: {booking.demand.id} waits for the nodes"
+                            f"$walltime_s cannot be granted: {booking.demand.id} waits for the nodes",
+                            walltime_s=walltime_s,
                         )
 
 
@@ -149,6 +153,7 @@ def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_adm
         n > free_counts.get(p, 0) for p, n in added_counts.items()
     ):
         raise RefusedError(
-            f"min_nodes={min_nodes} would keep {added_count} more nodes that the headroom, a reservation "
-            "or a pending urgent request needs"
+            f"$min_nodes would keep {added_count} more nodes that the headroom, a reservation "
+            "or a pending urgent request needs",
+            min_nodes=min_nodes,
         )

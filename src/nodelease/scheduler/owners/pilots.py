@@ -42,12 +42,16 @@ KEPT_START_CALL_COUNT = 8
 def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool) -> None:
     validate_name("name", spec.name)
     if spec.min_nodes > spec.nodes:
-        raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
+        raise InvalidInputError(
+            "$min_nodes is greater than $nodes", min_nodes=spec.min_nodes, nodes=spec.nodes
+        )
     if spec.node_limit < spec.nodes:
-        raise InvalidInputError(f"max_nodes={spec.max_nodes} is less than nodes={spec.nodes}")
+        raise InvalidInputError("$max_nodes is less than $nodes", max_nodes=spec.max_nodes, nodes=spec.nodes)
     max_pilot_min_nodes = ledger.policy.max_pilot_min_nodes
     if max_pilot_min_nodes is not None and spec.min_nodes > max_pilot_min_nodes:
-        raise InvalidInputError(f"min_nodes={spec.min_nodes} exceeds the site's {max_pilot_min_nodes=}")
+        raise InvalidInputError(
+            f"$min_nodes exceeds the site's {max_pilot_min_nodes=}", min_nodes=spec.min_nodes
+        )
     validate_node_count(ledger, spec)
     if not is_admin:
         check_user_limits(ledger, spec, user)

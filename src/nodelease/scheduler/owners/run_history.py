@@ -46,7 +46,7 @@ def get_run(ledger: Ledger, kind: OwnerKind, reference: str, caller: str | None)
     if summary is None and not named_user:
         others = [run for name, run in ledger.runs.items() if name.partition("@")[0] == owner]
         if len(others) > 1:
-            raise ConflictError(f"id={run_id!r} is in use by {len(others)} other users; write {run_id}@USER")
+            raise ConflictError(f"$id is in use by {len(others)} other users; write {run_id}@USER", id=run_id)
         if others:
             return others[0]
         summary = next((s for s in reversed(ledger.run_summaries.values()) if s.owner == owner), None)
@@ -63,7 +63,7 @@ def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
     record = run.record
     existing = find_user_run(ledger, record.kind, record.spec.id, record.user)
     if existing is not None and _get_content_digest(existing.record) != record.content_digest:
-        raise ConflictError(f"id={record.spec.id!r} is already in use with other content; use a new id")
+        raise ConflictError("$id is already in use with other content; use a new id", id=record.spec.id)
     summary = ledger.run_summaries.get((format_owner(record.kind, record.spec.id), record.user))
     if existing is None and summary is not None and summary.content_digest == record.content_digest:
         raise ExpiredError(f"{_describe_summary(ledger, summary)}; use a new id to run it again")

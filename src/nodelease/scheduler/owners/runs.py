@@ -145,17 +145,23 @@ def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
         state = "stopping" if record.state == "running" else record.state
         raise ConflictError(f"{run.owner} is {state}; only a running command can be extended")
     if not run.starting_rank_count and ledger.now_s >= (record.end_time_s or 0.0):
-        raise ConflictError(f"{walltime_s=} cannot be granted: the walltime of {run.owner} has ended")
+        raise ConflictError(
+            f"$walltime_s cannot be granted: the walltime of {run.owner} has ended", walltime_s=walltime_s
+        )
     if run.transfer is not None:
         raise ConflictError(f"{run.owner} is batch job {run.transfer.job_id}; extend it in the batch system")
     if walltime_s < record.spec.walltime_s:
-        raise InvalidInputError(f"{walltime_s=} is less than the current total, {record.spec.walltime_s}")
+        raise InvalidInputError(
+            f"$walltime_s is less than the current total, {record.spec.walltime_s:g} s", walltime_s=walltime_s
+        )
     is_new_term = ledger.now_s < ledger.elected_time_s + ledger.timeouts.node_timeout_s
     if is_new_term and any(node.description.holder and node.report is None for node in run.nodes.values()):
         raise UnavailableError(f"holder jobs of {run.owner} have not yet reported their end to this leader")
     end_time_s = (record.end_time_s or 0.0) + walltime_s - record.spec.walltime_s
     if any(node.leave_time_s < end_time_s for node in run.nodes.values()):
-        raise ConflictError(f"{walltime_s=} cannot be granted: holder jobs of {run.owner} end before it")
+        raise ConflictError(
+            f"$walltime_s cannot be granted: holder jobs of {run.owner} end before it", walltime_s=walltime_s
+        )
     check_extension(ledger, run, walltime_s, end_time_s)
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
     move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
@@ -167,17 +173,20 @@ def validate_extension(run: Run) -> None:
     states = zip(record.nodes, record.rank_states, strict=False)  # A transfer has no ranks.
     if names := [name for name, state in states if state == "timed_out"]:
         raise ConflictError(
-            f"{walltime_s=} came too late for {_describe_nodes(names)} of {run.owner}, where the command has "
-            f"timed out; it still runs on {len(run.ranks)} nodes"
+            f"$walltime_s came too late for {_describe_nodes(names)} of {run.owner}, where the command has "
+            f"timed out; it still runs on {len(run.ranks)} nodes",
+            walltime_s=walltime_s,
         )
     if run.unconfirmed_names:
         raise UnavailableError(
-            f"{walltime_s=} is recorded, but {_describe_nodes(sorted(run.unconfirmed_names))} of {run.owner} "
-            "did not confirm it; the former walltime holds there until the agent reconnects"
+            f"$walltime_s is recorded, but {_describe_nodes(sorted(run.unconfirmed_names))} of {run.owner} "
+            "did not confirm it; the former walltime holds there until the agent reconnects",
+            walltime_s=walltime_s,
         )
     if not run.ranks and (run.stopping_ranks or record.state in ("failed", "cancelled")):
         raise ConflictError(
-            f"{walltime_s=} has no effect: the command of {run.owner} has ended or is stopping"
+            f"$walltime_s has no effect: the command of {run.owner} has ended or is stopping",
+            walltime_s=walltime_s,
         )
 
 

@@ -40,8 +40,9 @@ def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
         return
     if spec.nodes > sum(node.description.holder is None for node in ledger.nodes.values()):
         raise InvalidInputError(
-            f"walltime_s={spec.walltime_s:g} and {stay_s - spec.walltime_s:g} s for the start do not fit in "
-            f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less"
+            f"$walltime_s and {stay_s - spec.walltime_s:g} s for the start do not fit in "
+            f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less",
+            walltime_s=spec.walltime_s,
         )
 
 
@@ -49,11 +50,15 @@ def _validate_run_spec(spec: RunSpec) -> None:
     validate_name("id", spec.id)
     validate_command(spec.command)
     if spec.notice_s >= spec.walltime_s:
-        raise InvalidInputError(f"notice_s={spec.notice_s:g} is not less than walltime_s={spec.walltime_s:g}")
+        raise InvalidInputError(
+            "$notice_s is not less than $walltime_s", notice_s=spec.notice_s, walltime_s=spec.walltime_s
+        )
     if spec.signal_number != DEFAULT_SIGNAL_NUMBER and not spec.notice_s:
         raise InvalidInputError(
-            f"signal_number={spec.signal_number} is never sent with notice_s=0; state how long before the "
-            "end of the walltime it is due"
+            "$signal_number is never sent with $notice_s; state how long before the "
+            "end of the walltime it is due",
+            signal_number=spec.signal_number,
+            notice_s=0,
         )
 
 
@@ -72,10 +77,14 @@ def validate_urgent_spec(spec: UrgentSpec) -> None:
                     f"{field.name}={value} does not apply to a batch script; use the batch system's option"
                 )
     if spec.min_nodes is not None and spec.min_nodes > spec.nodes:
-        raise InvalidInputError(f"min_nodes={spec.min_nodes} is greater than nodes={spec.nodes}")
+        raise InvalidInputError(
+            "$min_nodes is greater than $nodes", min_nodes=spec.min_nodes, nodes=spec.nodes
+        )
     if spec.start_after_s >= spec.deadline_s:
         raise InvalidInputError(
-            f"start_after_s={spec.start_after_s} is not less than deadline_s={spec.deadline_s}"
+            "$start_after_s is not less than $deadline_s",
+            start_after_s=spec.start_after_s,
+            deadline_s=spec.deadline_s,
         )
 
 
@@ -90,10 +99,13 @@ def create_urgent_run(
     urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
     if spec.is_batch_script:
         if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
-            raise InvalidInputError("is_batch_script=True needs [pool] urgent_partition in site.toml")
+            raise InvalidInputError(
+                "$is_batch_script needs [pool] urgent_partition in site.toml", is_batch_script=True
+            )
         if spec.deadline_s - spec.start_after_s < MIN_TRANSFER_WINDOW_S:
             raise InvalidInputError(
-                f"deadline_s={spec.deadline_s} leaves a batch script less than {MIN_TRANSFER_WINDOW_S=}"
+                f"$deadline_s leaves a batch script less than {MIN_TRANSFER_WINDOW_S:g} s",
+                deadline_s=spec.deadline_s,
             )
         urgent.transfer = TransferRecord()
     record = RunRecord(user, job_spec, 0, "starting", min(sent_time_s, ledger.now_s), urgent)

@@ -25,8 +25,9 @@ def measure_command(command: Command) -> int:
 def require_launch_size(command: Command, node_count: int) -> None:
     if (command_bytes := len(msgspec.msgpack.encode(command))) * node_count > MAX_LAUNCH_BYTES:
         raise RefusedError(
-            f"{command_bytes=} on each of nodes={node_count} exceed {MAX_LAUNCH_BYTES=}; "
-            "pass fewer variables with --export, or put the data in a file"
+            f"{command_bytes=} on each of $nodes exceed {MAX_LAUNCH_BYTES=}; "
+            "pass fewer variables with --export, or put the data in a file",
+            nodes=node_count,
         )
 
 
