@@ -58,7 +58,7 @@ def test_values_errors_and_large_payloads(cluster, tmp_path):
         for exit_code in (0, 1, 7):
             with pytest.raises(TaskFailedError, match=f"exit code {exit_code}"):
                 executor.submit(os._exit, exit_code).result(TIMEOUT_S)
-        with pytest.raises(TaskFailedError, match="time_limit_s"):
+        with pytest.raises(TaskFailedError, match="its time limit"):
             executor.submit_with_options({"time_limit_s": 0.2}, time.sleep, 1000).result(TIMEOUT_S)
 
         data = os.urandom(5 * 2**20)
