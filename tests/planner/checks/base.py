@@ -4,6 +4,7 @@ from tests.planner.state import State
 
 # After a failover, a message may have been decided this long before it arrives.
 FAILOVER_DELAY_S = 2.0
+COMMIT_MARGIN_S = 1.5  # The scheduler may need this much of a deadline after the last node is clean.
 
 
 class Check:

@@ -30,7 +30,7 @@ class IdlenessCheck(Check):
         pilots = [pilot for pilot in state.list_running_pilots() if self._needs_nodes(pilot)]
         if (pilots or state.queue) and (idle_nodes := self._list_unclaimed_nodes()):
             if pilots and (not state.queue or self._can_lend()):
-                for node in idle_nodes:
+                for node in self._exclude_scarce_nodes(idle_nodes) if state.queue else idle_nodes:
                     if pilot := next((pilot for pilot in pilots if pilot.can_use(node)), None):
                         conditions["idle_node", f"{node.name} is idle beside {pilot.entry.owner}"] = (
                             IDLE_TIMEOUT_S
@@ -76,6 +76,13 @@ class IdlenessCheck(Check):
             if request.earliest_start_s <= soon_s and may_be_met(state, request):
                 nodes = [node for node in nodes if node not in request.matching_nodes]
         return nodes
+
+    def _exclude_scarce_nodes(self, nodes):
+        """A loan is firm, so it may break a reservation that only some nodes can serve."""
+        state = self.state
+        reservations = [r for r in state.reservations if len(r.matching_nodes) < len(state.nodes)]
+        reservations = [r for r in reservations if r.end_time_s > state.now_s]
+        return [node for node in nodes if not any(node in r.matching_nodes for r in reservations)]
 
     def _list_planned_starts(self):
         return [start_s for entry in self.state.queue if (start_s := entry.resource.planned_start_time)]

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from nodelease.protocol.allocation import Release
 from tests.planner.bounds import may_be_met
-from tests.planner.checks.base import FAILOVER_DELAY_S, Check
+from tests.planner.checks.base import COMMIT_MARGIN_S, FAILOVER_DELAY_S, Check
 from tests.planner.traffic import SLOT_COUNT
 
 MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unless other nodes still exit.
@@ -185,7 +185,8 @@ class KillCheck(Check):
                 agent = node.agent
                 # "Slow is not dead": a substitute is right only if the node needs half of the remaining time.
                 risk_time_s = min((agent.kill_time_s + request.deadline_s) / 2, request.deadline_s - 5)
-                if node.is_slow and agent.get_state(now_s) == "draining" and agent.empty_time_s > risk_time_s:
+                risk_time_s = risk_time_s if node.is_slow else request.deadline_s - COMMIT_MARGIN_S
+                if agent.get_state(now_s) == "draining" and agent.empty_time_s > risk_time_s:
                     state.change_times_s["deadline_risk"] = now_s + 1e-6
 
     def _is_start_due(self, emptied):

@@ -14,12 +14,11 @@ decisions do not end that; only a change that it cannot predict does.
 
 from tests.planner.assignment import Demand, can_assign
 from tests.planner.bounds import compute_lower_limits, may_be_met
-from tests.planner.checks.base import Check
+from tests.planner.checks.base import COMMIT_MARGIN_S, Check
 from tests.planner.state import group_nodes
 
-COMMIT_MARGIN_S = 1.5  # The scheduler needs this much of a deadline,
-SUBSTITUTION_S = 1.0  # this much more for each node that may turn out to be silent or slow,
-FIRM_END_MARGIN_S = 2.0  # and this much more if it waits for a walltime or a loan's return.
+SUBSTITUTION_S = 1.0  # Added to `COMMIT_MARGIN_S` for each node that may turn out to be silent or slow.
+FIRM_END_MARGIN_S = 2.0  # Added to it if the request waits for a walltime or a loan's return.
 REUSE_MARGIN_S = 15.0  # From the end of one request until the start of another on the same nodes.
 EARLY_REFUSAL_S = 3.0  # Before the deadline.
 ADVERSE_CHANGES = ("fault", "drain", "resize", "extension", "reservation", "failover")
