@@ -33,3 +33,8 @@ The client omits variables that describe its own machine or run, because only it
 `--export`. `RANK`, `WORLD_SIZE` and `MASTER_PORT` are forwarded: a user's own `RANK` that silently vanished would give a
 wrong result, and a run's own values override them anyway. `TMPDIR` is omitted only under a private directory, where
 forwarding it would name the machine's entry and so share it between owners.
+
+## A wrong guess
+
+For an urgent batch script, the first version put `SLURM_UMASK` into the exported variables. On a real Slurm the job then
+had the bridge's umask, because `sbatch` overwrites that variable with its own. The bridge now runs `sbatch` under the umask.

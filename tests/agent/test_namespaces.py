@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import tempfile
 import uuid
 from pathlib import Path
 
@@ -10,8 +11,11 @@ import pytest
 
 from nodelease import Client
 from nodelease.local.state_directory import delete_paths
+from nodelease.protocol.node import NodeReport
 from tests.agent.harness import open_site, wait_until
 from tests.agent.test_containment import AGENT_USERS, IS_ROOT, with_agent
+from tests.agent.test_starts import requires_fuse
+from tests.slow_file_system import mount_slow_file_system
 
 DIRECTORIES = ("/tmp", "/var/tmp", "/dev/shm")
 
@@ -125,11 +129,36 @@ def test_link_in_the_machine_directory_gives_no_access_to_its_target():
         link.unlink()
 
 
+@requires_fuse
+def test_hung_mount_in_the_machine_directory_blocks_neither_the_init_nor_the_agent():
+    async def run_test(file_system):
+        async with open_site() as site:
+            with site.config_path.open("a") as file:
+                file.write(
+                    f'health_hook = [{{name = "hung", command = ["{mount_point}/check"], timeout_s = 0.1}}]'
+                )
+            file_system.pause_server()
+            await site.start_daemon()
+            await site.scheduler.receive(NodeReport, health_error="hook 'hung' exceeded timeout_s=0.1")
+            pilot = await site.grant_to_pilot(1)
+            for task_id in (1, 2):
+                assert mount_point in await run_script(pilot, task_id, f"grep {mount_point} /proc/mounts")
+            await site.revoke(2)
+            file_system.resume_server()
+
+    with (
+        tempfile.TemporaryDirectory(dir="/tmp") as mount_point,
+        mount_slow_file_system(mount_point) as file_system,
+    ):
+        asyncio.run(run_test(file_system))
+
+
 def test_local_nodes_have_their_own_host_names_and_directories(start_cluster):
     program = """
 import os, socket
 for directory in "/tmp", "/dev/shm":
-    os.mkdir(directory + "/exclusive")
+    os.makedirs(directory + "/exclusive/read-only")
+    os.chmod(directory + "/exclusive", 0o500)
 print(socket.gethostname(), *(socket.gethostbyname(name) for name in ("node0001", "node0002", "localhost")))
 """
     cluster = start_cluster(2, 1, replicas=1)
@@ -142,3 +171,5 @@ print(socket.gethostname(), *(socket.gethostbyname(name) for name in ("node0001"
         for rank, node in enumerate(request.nodes):
             output = client.read_urgent_logs(request.id, rank=rank).decode()
             assert output.split() == [node, *addresses, "127.0.0.1"]
+    cluster.stop(delete_data=True)
+    assert not cluster.state_directory.exists()

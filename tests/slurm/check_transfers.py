@@ -52,7 +52,8 @@ def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
 def request_script(site, directory, *arguments, options=("--nodes=2",)):
     command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
     command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]
-    process = subprocess.run([*command, "--", *arguments], cwd=directory, capture_output=True, text=True)
+    context = {"cwd": directory, "umask": 0o027, "env": os.environ | {"INHERITED": "yes"}}
+    process = subprocess.run([*command, "--", *arguments], capture_output=True, text=True, **context)
     return process.returncode, json.loads(process.stdout)
 
 
@@ -67,6 +68,7 @@ def test_urgent_script_from_the_command_line(start_site, tmp_path):
 
     (tmp_path / "scan.sh").write_text(
         "#!/bin/sh\n#SBATCH --output=scan.out --nodes=1\n"
+        "echo $INHERITED $(umask) > inherited\n"
         'echo "$1" "$SAMPLE" $SLURM_JOB_NUM_NODES\nexec sleep $2'
     )
     options = ("--nodes=9", "--min-nodes=2", "--env=SAMPLE=a,b c")
@@ -75,6 +77,7 @@ def test_urgent_script_from_the_command_line(start_site, tmp_path):
     assert (exit_code, len(answer["nodes"])) == (0, NODE_COUNT), answer["reason"]
     output_path = tmp_path / "scan.out"
     assert wait_for(lambda: output_path.exists() and output_path.read_text()) == "--first word a,b c 8\n"
+    assert (tmp_path / "inherited").read_text() == "yes 0027\n"
     site.client.release_urgent(answer["id"])
     assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "cancelled"
     assert read_job(answer["batch_job_id"])["JobState"] == "CANCELLED"

@@ -109,6 +109,11 @@ class StateDirectory:
 def delete_paths(paths: Iterable[Path]) -> None:
     for path in paths:
         if path.is_dir() and not path.is_symlink():
+            # A killed command may have left a read-only directory in its private /tmp.
+            for parent, names, _ in os.walk(path):
+                for directory in (Path(parent, name) for name in names):
+                    if not directory.is_symlink() and not os.access(directory, os.R_OK | os.W_OK | os.X_OK):
+                        directory.chmod(0o700)
             shutil.rmtree(path)
         else:
             path.unlink(missing_ok=True)

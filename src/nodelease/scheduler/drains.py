@@ -75,6 +75,9 @@ def apply_health_report(ledger: Ledger, node: Node, health_error: str) -> None:
     if health_error and node.drain is None:
         ledger.set_drain(node, HealthFailure(health_error, ledger.now_s + ledger.policy.reclaim_grace_s))
         ledger.record_event("drained", None, [node], detail=health_error)
+    elif health_error and isinstance(node.drain, HealthFailure):
+        if node.drain.reason != health_error:
+            ledger.set_drain(node, HealthFailure(health_error, node.drain.kill_time_s))
     elif not health_error and isinstance(node.drain, HealthFailure):
         ledger.set_drain(node, None)
         ledger.record_event("resumed", None, [node], detail="its health hooks pass")

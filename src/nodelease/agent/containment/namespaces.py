@@ -60,8 +60,7 @@ class Namespaces:
             if os.path.isdir(_MESSAGE_QUEUE_DIRECTORY):
                 linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
             if settings.virtual_host is not None:
-                linux.bind_mount(settings.virtual_host.hosts_file, "/etc/hosts")
-                linux.set_private_host_name(settings.virtual_host.name)
+                _enter_virtual_host(settings.virtual_host)
             self._directories = PrivateDirectories(
                 settings.storage, self._containment_id, settings.shared_paths
             )
@@ -77,6 +76,17 @@ class Namespaces:
             command, environment=environment, inheritance=inheritance and Inheritance(inheritance.umask)
         )
         return command if self._directories is None else self._directories.prepare_command(command)
+
+
+def _enter_virtual_host(host: VirtualHost) -> None:
+    try:
+        linux.bind_mount(host.hosts_file, "/etc/hosts")
+    except FileNotFoundError as error:  # A container's /etc/hosts can be the mount of a deleted file.
+        _logger.warning(
+            "commands get the machine's host name, because %r would not resolve: %s", host.name, error
+        )
+    else:
+        linux.set_private_host_name(host.name)
 
 
 def _randomize_next_pid() -> None:

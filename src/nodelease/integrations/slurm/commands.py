@@ -127,8 +127,12 @@ class SlurmSystem:
         script_path = os.path.join(command.working_directory, command.argv[0])
         environment = create_base_environment(account) | unpack_variables(command.inheritance)
         environment |= get_site_variables() | command.environment
-        if command.inheritance is not None and command.inheritance.umask is not None:
-            environment["SLURM_UMASK"] = f"{command.inheritance.umask:04o}"  # slurmstepd applies it.
+        # sbatch passes its own umask to the job, and overwrites an exported SLURM_UMASK. -1 keeps ours.
+        umask = (
+            -1
+            if command.inheritance is None or command.inheritance.umask is None
+            else command.inheritance.umask
+        )
         with tempfile.TemporaryFile() as environment_file:  # The variables must not affect sbatch itself.
             environment_file.writelines(
                 os.fsencode(f"{name}={value}\0") for name, value in environment.items()
@@ -146,7 +150,9 @@ class SlurmSystem:
                 script_path,
                 *command.argv[1:],
             ]
-            output = run_command(argv, account=account, pass_fds=[environment_file.fileno()], cwd="/")
+            output = run_command(
+                argv, account=account, pass_fds=[environment_file.fileno()], cwd="/", umask=umask
+            )
         _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
 
     def release_job(self, job_id: str, nodes: Collection[str]) -> None:
