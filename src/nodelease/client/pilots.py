@@ -9,6 +9,8 @@ from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import Pilot, PilotResize, PilotSpec
 
+DELETION_WAIT_S = 5.0  # For the exit of the pilot's process.
+
 
 class PilotMethods:
     _session: Session
@@ -92,7 +94,9 @@ class PilotMethods:
     async def delete_pilot(self, name: str, *, force: bool = False) -> Pilot:
         """Delete an ended pilot for good, with its results and output. `force` includes unfinished tasks."""
         path, query = f"{_format_path(name)}/delete", {"force": "true" if force else None}
-        return await self._session.request("POST", path, Pilot, query=query, is_ordered=True)
+        return await self._session.request(
+            "POST", path, Pilot, query=query, wait_s=DELETION_WAIT_S, is_ordered=True
+        )
 
     async def _wait_for_pilot_state(
         self,

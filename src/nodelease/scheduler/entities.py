@@ -123,7 +123,15 @@ class Run:
     @property
     def deadline_time_s(self) -> float:
         urgent = self.record.urgent
-        return self.record.submit_time_s + urgent.spec.deadline_s if urgent else math.inf
+        if urgent is None:
+            return math.inf
+        notice_s = urgent.spec.start_after_s if self.record.restart_count else 0.0  # A restart has none.
+        return self.demand_time_s + urgent.spec.deadline_s - notice_s
+
+    @property
+    def demand_time_s(self) -> float:
+        """The time of its submission, or of its latest restart."""
+        return self.record.submit_time_s if self.record.restart_time_s is None else self.record.restart_time_s
 
     @property
     def transfer(self) -> TransferRecord | None:

@@ -307,8 +307,8 @@ class Ledger:
         read. So a deadline from an earlier term loses half of `leader_timeout_s`: five heartbeats.
         """
         if self.is_deadline_unknown(run):
-            return run.record.submit_time_s
-        is_inherited = run.record.submit_time_s < self.elected_time_s
+            return run.demand_time_s
+        is_inherited = run.demand_time_s < self.elected_time_s
         return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
 
     def mark_node(self, node: Node) -> None:

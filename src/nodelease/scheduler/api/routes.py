@@ -53,6 +53,7 @@ from nodelease.scheduler.service.replica import Replica
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
+DELETION_WAIT_S = 10.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
@@ -265,12 +266,16 @@ async def _stop_pilot(call: Call) -> resources.Pilot:
     return call.view.build_pilot(pilot)
 
 
-async def _delete_pilot(call: Call, force: bool = False) -> resources.Pilot:
+async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_WAIT_S) -> resources.Pilot:
     pilot = call.scheduler.ledger.pilots.get(call.request.match_info["name"])
     if pilot is not None and pilot.record.is_deleted:  # A retry.
         require_user(call.principal, pilot.record.user)
     else:
         call.scheduler.delete_pilot(pilot := call.get_pilot(), call.now_s, force=force)
+    # Until its process has exited, a client that knows its endpoint could still read and submit tasks.
+    await call.leader.wait_until(pilot.owner, lambda: not pilot.record.predecessors, wait)
+    if pilot.record.predecessors:
+        raise UnavailableError(f"pilot {pilot.name!r} will be deleted, but its process has not exited yet")
     return call.view.build_pilot(pilot)
 
 

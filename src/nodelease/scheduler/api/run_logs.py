@@ -1,8 +1,9 @@
 """The endpoints that read the output of urgent requests and jobs."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from nodelease.api.endpoints import Index
 from nodelease.output_files import format_loss_notice, read_output_file
@@ -11,9 +12,13 @@ from nodelease.protocol.resources import OPEN_RANK_STATES, LogChunk, LogOffsets
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.owners.runs import get_output_path
+from nodelease.scheduler.service.file_calls import start_file_call
 
 MAX_LOG_CHUNK_BYTES = 2**20  # Of one response.
 MIN_RANK_CHUNK_BYTES = 2**14
+READ_TIMEOUT_S = 5.0
+
+ValueT = TypeVar("ValueT")
 
 
 class _LogFile(NamedTuple):
@@ -32,7 +37,8 @@ class _LogFile(NamedTuple):
 
 def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFile:
     record = run.record
-    if rank >= len(record.nodes):
+    is_former = restart not in (None, record.restart_count)  # It may have had more nodes.
+    if rank >= (record.spec.nodes if is_former else len(record.nodes)):
         raise NotFoundError(f"$rank does not exist: {run.owner} has {len(record.nodes)} ranks", rank=rank)
     if restart is not None and restart > record.restart_count:
         raise NotFoundError(
@@ -40,19 +46,33 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
         )
     path = Path(get_output_path(call.scheduler.ledger, run, rank, restart))
     # The file of an open rank can still grow, which would move the notice.
-    if (
-        run.transfer
-        or restart not in (None, record.restart_count)
-        or record.rank_states[rank] in OPEN_RANK_STATES
-    ):
+    if is_former or not record.rank_states or record.rank_states[rank] in OPEN_RANK_STATES:
         return _LogFile(path, b"", must_exist=False)
     notice = format_loss_notice(record.output_errors.get(rank, ""))
     return _LogFile(path, notice, must_exist=record.rank_states[rank] == "exited" and not notice)
 
 
+async def _read_in_thread(call: Call, read: Callable[[], ValueT]) -> ValueT:
+    """A read that hangs keeps its slot, so a hung `output_directory` takes a bounded number of threads."""
+    slots = call.replica.log_read_slots
+
+    def release_slot(reading: asyncio.Future[ValueT]) -> None:
+        slots.release()
+        reading.exception()  # Nobody may wait for it any more.
+
+    try:
+        async with asyncio.timeout(READ_TIMEOUT_S):
+            await slots.acquire()
+            (reading := start_file_call(read)).add_done_callback(release_slot)
+            return await asyncio.shield(reading)
+    except TimeoutError:
+        output_directory = call.replica.config.output_directory
+        raise NodeleaseError(f"{output_directory=} has not answered in {READ_TIMEOUT_S:g} s") from None
+
+
 async def read_run_log(call: Call, rank: Index = 0, offset: Index = 0, restart: Index | None = None) -> bytes:
     log_file = _locate_log(call, call.get_run(), rank, restart)
-    return await asyncio.to_thread(log_file.read_chunk, offset, MAX_LOG_CHUNK_BYTES)
+    return await _read_in_thread(call, lambda: log_file.read_chunk(offset, MAX_LOG_CHUNK_BYTES))
 
 
 async def read_run_logs(call: Call, body: LogOffsets) -> list[LogChunk]:
@@ -68,4 +88,4 @@ async def read_run_logs(call: Call, body: LogOffsets) -> list[LogChunk]:
                 remaining_bytes -= len(data)
         return chunks
 
-    return await asyncio.to_thread(read_chunks)
+    return await _read_in_thread(call, read_chunks)

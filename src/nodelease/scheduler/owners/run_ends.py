@@ -5,6 +5,7 @@ from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_history import archive_run
 from nodelease.scheduler.ownership.transitions import fence_node
+from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import RankFailure, RunRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
@@ -27,6 +28,8 @@ def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
     """Give `run` its final state. The supervision timer stays while `run.stopping_ranks` has entries."""
     record = run.record
+    if state == "refused" and record.restart_count:  # Its grant was final.
+        state, reason = "failed", f"{record.reason}; restart {record.restart_count} got no nodes: {reason}"
     record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
     if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
         record.urgent.secured_node_count = 0  # The batch system did not pass them on.
@@ -46,10 +49,34 @@ def finish_run(ledger: Ledger, run: Run) -> None:
     if run.owner not in ledger.open_runs:
         ledger.mark_run(run)
         archive_run(ledger, run)
+    elif run.record.needs_restart:
+        _restart_run(ledger, run)
     elif reason := _describe_failures(run.record):
         end_run(ledger, run, "failed", reason)
     else:
         end_run(ledger, run, "succeeded", None)
+
+
+def _restart_run(ledger: Ledger, run: Run) -> None:
+    """Make `run` a demand again. Its `nodes` remain those of its latest start, and it has no ranks."""
+    record, failure = run.record, run.record.first_failure
+    stop_ranks(ledger, run, 0.0)  # Finished nodes that have not gone back yet.
+    ledger.timers.cancel(f"return/{run.owner}")
+    lost_names = [
+        name for name, state in zip(record.nodes, record.rank_states, strict=True) if state == "lost"
+    ]
+    record.reason = failure.description if failure else None
+    record.restart_count, record.restart_time_s = record.restart_count + 1, ledger.now_s
+    record.rank_states, record.exit_codes, record.output_errors = [], [], {}
+    record.first_failure, record.is_world, record.end_time_s = None, False, None
+    if record.urgent:
+        record.state, record.urgent.clock_id = "starting", ledger.clock_id
+        ledger.request_plan(f"{run.owner} restarts", Scope.URGENT)
+    else:
+        record.state, ledger.waiting[run.owner] = "queued", run
+    lost_nodes = [ledger.nodes[name] for name in lost_names if name in ledger.nodes]
+    ledger.record_event("restarted", run.owner, lost_nodes, detail=record.reason or "")
+    ledger.mark_run(run)
 
 
 def describe_rank_end(record: RunRecord, index: int, state: RankState) -> str:

@@ -42,7 +42,7 @@ def recover_runs(ledger: Ledger) -> None:
 
 def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     record = run.record
-    record.state, record.start_time_s = "running", ledger.now_s
+    record.state, record.start_time_s, record.reason = "running", ledger.now_s, None
     record.end_time_s = ledger.now_s + record.spec.walltime_s
     record.nodes = [node.name for node in nodes]
     record.rank_states = ["starting" for _ in nodes]

@@ -251,7 +251,9 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
     for name in lost_names:
         run.unconfirmed_names.discard(name)
-        _close_rank(ledger, run, name, "lost", since_times_s[name])
+        # A node that this leader has never heard may have been lost before the election.
+        is_unheard = since_times_s[name] == ledger.elected_time_s
+        _close_rank(ledger, run, name, "lost", since_times_s[name] - is_unheard * timeouts.node_timeout_s)
     if lost_names:
         ledger.mark_run(run)
         _advance_run(ledger, run)

@@ -14,6 +14,7 @@ from nodelease.scheduler.records import ReservationRecord
 MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
 MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
 JOB_START_ALLOWANCE_S = 60.0  # A holder must outlast a job's grace and walltime by this much.
+RESTART_PRIORITY = sys.maxsize  # A job that has lost a node has waited once already.
 ANY_NODE = Constraints()
 DRY_RUN_ID = "urgent:"
 
@@ -72,7 +73,7 @@ def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
         entry.owner,
         "entry",
         record.user,
-        spec.priority,
+        RESTART_PRIORITY if isinstance(entry, Run) and entry.record.restart_count else spec.priority,
         record.sequence,
         node_count=spec.nodes,
         min_node_count=spec.nodes,

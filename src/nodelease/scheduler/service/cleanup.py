@@ -7,10 +7,8 @@ import math
 import os
 import re
 import shutil
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 
@@ -23,6 +21,7 @@ from nodelease.scheduler.owners.pilot_deletion import (
     remove_pilot,
 )
 from nodelease.scheduler.owners.runs import get_output_path
+from nodelease.scheduler.service.file_calls import start_file_call
 from nodelease.scheduler.service.leader import Leader
 from nodelease.store.client import StoreClient
 
@@ -49,7 +48,7 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
                 _logger.warning("cannot delete the queue of %s yet: %s", pilot.owner, error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            deletion = _start_thread(partial(_delete_queue_files, config, pilot.record.queue_id))
+            deletion = _start_deletion(partial(_delete_queue_files, config, pilot.record.queue_id))
             await asyncio.wait([deletion], timeout=FILE_TIMEOUT_S)
             remove_pilot(ledger, pilot)
             leader.request_step()
@@ -71,7 +70,7 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
                 or (run.record.end_time_s or 0.0) > ledger.now_s - retention_s
             }
             directory = Path(config.output_directory, "runs")
-            deletion = _start_thread(
+            deletion = _start_deletion(
                 partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
             )
         await asyncio.sleep(min(EXPIRY_INTERVAL_S, retention_s or math.inf))
@@ -117,18 +116,11 @@ def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
         shutil.rmtree(Path(config.output_directory, "tasks", queue_id))
 
 
-def _start_thread(function: Callable[[], None]) -> asyncio.Future[None]:
-    """A daemon thread, so that a hung file system delays neither other calls nor the process's exit."""
-    result: Future[None] = Future()
-    result.set_running_or_notify_cancel()
-
-    def run_function() -> None:
+def _start_deletion(function: Callable[[], None]) -> asyncio.Future[None]:
+    def delete_files() -> None:
         try:
             function()
         except OSError as error:
             _logger.warning("cannot delete files: %s", error)
-        finally:
-            result.set_result(None)
 
-    threading.Thread(target=run_function, name="nodelease-cleanup", daemon=True).start()
-    return asyncio.wrap_future(result)
+    return start_file_call(delete_files)

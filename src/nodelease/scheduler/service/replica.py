@@ -19,6 +19,7 @@ from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
 from nodelease.transport.tls_layer import HandshakePool
 
 COLD_TIMEOUT_FACTOR = 1.5
+LOG_READ_THREAD_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +37,7 @@ class Replica:
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
+        self.log_read_slots = asyncio.Semaphore(LOG_READ_THREAD_COUNT)
         self._started_at_s = read_clock_s()
 
     def _get_min_silence_s(self) -> float:

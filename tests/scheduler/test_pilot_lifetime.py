@@ -1,0 +1,111 @@
+"""When a pilot has a process, what a retry of its start does, and when it is deleted."""
+
+import pytest
+
+from nodelease.protocol.allocation import Renew
+from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from nodelease.protocol.resources import PilotSpec
+from nodelease.scheduler.owners import pilot_deletion, pilots
+from tests.scheduler.harness import Cluster
+
+DAY_S = 86_400
+
+
+def report_idle(cluster, name, task_counts):
+    cluster.advance_time(pilots.MIN_OPEN_DURATION_S)
+    cluster.send_as_pilot(name, Renew(0.0, 0, task_counts=task_counts, is_settled=True, is_idle=True))
+    cluster.advance_time(0)
+
+
+def end_pilot(cluster, name, task_counts):
+    cluster.scheduler.stop_pilot(cluster.start_pilot(name, 1), cluster.now_s)
+    report_idle(cluster, name, task_counts)
+    return cluster.scheduler.get_pilot(name)
+
+
+def list_pilots_with_a_process(cluster):
+    return [name for name in cluster.demands if cluster.scheduler.get_pilot(name).record.incarnation]
+
+
+def test_queued_pilot_has_a_process_only_while_it_may_start_soon_or_is_called():
+    cluster = Cluster(1)
+    names = [cluster.start_pilot(f"p{index}", 1).name for index in range(20)]
+    prepared_names = list_pilots_with_a_process(cluster)
+    assert prepared_names == names[: 1 + pilots.MAX_PREPARED_QUEUE_LENGTH]
+    cluster.scheduler.open_pilot(cluster.scheduler.get_pilot("p19"), cluster.now_s)
+    for name in prepared_names:
+        report_idle(cluster, name, {"queued": 5})
+    cluster.elect_leader()
+    assert list_pilots_with_a_process(cluster) == ["p0", "p19"]
+
+    cluster.scheduler.stop_pilot(cluster.scheduler.get_pilot("p1"), cluster.now_s)
+    assert cluster.scheduler.get_pilot("p1").record.state == "ended"
+    cluster.scheduler.stop_pilot(cluster.scheduler.get_pilot("p0"), cluster.now_s)
+    cluster.advance_time(5)
+    assert [grant.node for grant in cluster.allocations["p2"].nodes] == ["n00"]
+
+
+def test_one_user_opens_a_bounded_number_of_queued_pilots(monkeypatch):
+    monkeypatch.setattr(pilots, "MAX_USER_IDLE_PROCESS_COUNT", 2)
+    cluster = Cluster(1)
+    *_, last = [cluster.start_pilot(f"p{index}", 1) for index in range(4)]
+    with pytest.raises(UnavailableError, match="MAX_USER_IDLE_PROCESS_COUNT"):
+        cluster.scheduler.open_pilot(last, cluster.now_s)
+    report_idle(cluster, "p1", {})
+    cluster.scheduler.open_pilot(last, cluster.now_s)
+    assert list_pilots_with_a_process(cluster) == ["p0", "p2", "p3"]
+
+
+def test_retry_of_a_start_does_not_restart_a_pilot_whose_walltime_has_passed():
+    cluster = Cluster(1)
+    cluster.demands["tomo"] = 1
+
+    def start_pilot(call_id):
+        spec = PilotSpec(name="tomo", nodes=1, walltime_s=5)
+        return cluster.scheduler.submit_pilot(spec, "user", bytes(16), cluster.now_s, call_id=call_id)
+
+    start_pilot("first")
+    cluster.advance_time(10)
+    cluster.elect_leader()
+    assert start_pilot("first").record.state == "stopping"
+    assert start_pilot("second").record.state == "queued"
+
+
+def test_name_of_a_deleted_pilot_gets_a_new_queue_and_no_former_incarnation():
+    cluster = Cluster(1)
+    with pytest.raises(ConflictError, match="stop it"):
+        cluster.scheduler.delete_pilot(cluster.start_pilot("tomo", 1), cluster.now_s)
+    pilot = end_pilot(cluster, "tomo", {"queued": 2})
+    with pytest.raises(ConflictError, match="2 unfinished tasks"):
+        cluster.scheduler.delete_pilot(pilot, cluster.now_s)
+    cluster.scheduler.delete_pilot(pilot, cluster.now_s, force=True)
+    cluster.advance_time(0)
+    assert pilot_deletion.list_deletable_pilots(cluster.scheduler.ledger) == []  # Its process still runs.
+    del cluster.processes["tomo"]
+    cluster.elect_leader()
+    with pytest.raises(NotFoundError):
+        cluster.scheduler.get_pilot("tomo")
+    with pytest.raises(UnavailableError, match="being deleted"):
+        cluster.start_pilot("tomo", 1)
+    [deleted] = pilot_deletion.list_deletable_pilots(cluster.scheduler.ledger)
+    pilot_deletion.remove_pilot(cluster.scheduler.ledger, deleted)
+    cluster.advance_time(0)
+    cluster.elect_leader()
+    spec = PilotSpec(name="tomo", nodes=1)
+    successor = cluster.scheduler.submit_pilot(spec, "another_user", bytes(16), cluster.now_s).record
+    assert successor.queue_id != deleted.record.queue_id
+    assert successor.incarnation_number > deleted.record.incarnation_number
+
+
+@pytest.mark.parametrize(
+    ("retention_s", "age_s", "expected_names"),
+    [(0, 6 * DAY_S, []), (0, 300 * DAY_S, ["empty"]), (DAY_S, DAY_S, ["empty", "finished"])],
+)
+def test_retention_deletes_results_only_if_the_site_sets_it(retention_s, age_s, expected_names):
+    cluster = Cluster(1, pilot_retention_s=retention_s)
+    counts = {"empty": {"succeeded": 0}, "finished": {"succeeded": 3}, "unfinished": {"queued": 1}}
+    ended_pilots = [end_pilot(cluster, name, task_counts) for name, task_counts in counts.items()]
+    cluster.advance_time(age_s)
+    cluster.advance_time(0)
+    pilot_deletion.delete_expired_pilots(cluster.scheduler.ledger)
+    assert [pilot.name for pilot in ended_pilots if pilot.record.is_deleted] == expected_names

@@ -1,0 +1,298 @@
+"""Failed ranks, silent nodes, stops and extensions, with the default timeouts on virtual time."""
+
+import pytest
+
+from nodelease.config import Timeouts
+from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
+from nodelease.protocol.node import Revoke
+from nodelease.scheduler.owners.runs import validate_extension
+from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
+
+TIMEOUTS = Timeouts()
+
+
+class RankAgent(ModelAgent):
+    """Its command lives on after a Revoke while `has_unkillable_process` is set."""
+
+    is_world = False
+    failure = ""
+
+    def apply_message(self, message):
+        exit_code = self.exit_code
+        super().apply_message(message)
+        if isinstance(message, Revoke):
+            self.exit_code = exit_code  # As the real agent keeps it, until the next Grant.
+        elif self.grant and self.grant is message and message.version == 0:
+            self.exit_code, self.is_world, self.failure = None, False, ""
+
+    def build_report(self, now_s):
+        report = super().build_report(now_s)
+        report.is_world, report.failure = self.is_world, self.failure
+        return report
+
+
+class SupervisedCluster(Cluster):
+    def __init__(self, node_count):
+        super().__init__(0)
+        self.agents = {f"n{index:02d}": RankAgent("boot1") for index in range(node_count)}
+        self.elect_leader()
+
+    def run_for(self, duration_s):
+        """Every agent that is not muted reports each half second."""
+        for _ in range(round(2 * duration_s)):
+            self.advance_time(0.5)
+            for name, agent in self.agents.items():
+                if not agent.is_muted:
+                    self.send_report(name)
+        self.advance_time(0)
+
+    def start_run(self, kind, node_count, **fields):
+        run_id = (self.submit_job if kind == "job" else self.request_urgent)(
+            node_count, walltime_s=3600, **fields
+        )
+        self.run_for(1)
+        return run_id, self.get_run(run_id).nodes
+
+    def report_fields(self, name, **fields):
+        vars(self.agents[name]).update(fields)
+        self.send_report(name)
+        self.advance_time(0)
+
+    def get_states(self, run_id):
+        run = self.get_run(run_id)
+        return run.state, [rank.state for rank in run.ranks]
+
+    def extend_request(self, run_id, walltime_s):
+        run = self.scheduler.get_run("urgent", run_id)
+        self.scheduler.extend_run(run, walltime_s, self.now_s)
+        self.advance_time(0)
+        validate_extension(run)
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts(pilot_lease_s=TIMEOUTS.outage_limit_s))
+    return SupervisedCluster(5)
+
+
+@pytest.fixture(params=["urgent", "job"])
+def kind(request):
+    return request.param
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_independent_ranks_go_on_and_a_finished_node_goes_back(cluster, kind, has_failover):
+    run_id, nodes = cluster.start_run(kind, 3)
+    cluster.report_fields(nodes[2], exit_code=3)
+    if has_failover:
+        cluster.elect_leader()
+    cluster.run_for(0.5)
+    assert cluster.list_nodes_of(f"{kind}:{run_id}") == nodes[:2]
+    assert nodes[2] in cluster.start_run("urgent", 3)[1]  # Its Grant erases the agent's exit code.
+    cluster.elect_leader()
+    cluster.report_fields(nodes[0], exit_code=1)
+    cluster.report_fields(nodes[1], exit_code=0)
+    run = cluster.get_run(run_id)
+    assert [rank.exit_code for rank in run.ranks] == [1, 0, 3]
+    assert run.reason == f"rank 2 on {nodes[2]}: exit code 3; the command failed on 2 of 3 nodes"
+
+
+@pytest.mark.parametrize("coupling", ["option", "world", "world_after_the_failure"])
+def test_failed_rank_ends_coupled_ranks(cluster, kind, coupling):
+    run_id, nodes = cluster.start_run(kind, 3, kill_on_failure=coupling == "option")
+    cluster.report_fields(nodes[0], is_world=coupling == "world")
+    cluster.report_fields(nodes[1], exit_code=139)
+    if coupling == "world_after_the_failure":
+        assert cluster.get_run(run_id).state == "running"
+        cluster.report_fields(nodes[2], is_world=True)
+    assert cluster.get_states(run_id) == ("failed", ["killed", "exited", "killed"])
+    assert cluster.get_run(run_id).reason.startswith(
+        f"rank 1 on {nodes[1]}: exit code 139; it was then killed"
+    )
+    assert cluster.agents[nodes[0]].revocations[-1].kill_at_s < cluster.now_s + 2
+
+
+def test_first_local_failure_ends_a_run_before_its_node_has_ended(cluster):
+    run_id, nodes = cluster.start_run("urgent", 2, kill_on_failure=True, ranks_per_node=4)
+    cluster.report_fields(nodes[1], failure="rank 5 on n01: exit code 3")
+    assert cluster.get_states(run_id) == ("failed", ["killed", "killed"])
+    assert cluster.get_run(run_id).reason.startswith("rank 5 on n01: exit code 3;")
+
+
+def test_silent_node_ends_a_world_after_the_node_timeout(cluster, kind):
+    run_id, nodes = cluster.start_run(kind, 3)
+    cluster.report_fields(nodes[1], is_world=True, is_muted=True)
+    cluster.run_for(TIMEOUTS.node_timeout_s - 0.5)
+    assert cluster.get_run(run_id).state == "running"
+    cluster.run_for(0.5)
+    assert cluster.get_states(run_id) == ("failed", ["killed", "lost", "killed"])
+
+
+@pytest.mark.parametrize("loss", ["silence", "silence_and_failover", "agent_restart"])
+def test_lost_node_is_the_first_cause_although_a_peer_reports_its_error_earlier(cluster, loss):
+    run_id, nodes = cluster.start_run("urgent", 3, kill_on_failure=True)
+    cluster.agents[nodes[2]].is_muted = True
+    cluster.advance_time(0.2)
+    cluster.report_fields(nodes[0], exit_code=1)
+    assert cluster.get_states(run_id) == ("running", ["exited", "killed", "running"])
+    if loss == "agent_restart":
+        cluster.agents[nodes[2]] = RankAgent("boot2")
+        cluster.connect_agent(nodes[2])
+    elif loss == "silence_and_failover":
+        cluster.elect_leader()
+    cluster.run_for(TIMEOUTS.node_timeout_s)
+    assert cluster.get_run(run_id).reason.startswith(f"rank 2 on {nodes[2]}: lost;")
+
+
+def test_outage_of_the_leaders_network_ends_no_world(cluster):
+    run_id, nodes = cluster.start_run("urgent", 3, kill_on_failure=True)
+    for agent in cluster.agents.values():  # Their last heartbeats are spread over one interval.
+        agent.is_muted = True
+        cluster.run_for(1)
+    cluster.run_for(300)
+    for agent in reversed(cluster.agents.values()):  # They reconnect one by one, the run's own last.
+        agent.is_muted = False
+        cluster.run_for(3)
+    cluster.run_for(60)
+    assert cluster.get_states(run_id) == ("running", ["running"] * 3)
+    assert cluster.list_nodes_of(f"urgent:{run_id}") == nodes
+
+
+def test_silent_independent_rank_is_lost_only_when_it_alone_delays_the_result(cluster, kind):
+    run_id, nodes = cluster.start_run(kind, 2)
+    agent = cluster.agents[nodes[1]]
+    agent.is_muted = True
+    cluster.run_for(100)
+    cluster.report_fields(nodes[1])
+    assert cluster.get_states(run_id) == ("running", ["running", "running"])
+    cluster.report_fields(nodes[0], exit_code=0)
+    cluster.run_for(TIMEOUTS.node_lease_s)
+    assert cluster.get_states(run_id) == ("failed", ["exited", "lost"])
+    agent.is_muted, agent.has_unkillable_process = False, True
+    cluster.connect_agent(nodes[1])
+    cluster.run_for(1)
+    assert agent.revocations[-1].signal_at_s > cluster.now_s + 3000  # Its command may still finish.
+
+
+@pytest.mark.parametrize(("exit_code", "expected_state"), [(0, "succeeded"), (2, "failed")])
+def test_run_with_once_ends_with_its_first_node(cluster, kind, exit_code, expected_state):
+    run_id, nodes = cluster.start_run(kind, 3, is_once=True)
+    cluster.agents[nodes[2]].is_muted = exit_code == 0  # A loss after the success changes nothing.
+    cluster.report_fields(nodes[0], exit_code=exit_code)
+    cluster.run_for(TIMEOUTS.node_timeout_s)
+    assert cluster.get_run(run_id).state == expected_state
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_released_rank_is_killed_only_once_its_node_is_proven_empty(cluster, has_failover):
+    run_id, nodes = cluster.start_run("urgent", 3)
+    cluster.agents[nodes[1]].has_unkillable_process = cluster.agents[nodes[2]].is_muted = True
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("urgent", run_id), cluster.now_s)
+    cluster.run_for(1)
+    if has_failover:
+        cluster.elect_leader()
+    assert cluster.get_states(run_id) == ("cancelled", ["killed", "running", "running"])
+    cluster.run_for(TIMEOUTS.node_timeout_s)
+    assert cluster.get_states(run_id) == ("cancelled", ["killed", "running", "lost"])
+    cluster.report_fields(nodes[1], has_unkillable_process=False)
+    cluster.elect_leader()
+    assert cluster.get_states(run_id) == ("cancelled", ["killed", "killed", "lost"])
+
+
+def test_extension_is_acknowledged_only_when_every_node_has_it(cluster):
+    run_id, nodes = cluster.start_run("urgent", 2)
+    cluster.agents[nodes[1]].is_muted = True
+    with pytest.raises(UnavailableError, match=nodes[1]):
+        cluster.extend_request(run_id, 7200)
+    cluster.elect_leader()
+    with pytest.raises(UnavailableError, match=nodes[1]):
+        cluster.extend_request(run_id, 7200)
+    cluster.agents[nodes[1]].is_muted = False
+    cluster.connect_agent(nodes[1])
+    cluster.extend_request(run_id, 7200)
+    assert all(cluster.agents[name].end_time_s > cluster.now_s + 7000 for name in nodes)
+
+
+@pytest.mark.parametrize("is_world", [False, True])
+def test_extension_that_reaches_a_node_too_late_names_it(cluster, is_world):
+    run_id = cluster.request_urgent(2, walltime_s=5, kill_on_failure=is_world)
+    nodes = cluster.get_run(run_id).nodes
+    cluster.agents[nodes[1]].is_muted = True
+    with pytest.raises(UnavailableError):
+        cluster.extend_request(run_id, 3600)
+    cluster.run_for(6)
+    cluster.report_fields(nodes[1])
+    with pytest.raises(ConflictError, match=rf"too late for .*{nodes[1]}.* runs on {int(not is_world)} node"):
+        cluster.extend_request(run_id, 3600)
+
+
+def test_world_that_reaches_its_walltime_has_timed_out_everywhere(cluster):
+    run_id = cluster.request_urgent(3, walltime_s=5, kill_on_failure=True)
+    cluster.run_for(6)
+    assert cluster.get_states(run_id) == ("failed", ["timed_out"] * 3)
+
+
+def test_grant_carries_the_notice_before_the_walltime(cluster, kind):
+    _, [name] = cluster.start_run(kind, 1, signal_number=10, notice_s=60)
+    assert (cluster.agents[name].grant.signal_number, cluster.agents[name].grant.notice_s) == (10, 60)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [({"notice_s": NEVER_S}, "not less than walltime_s"), ({"signal_number": 10}, "never sent")],
+)
+def test_signal_that_would_not_be_sent_in_time_is_rejected(cluster, kind, fields, message):
+    with pytest.raises(InvalidInputError, match=message):
+        cluster.start_run(kind, 1, **fields)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_restart_replaces_a_lost_node(cluster, kind, has_failover):
+    run_id, nodes = cluster.start_run(kind, 3, restarts=1)
+    first_command = cluster.agents[nodes[0]].grant.rank_command
+    cluster.agents[nodes[1]].is_muted = True
+    cluster.run_for(TIMEOUTS.node_timeout_s)
+    if has_failover:
+        cluster.elect_leader()
+    cluster.run_for(TIMEOUTS.node_timeout_s + 1)
+    run = cluster.get_run(run_id)
+    assert (run.state, run.restart_count, run.reason) == ("running", 1, None)
+    assert cluster.list_nodes_of(f"{kind}:{run_id}") == sorted([*run.nodes, nodes[1]]) and len(run.nodes) == 3
+    command = cluster.agents[run.nodes[0]].grant.rank_command
+    assert command.restart_count == 1 and command.output_path != first_command.output_path
+
+    cluster.finish_run(run_id)
+    assert cluster.get_run(run_id).state == "succeeded"
+
+
+def test_exit_code_causes_no_restart(cluster):
+    run_id, nodes = cluster.start_run("urgent", 2, restarts=1, kill_on_failure=True)
+    cluster.report_fields(nodes[0], exit_code=1)
+    assert (cluster.get_run(run_id).state, cluster.get_run(run_id).restart_count) == ("failed", 0)
+
+
+def test_request_whose_restart_gets_no_nodes_has_failed_and_stays_granted(cluster):
+    run_id = cluster.request_urgent(5, restarts=1, deadline_s=130, start_after_s=100, walltime_s=3600)
+    cluster.run_for(101)
+    cluster.agents["n04"].is_muted = True
+    cluster.run_for(TIMEOUTS.node_timeout_s + 1)
+    cluster.elect_leader()
+    run = cluster.get_run(run_id)
+    assert (run.status, run.state, run.ranks) == ("granted", "starting", [])
+    assert run.deadline_time == pytest.approx(cluster.now_s + 30, abs=2)
+    cluster.run_for(30)
+    run = cluster.get_run(run_id)
+    assert (run.status, run.state) == ("granted", "failed")
+    assert run.reason.startswith("rank 4 on n04: lost; restart 1 got no nodes: only 4 of")
+
+
+def test_restarted_job_precedes_the_queue(cluster):
+    run_id, nodes = cluster.start_run("job", 4, restarts=1)
+    other_id = cluster.submit_job(5, 60, priority=100)
+    cluster.agents[nodes[0]] = RankAgent("boot2")
+    cluster.connect_agent(nodes[0])
+    cluster.run_for(5)
+    assert [(run.state, run.restart_count) for run in map(cluster.get_run, (run_id, other_id))] == [
+        ("running", 1),
+        ("queued", 0),
+    ]
