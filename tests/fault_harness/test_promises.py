@@ -23,6 +23,8 @@ from tests.fault_harness.promises import (
     delayed_calls,
     injection,
     stale_reads,
+    supervision_checks,
+    supervision_users,
     time_checks,
 )
 from tests.fault_harness.promises.interfaces import INTERFACES
@@ -45,6 +47,7 @@ NODE_COUNT = (
     + cluster_users.BLOCKER_NODE_COUNT
     + cluster_users.BIG_JOB_NODE_COUNT
     + stale_reads.CLAIMED_NODE_COUNT
+    + supervision_users.NODE_COUNT
     + 2 * FAULTY_NODE_COUNT
     + 2
 )
@@ -95,6 +98,7 @@ def start_users(cluster, record, task_users, is_finished, is_healed):
         start(stale_reads.query_deposed_leaders, config_path, record, is_finished),
         start(stale_reads.query_replaced_pilots, config_path, record, is_finished),
         start_seeded(cluster_users.run_expiring_pilots, config_path, record),
+        start_seeded(supervision_users.supervise_requests, cluster, record),
         start_seeded(delayed_calls.send_delayed_calls, config_path, record),
         start_seeded(cluster_users.run_worker_pool, config_path, record, WORKER_PILOT),
         start_seeded(cluster_users.call_functions, config_path, record, FUNCTION_PILOT),
@@ -147,6 +151,14 @@ def count_coverage(cluster, record):
         "direct_answers": sum(answer.is_expected for answer in record.direct_answers),
         "answers_of_former_servers": sum(answer.is_former_server for answer in record.direct_answers),
         "jobs": len(record.ended_jobs),
+        "extensions": sum(bool(c.answer) for c, _ in supervision_checks.iterate_calls(record, "extend")),
+        "restarts": sum(
+            c.ended_answer.restart_count for c, _ in supervision_checks.iterate_calls(record, None)
+        ),
+        **{
+            f"judged_{s}s": len(supervision_checks.list_judged_failures(record, s))
+            for s in ("failure", "return")
+        },
         "function_calls": len(record.function_attempts),
         "workers": len(record.worker_exit_times),
         "ownerships": len(record.node_histories),

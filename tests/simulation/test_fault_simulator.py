@@ -22,6 +22,7 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         *("reclaimed_processes", "lost_processes", "succeeded_tasks", "failed_tasks", "cancelled_tasks"),
         "feasible_requests",
         "workers",
+        *("extensions", "restarted_ranks", "supervised_kills"),
         *("snapshots", "deleted_files"),
     }
     counts = Counter()

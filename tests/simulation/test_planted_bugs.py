@@ -15,8 +15,10 @@ from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.node import RenewNode
 from nodelease.scheduler import nodes
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners import runs, supervision
 from nodelease.scheduler.ownership import transitions
 from nodelease.scheduler.planning.selection import NodeSelector
+from nodelease.scheduler.records import RunRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
 from tests.simulation.faults import runner
@@ -157,6 +159,33 @@ def ignore_clock_witnesses(monkeypatch):
     monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello: None)
 
 
+def acknowledge_unconfirmed_extension(monkeypatch):
+    monkeypatch.setattr(runs, "validate_extension", lambda run: None)
+
+
+def report_kill_without_proof(monkeypatch):
+    def apply_stop_report(ledger, node, report):
+        if run := ledger.stopping_runs.get(node.name):
+            supervision.end_rank(ledger, run, node, "killed")
+
+    monkeypatch.setattr(nodes, "apply_stop_report", apply_stop_report)
+
+
+def ignore_failed_rank(monkeypatch):
+    monkeypatch.setattr(supervision, "_is_coupled", lambda run: False)
+
+
+def hold_finished_nodes(monkeypatch):
+    monkeypatch.setattr(supervision, "RETURN_DELAY_S", 600.0)
+
+
+def restart_after_any_failure(monkeypatch):
+    def needs_restart(record):
+        return record.first_failure is not None and record.restart_count < record.spec.restarts
+
+    monkeypatch.setattr(RunRecord, "needs_restart", property(needs_restart))
+
+
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
@@ -175,6 +204,11 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (kill_at_signal_time, "none", {"notice_period"}),
     (refuse_when_victims_need_time, "none", {"feasible_request"}),
     (never_report_settled_queue, "none", {"liveness"}),
+    (acknowledge_unconfirmed_extension, "mixed", {"true_extension"}),
+    (report_kill_without_proof, "none", {"proven_kill"}),
+    (ignore_failed_rank, "none", {"coupled_ranks"}),
+    (hold_finished_nodes, "none", {"finished_node"}),
+    (restart_after_any_failure, "none", {"restart", "firm_command"}),
 ]
 
 

@@ -11,6 +11,8 @@ from tests.fault_harness.promises.checks import CHECKS, is_output_incomplete
 from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
+from tests.fault_harness.promises.supervision_checks import iterate_calls, list_judged_failures
+from tests.fault_harness.promises.supervision_users import FIRST_WALLTIME_S
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
 
 WORKER_COUNT = 5
@@ -157,6 +159,31 @@ def _drop_signal(kind, record):
     execution.last_time, record.faults = signal_time + LONG_NOTICE_S, []
 
 
+def _keep_former_walltimes(record):
+    for _, executions in iterate_calls(record, "extend"):
+        for execution in executions:
+            execution.last_time = execution.start_time + FIRST_WALLTIME_S
+
+
+def _prolong_coupled_ranks(record):
+    _, executions, failed = list_judged_failures(record, "failure")[-1]
+    next(execution for execution in executions if execution is not failed).last_time += 5
+
+
+def _name_another_cause(record):
+    list_judged_failures(record, "failure")[-1][0].ended_answer.reason = "rank 0 on node0001: killed"
+
+
+def _hold_finished_node(record):
+    call, _, failed = list_judged_failures(record, "return")[-1]
+    call.owners = (math.inf, {failed.node: failed.owner})
+
+
+def _hide_restarts(record):
+    for call, _ in iterate_calls(record, "restart"):
+        call.ended_answer.restart_count = 0
+
+
 CORRUPTIONS = {
     "check_one_owner": [_prolong_executions],
     "check_hooks": [_drop_hook_runs],
@@ -173,6 +200,11 @@ CORRUPTIONS = {
     "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
     "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
     "check_command_walltimes": [_shorten_executions, _prolong_executions],
+    "check_extensions": [_keep_former_walltimes],
+    "check_killed_ranks": [_prolong_executions],
+    "check_coupled_ranks": [_prolong_coupled_ranks, _name_another_cause],
+    "check_finished_nodes": [_hold_finished_node],
+    "check_restarts": [_hide_restarts, _forget_faults],
     "check_loans": [_prolong_loan],
     "check_end_times": [_shorten_loan, _end_pilots_early],
     "check_end_notices": [partial(_drop_signal, "walltime"), partial(_drop_signal, "loan")],

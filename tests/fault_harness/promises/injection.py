@@ -119,6 +119,15 @@ def fill_output_disk(cluster, record, generator, is_finished):
                     file.write(bytes(2**20))
 
 
+def kill_containment(cluster, record, node):
+    """Kill the inits of `node`, which loses its rank and needs no repair."""
+    agents = [process for process in cluster.list_processes() if process.name == node]
+    with contextlib.suppress(ProcessLookupError), _record_fault(record, "inits", "kill", agents) as fault:
+        fault.names = [node]
+        with _create_node_fault(cluster, None, agents, "inits", "kill"):
+            fault.applied_time = time.time()
+
+
 def _find_service_host(cluster, pilot):
     with Client(cluster.client_config_path) as client:
         name = wait_until(lambda: retry_call(client.get_pilot, pilot).service_host, RECOVERY_TIMEOUT_S, pilot)

@@ -74,6 +74,17 @@ class UrgentCall:
 
 
 @dataclass
+class SupervisedCall:
+    id: str
+    scenario: str
+    answer: UrgentRequest | None = None  # To its extension or its release, if that has succeeded.
+    answered_time: float = math.inf
+    owners: tuple[float, dict] = (0.0, {})  # When the nodes were listed, and the owner of each.
+    ended_answer: UrgentRequest | None = None
+    ended_time: float = math.inf
+
+
+@dataclass
 class DelayedCopy:
     verb: str
     delivered_time: float
@@ -110,6 +121,7 @@ class Record:
     has_hook: bool
     queues: dict[str, QueueRecord] = field(default_factory=partial(defaultdict, QueueRecord))
     urgent_calls: list[UrgentCall] = field(default_factory=list)
+    supervised_calls: list[SupervisedCall] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
     pilot_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Pilot])

@@ -33,6 +33,7 @@ if ($behavior =~ /^leaves_/ && !(fork // die "fork: $!")) {
         exit 0 if $behavior eq "leaves_forking_daemon" && fork;  # Its pid changes with each heartbeat.
     }
 }
+($duration_s, $behavior) = (0.3, "fails") if $behavior eq "rank_1_fails_at_once" && $ENV{NODELEASE_RANK} == 1;
 while (time < $start_time + $duration_s) { sleep $HEARTBEAT_INTERVAL_S; write_line("alive") }
 my $identity = "$label $task_id $attempt\n";
 if (my $result_directory = $ENV{NODELEASE_RESULT_DIRECTORY}) {

@@ -7,11 +7,11 @@ from nodelease.agent.ownership import ORDERLY_END_LEAD_S
 from nodelease.config import Timeouts
 from nodelease.pilot.queue.records import Ended, Record, Withdrawn
 from nodelease.protocol.node import Grant, NodeReport
-from nodelease.protocol.resources import Run
 from nodelease.protocol.tasks import Task
 from tests.simulation.faults.event_loop import EventLoop, Machine
 from tests.simulation.faults.evidence import Execution, ViolationError
 from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
+from tests.simulation.faults.run_checker import RunChecker
 
 MAX_CLOCK_JUMP_S = 1.2
 
@@ -25,9 +25,8 @@ class Checker:
         self.counts: Counter[str] = Counter()  # How often each situation occurred.
         self.occupants: dict[str, list[Execution]] = defaultdict(list)  # By node; the processes that exist.
         self.ledger = LedgerChecker(loop, self.counts, self.occupants)
-        self.deadlines_s: dict[str, float] = {}  # Of urgent requests, by owner, in true time.
+        self.runs = RunChecker(loop, self.counts, self.ledger, has_node_faults=allows_lost_attempts)
         self.results: dict[str, Task] = {}  # As clients saw them, by task key.
-        self.answers: dict[str, list[str]] = {}  # The granted nodes by owner; none for a refusal.
         self._loop, self._timeouts, self._allows_lost_attempts = loop, timeouts, allows_lost_attempts
         self._are_pilots_healthy = are_pilots_healthy  # Only a pilot renews a lease in a notice period.
         self._executions: dict[str, list[Execution]] = defaultdict(list)  # By key.
@@ -54,7 +53,7 @@ class Checker:
         if execution.is_task:
             self._check_attempt_start(execution)
         else:
-            self._check_rank_start(execution)
+            self.runs.record_start(execution)
         self.occupants[execution.node].append(execution)
         self._executions[execution.key].append(execution)
 
@@ -71,21 +70,10 @@ class Checker:
                 raise ViolationError("one_attempt", f"{execution} started beside or after {earlier}")
         self._attempts[execution.owner, execution.attempt_id.task_id].append(execution)
 
-    def _check_rank_start(self, execution: Execution) -> None:
-        self.counts["ranks"] += 1
-        deadline_s = self.deadlines_s.get(execution.owner)
-        if deadline_s is not None and execution.start_time_s > deadline_s:
-            raise ViolationError("start_deadline", f"{execution} started after {deadline_s=}")
-        if execution.node not in self.answers.get(execution.owner, [execution.node]):
-            raise ViolationError("final_answer", f"{execution} is not on {self.answers[execution.owner]}")
-        for earlier in self._executions[execution.key]:
-            if earlier.node == execution.node or earlier.epoch != execution.epoch:
-                raise ViolationError("one_start", f"{execution} started after {earlier}")
-
     def record_stop(self, execution: Execution) -> None:
         self._loop.log(execution.node, "stopped", execution, execution.exit_code, execution.signal_kind)
         self.counts[f"{execution.signal_kind or 'completed'}_processes"] += 1
-        key = (execution.node, execution.epoch)
+        execution.stop_time_s, key = self._loop.now_s, (execution.node, execution.epoch)
         return_time_s = self.ledger.return_times_s.get(key)
         if return_time_s is not None and self._loop.now_s > return_time_s:
             raise ViolationError("loan_return", f"{execution} ran after {return_time_s=}")
@@ -113,10 +101,10 @@ class Checker:
         return_time_s = self.ledger.return_times_s.get(key, math.inf)
         if machine.get_true_time_s(grant.end_by_s - margin_s) > return_time_s:
             raise ViolationError("loan_return", f"{grant} on {machine.name} outlasts {return_time_s=}")
-        deadline_s = self.deadlines_s.get(grant.owner, math.inf)
-        start_by_s = machine.get_true_time_s(grant.rank_command.start_by_s) if grant.rank_command else 0.0
-        if start_by_s > deadline_s:
-            raise ViolationError("start_deadline", f"{grant.owner} has {start_by_s=} after {deadline_s=}")
+        if grant.rank_command is not None:
+            self.runs.record_grant(
+                machine.name, grant, machine.get_true_time_s(grant.rank_command.start_by_s)
+            )
 
     def record_report(self, node: str, report: NodeReport) -> None:
         key = (node, report.epoch)
@@ -166,23 +154,3 @@ class Checker:
         if not is_valid:
             history = [f"{e}: exit_code={e.exit_code}, signal_kind={e.signal_kind}" for e in executions]
             raise ViolationError("true_result", f"{key} is {task}, and its processes are {history}")
-
-    def record_answer(self, owner: str, run: Run, min_node_count: int) -> None:
-        """A client has read `run`."""
-        if owner not in self.answers:
-            if run.state in ("queued", "starting"):
-                return
-            self.counts["granted_runs" if run.nodes else f"{run.state}_runs"] += 1
-        executions = self._executions[owner]
-        if (
-            self.answers.setdefault(owner, run.nodes) != run.nodes
-            or any(execution.node not in run.nodes for execution in executions)
-            or 0 < len(set(run.nodes)) < min_node_count
-        ):
-            raise ViolationError(
-                "final_answer", f"{run} follows nodes={self.answers[owner]} and {list(map(str, executions))}"
-            )
-        exit_codes = {e.node: e.exit_code for e in executions if e.is_completed}
-        for rank in run.ranks:
-            if rank.state == "exited" and exit_codes.get(rank.node) != rank.exit_code:
-                raise ViolationError("true_result", f"{owner} has {rank}, and its processes {exit_codes=}")

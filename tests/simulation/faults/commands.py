@@ -20,6 +20,12 @@ def parse_argv(argv: tuple[str, ...]) -> Program:
     return Program(argv[0], float(argv[1]), int(argv[2]), bool(int(argv[3])))
 
 
+def vary_by_rank(program: Program, rank: int) -> Program:
+    """Rank 1 ends long before the others, and so does rank 0 of a program that fails."""
+    is_early = rank == 1 or (rank == 0 and program.exit_code != 0)
+    return program._replace(duration_s=program.duration_s / 4) if is_early else program
+
+
 def draw_argv(random: Random, key: str, duration_s: float) -> tuple[str, ...]:
     exit_code = int(random.random() < FAILURE_PROBABILITY)
     return Program(key, duration_s, exit_code, random.random() < 0.5).format_argv()

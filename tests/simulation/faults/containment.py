@@ -15,7 +15,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind
-from tests.simulation.faults.commands import parse_argv
+from tests.simulation.faults.commands import parse_argv, vary_by_rank
 from tests.simulation.faults.event_loop import Machine
 from tests.simulation.faults.evidence import Execution
 from tests.simulation.faults.site import Site
@@ -101,6 +101,8 @@ class Containment:
         self._executions[start.attempt_id] = execution
         self._site.checker.record_start(execution)
         program = parse_argv(start.command.argv)
+        if not execution.is_task:
+            program = vary_by_rank(program, int(start.command.environment["NODELEASE_RANK"]))
         self._loop.call_later(program.duration_s, lambda: self._exit_process(execution, program.exit_code))
 
     def _exit_process(self, execution: Execution, exit_code: int) -> None:

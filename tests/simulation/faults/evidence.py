@@ -1,5 +1,6 @@
 """What the checks rest on, and the error that they raise."""
 
+import math
 from dataclasses import dataclass
 
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
@@ -26,6 +27,7 @@ class Execution:
     command: Command
     start_time_s: float
     exit_code: int | None = None  # Set when it stops running. After SIGKILL it may hold the node for longer.
+    stop_time_s: float = math.inf
     signal_kind: OutcomeKind | None = None  # Why it was first signalled.
     kill_kind: OutcomeKind | None = None  # Why it got SIGKILL.
 

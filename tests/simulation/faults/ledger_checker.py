@@ -2,10 +2,10 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
-from nodelease.scheduler.records import NodeRecord, OfferRecord, decode_records
+from nodelease.scheduler.records import EventRecord, NodeRecord, OfferRecord, decode_records
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
 
@@ -25,6 +25,8 @@ class LedgerChecker:
         self.abandoned_grants: set[GrantKey] = set()  # Released by the pilot, or ended by the agent.
         self.dead_boot_ids: set[str] = set()
         self.cancelled_owners: set[str] = set()
+        self.may_stop_command: Callable[[Execution], bool] = lambda _: False
+        self.lost_nodes: dict[str, set[str]] = defaultdict(set)  # By owner: those that its restarts name.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.
@@ -40,6 +42,8 @@ class LedgerChecker:
                 self._record_node(record, cluster_offset_s)
             elif isinstance(record, OfferRecord):
                 self._record_confirmation(record)
+            elif isinstance(record, EventRecord) and record.kind == "restarted":
+                self.lost_nodes[record.owner or ""].update(record.nodes)
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):
@@ -99,7 +103,8 @@ class LedgerChecker:
         if previous.loan_id is not None:
             raise ViolationError("firm_loan", f"{record} follows {previous}")
         for execution in self._occupants[record.name]:
-            if execution.is_running and not execution.is_task and execution.epoch == previous.epoch:
+            is_command = execution.is_running and not execution.is_task and execution.epoch == previous.epoch
+            if is_command and not self.may_stop_command(execution):
                 raise ViolationError(
                     "firm_command", f"{execution} is running, and {record} follows {previous}"
                 )

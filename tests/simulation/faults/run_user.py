@@ -5,15 +5,18 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from nodelease.client.runs import has_ended
 from nodelease.protocol.clock import MAX_CLOCK_DRIFT
+from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.resources import JobSpec, Principal, Run, UrgentSpec
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.owners import runs
 from nodelease.scheduler.views import LedgerView
 from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
 
 CANCEL_PROBABILITY = 0.01  # For each poll, as is the next.
-EXTEND_PROBABILITY = 0.06
+EXTEND_PROBABILITY = 0.1
 EXTENSION_S = 5.0
 
 
@@ -28,6 +31,8 @@ class RunUser:
         self._clock_id = 0
         self._client, self._end_time_s = client, end_time_s
         self._loop, self._checker = client.loop, client.site.checker
+        self._extension_s: float | None = None  # The walltime that it asks for until it has an answer.
+        self._checker.runs.specs[self.owner] = spec
 
     def __repr__(self) -> str:
         return f"{self.owner} is {self.response and self.response.state}"
@@ -36,14 +41,14 @@ class RunUser:
         self.sent_time_s = self._loop.now_s
         if isinstance(self.spec, UrgentSpec):
             budget_s = self.spec.deadline_s * (1 + MAX_CLOCK_DRIFT)
-            self._checker.deadlines_s[self.owner] = self.sent_time_s + budget_s
+            self._checker.runs.deadlines_s[self.owner] = self.sent_time_s + budget_s
             cluster_time_s, self._clock_id = await self._client.call_scheduler(
                 lambda scheduler, now_s: (now_s, scheduler.ledger.clock_id)
             ) or (0.0, 0)
             elapsed_s = (self._loop.now_s - self.sent_time_s) * (1 + MAX_CLOCK_DRIFT)
             self.spec = replace(self.spec, sent_cluster_time_s=cluster_time_s - elapsed_s)
         await self.resubmit_run()
-        while self.response is None or self.response.state in ("queued", "starting", "running"):
+        while self.response is None or not has_ended(self.response):
             await self._client.sleep(POLL_INTERVAL_S)
             await self.resubmit_run()
         self.ended_time_s = self._loop.now_s
@@ -51,9 +56,28 @@ class RunUser:
     async def resubmit_run(self) -> None:
         """Send the request again, which must return the same run, and check the response."""
         draw = self._loop.random.random() if self._loop.now_s < self._end_time_s else 1.0
+        if self.response and self.response.state == "running" and 1 - EXTEND_PROBABILITY < draw < 1:
+            self._extension_s = self._extension_s or self.response.walltime_s + EXTENSION_S
+        if self._extension_s is not None:
+            await self._extend_run(self._extension_s)
         if (run := await self._client.call_scheduler(partial(self._serve_request, draw))) is not None:
             self.response = run
-            self._checker.record_answer(self.owner, run, self.min_node_count)
+            self._checker.runs.record_answer(self.owner, run, self.min_node_count)
+
+    async def _extend_run(self, walltime_s: float) -> None:
+        def serve_extension(scheduler: Scheduler, now_s: float) -> Run | str:
+            scheduler.extend_run(run := scheduler.ledger.runs[self.owner], walltime_s, now_s)
+            try:
+                runs.validate_extension(run)
+            except UnavailableError:
+                return "unconfirmed"
+            return LedgerView(scheduler.ledger, 0.0).build_run(run)
+
+        answer = await self._client.call_scheduler(serve_extension)
+        if isinstance(answer, Run):
+            self._checker.runs.record_extension(self.owner, answer)
+        if answer != "unconfirmed":
+            self._extension_s = None
 
     def _serve_request(self, draw: float, scheduler: Scheduler, now_s: float) -> Run:
         if isinstance(self.spec, UrgentSpec):
@@ -65,6 +89,4 @@ class RunUser:
         if draw < CANCEL_PROBABILITY:
             self._checker.ledger.cancelled_owners.add(self.owner)
             scheduler.cancel_run(run, now_s)
-        elif draw < CANCEL_PROBABILITY + EXTEND_PROBABILITY and run.record.state == "running":
-            scheduler.extend_run(run, run.record.spec.walltime_s + EXTENSION_S, now_s)
         return LedgerView(scheduler.ledger, 0.0).build_run(run)

@@ -109,6 +109,7 @@ def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> Non
     _wait_for_users(loop, workload)
     if profile in FEASIBILITY_PROFILES:
         workload.check_feasible_requests()
+        cluster.site.checker.runs.check_supervision_delays()
     if cluster.site.config.pool:  # A dismissed holder leaves only after its loan, and is then replaced.
         loop.run_until(loop.now_s + SETTLING_S)
     workload.start_final_check()

@@ -11,7 +11,7 @@ from nodelease.scheduler.owners.run_ends import CANCEL_NOTICE_S
 from tests.simulation.faults.bridge_user import BridgeUser
 from tests.simulation.faults.client import Client
 from tests.simulation.faults.cluster import Cluster
-from tests.simulation.faults.commands import Program, draw_argv
+from tests.simulation.faults.commands import Program, draw_argv, parse_argv
 from tests.simulation.faults.evidence import ViolationError
 from tests.simulation.faults.pilot_user import PilotUser
 from tests.simulation.faults.run_user import RunUser
@@ -135,6 +135,13 @@ class Workload:
         )
 
     def _add_run(self, spec: UrgentSpec | JobSpec, delay_s: float) -> None:
+        spec = replace(
+            spec, kill_on_failure=self._loop.is_drawn(0.3), restarts=self._random.choice((0, 0, 2))
+        )
+        if spec.kill_on_failure and self._loop.is_drawn(0.4):
+            spec = replace(
+                spec, command=Command(parse_argv(spec.command.argv)._replace(exit_code=1).format_argv())
+            )
         user = RunUser(self._client, spec, self._end_time_s)
         self._run_users.append(user)
         self._start_user(user, delay_s, user.run)

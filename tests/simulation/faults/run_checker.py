@@ -1,0 +1,134 @@
+"""Checks of urgent and batch commands: their starts, their supervision, and what their users are told."""
+
+import math
+from collections import Counter, defaultdict
+
+from nodelease.protocol.node import Grant
+from nodelease.protocol.resources import Run, RunSpec
+from tests.simulation.faults.event_loop import EventLoop
+from tests.simulation.faults.evidence import Execution, ViolationError
+from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
+
+MAX_WALLTIME_LOSS_S = 2.5  # A start delay that counts, the orderly end, and a failover's clock jump.
+MAX_STOP_DELAY_S = 2.0  # From a rank's end until its coupled ranks are dead, or until its node is fenced.
+
+StartKey = tuple[str, int]  # (owner, restart count)
+
+
+class RunChecker:
+    def __init__(
+        self, loop: EventLoop, counts: Counter[str], ledger: LedgerChecker, *, has_node_faults: bool
+    ) -> None:
+        self.specs: dict[str, RunSpec] = {}  # By owner, as is the next.
+        self.deadlines_s: dict[str, float] = {}  # Of the first start of urgent requests, in true time.
+        self._loop, self._counts, self._ledger, self._has_node_faults = loop, counts, ledger, has_node_faults
+        self._restart_counts: dict[GrantKey, int] = {}
+        self._executions: dict[StartKey, list[Execution]] = defaultdict(list)
+        self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
+        self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
+        ledger.may_stop_command = self._may_stop_command
+
+    def record_grant(self, node: str, grant: Grant, start_by_s: float) -> None:
+        """`start_by_s` is that of `grant.rank_command`, in true time."""
+        if grant.rank_command is None:
+            return
+        self._restart_counts[node, grant.epoch] = restart_count = grant.rank_command.restart_count
+        if start_by_s > (deadline_s := self._get_deadline((grant.owner, restart_count))):
+            raise ViolationError("start_deadline", f"{grant.owner} has {start_by_s=} after {deadline_s=}")
+
+    def _get_deadline(self, key: StartKey) -> float:
+        return math.inf if key[1] else self.deadlines_s.get(key[0], math.inf)
+
+    def _get_start_key(self, execution: Execution) -> StartKey:
+        return execution.owner, self._restart_counts[execution.node, execution.epoch]
+
+    def record_start(self, execution: Execution) -> None:
+        self._counts["ranks"] += 1
+        owner, restart_count = key = self._get_start_key(execution)
+        if execution.start_time_s > (deadline_s := self._get_deadline(key)):
+            raise ViolationError("start_deadline", f"{execution} started after {deadline_s=}")
+        if execution.node not in self._answers.get(key, [execution.node]):
+            raise ViolationError("final_answer", f"{execution} is not on {self._answers[key]}")
+        for earlier in self._executions[key]:
+            if earlier.node == execution.node or earlier.epoch != execution.epoch:
+                raise ViolationError("one_start", f"{execution} started after {earlier}")
+        if restart_count:
+            self._check_restart(execution, owner, restart_count)
+        self._executions[key].append(execution)
+
+    def _check_restart(self, execution: Execution, owner: str, restart_count: int) -> None:
+        self._counts["restarted_ranks"] += 1
+        lost_nodes = self._ledger.lost_nodes[owner]
+        if restart_count > self.specs[owner].restarts or not lost_nodes or not self._has_node_faults:
+            raise ViolationError("restart", f"{execution} has {restart_count=} after {lost_nodes=}")
+        for earlier in self._executions[owner, restart_count - 1]:
+            if earlier.is_running and earlier.node not in lost_nodes:
+                raise ViolationError("restart", f"{execution} started beside {earlier}, which is not lost")
+
+    def _may_stop_command(self, execution: Execution) -> bool:
+        """Return whether supervision has a cause to end the running `execution`."""
+        if (spec := self.specs.get(execution.owner)) is None:
+            return False
+        if self._has_node_faults and (spec.kill_on_failure or spec.restarts):
+            return True
+        return spec.kill_on_failure and (
+            any(other.exit_code for other in self._executions[self._get_start_key(execution)])
+            or any(self._ledger.owners.get(key) == execution.owner for key in self._ledger.abandoned_grants)
+        )
+
+    def record_extension(self, owner: str, run: Run) -> None:
+        """An extension was acknowledged with `run`."""
+        self._counts["extensions"] += 1
+        key = (owner, run.restart_count)
+        self._walltimes_s[key] = max(run.walltime_s, self._walltimes_s.get(key, 0.0))
+
+    def record_answer(self, owner: str, run: Run, min_node_count: int) -> None:
+        """A client has read `run`."""
+        key = (owner, run.restart_count)
+        executions = self._executions[key]
+        if run.state in ("queued", "starting") and key not in self._answers:
+            return
+        if run.restart_count and not run.ranks:  # The restart has got no nodes.
+            if executions:
+                raise ViolationError("final_answer", f"{run} follows {list(map(str, executions))}")
+            return
+        if key not in self._answers:
+            self._counts["granted_runs" if run.nodes else f"{run.state}_runs"] += 1
+        if (
+            self._answers.setdefault(key, run.nodes) != run.nodes
+            or any(execution.node not in run.nodes for execution in executions)
+            or 0 < len(set(run.nodes)) < min_node_count
+        ):
+            raise ViolationError(
+                "final_answer", f"{run} follows nodes={self._answers[key]} and {list(map(str, executions))}"
+            )
+        self._check_ranks(key, run)
+
+    def _check_ranks(self, key: StartKey, run: Run) -> None:
+        executions = {execution.node: execution for execution in self._executions[key]}
+        for rank in run.ranks:
+            execution = executions.get(rank.node)
+            exit_code = execution.exit_code if execution and execution.is_completed else None
+            if rank.state == "exited" and exit_code != rank.exit_code:
+                raise ViolationError("true_result", f"{key} has {rank}, and its process {exit_code=}")
+            if rank.state == "killed" and execution and execution.is_running:
+                raise ViolationError("proven_kill", f"{key} has {rank}, and {execution} is running")
+            if (run.state, rank.state) == ("failed", "killed"):
+                self._counts["supervised_kills"] += 1
+            if rank.state == "timed_out" and execution and key in self._walltimes_s:
+                duration_s = min(execution.stop_time_s, self._loop.now_s) - execution.start_time_s
+                if duration_s < self._walltimes_s[key] - MAX_WALLTIME_LOSS_S and execution.kill_kind:
+                    raise ViolationError("true_extension", f"{execution} has timed out after {duration_s=}")
+        if run.state == "succeeded" and any(rank.exit_code != 0 for rank in run.ranks):
+            raise ViolationError("true_result", f"{key} has succeeded with {run.ranks}")
+
+    def check_supervision_delays(self) -> None:
+        """Call it at the end, if schedulers and nodes were healthy."""
+        for (owner, _), executions in self._executions.items():
+            for ended in (execution for execution in executions if execution.is_completed):
+                due_time_s = ended.stop_time_s + MAX_STOP_DELAY_S
+                if self._ledger.signal_times_s[ended.node, ended.epoch] > due_time_s:
+                    raise ViolationError("finished_node", f"{ended} was not fenced by {due_time_s=}")
+                late = [str(other) for other in executions if other.stop_time_s > due_time_s]
+                if late and ended.exit_code and self.specs[owner].kill_on_failure:
+                    raise ViolationError("coupled_ranks", f"{late} ran after {ended} had failed")
