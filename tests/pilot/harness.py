@@ -131,6 +131,7 @@ class Harness:
         self.phase = "active"
         self.notice_s = 2.0
         self.min_nodes = 0
+        self.walltime_s = 12 * 3600
         self.is_contended = False
         self.are_predecessors_dead = True
         self.is_store_available = self.is_scheduler_available = True
@@ -227,7 +228,13 @@ class Harness:
             self.phase,
             "queue",
             "u",
-            PilotSpec(name="p", nodes=len(self.nodes), min_nodes=self.min_nodes, notice_s=self.notice_s),
+            PilotSpec(
+                name="p",
+                nodes=len(self.nodes),
+                min_nodes=self.min_nodes,
+                walltime_s=self.walltime_s,
+                notice_s=self.notice_s,
+            ),
             list(self.grants.values()),
             self.offers,
             self.is_contended,

@@ -82,6 +82,15 @@ def test_early_reclaims_of_holders_fail_no_task():
     assert (harness.queue.get_state(1), len(harness.starts)) == ("queued", MAX_OUTLASTED_HOLDER_COUNT + 1)
 
 
+def test_end_of_the_walltime_fails_no_task():
+    harness = Harness(node_count=1, holder=Holder("1"))
+    harness.walltime_s = 100
+    harness.submit(create_task(1000, exit_code=-15))
+    for _ in range(MAX_OUTLASTED_HOLDER_COUNT + 1):
+        run_holder(harness, 100)
+    assert (harness.queue.get_state(1), len(harness.starts)) == ("queued", MAX_OUTLASTED_HOLDER_COUNT + 1)
+
+
 def test_learned_prediction_is_tried_again_after_holders_have_become_shorter():
     harness = Harness(node_count=1, holder=Holder("1"))
     harness.submit(create_task(40))

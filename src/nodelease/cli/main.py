@@ -75,6 +75,8 @@ def run_command(arguments: list[str]) -> int:
     except UnicodeError as error:
         return _report_error(InvalidInputError(f"a name or a file's text is not valid UTF-8: {error}"))
     except OSError as error:
+        if options[1:2] == ["run"] and not error.filename:
+            raise  # A daemon's log needs the traceback.
         return _report_error(
             NodeleaseError(f"{error.filename}: {error.strerror}" if error.filename else str(error))
         )

@@ -411,8 +411,6 @@ class Dispatcher:
             ):
                 attempt = session.remove_attempt(task, now_s)
                 self.health.record_outcome(session, attempt, outcome, now_s)
-                if is_failure(outcome):
-                    task.failed_at_s = now_s
                 self._end_attempt(session, attempt, outcome, now_s)
                 self._mark_changed(session)
                 self._close_if_unused(session)
@@ -425,18 +423,24 @@ class Dispatcher:
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
         if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.
             outcome = replace(outcome, saved_s=attempt.saved_s)
-        # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
+        if is_failure(outcome):
+            attempt.task.failed_at_s = now_s
+        is_unsaved = outcome.kind == "reclaimed" and not outcome.saved_s
+        self.queue.append(Ended(outcome, is_unsaved and self._has_outlasted_holder(session, outcome, now_s)))
+
+    def _has_outlasted_holder(self, session: Session, outcome: Outcome, now_s: float) -> bool:
         remaining_s = session.end_time_s - self.clock_offset_s - now_s
-        has_outlasted_holder = (
-            outcome.kind == "reclaimed"
-            and not outcome.saved_s
-            and remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
-            and self.placement.holder_stays.covers_longest_stay(outcome.duration_s + max(0.0, remaining_s))
+        # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
+        is_at_end = remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
+        stays = self.placement.holder_stays
+        return (
+            is_at_end
+            and not stays.is_limited_by_walltime
+            and stays.covers_longest_stay(outcome.duration_s + max(0.0, remaining_s))
         )
-        self.queue.append(Ended(outcome, has_outlasted_holder))
 
     def _place_attempt(self, session: Session, task: TaskStatus, started_at_s: float) -> None:
-        start_time = round(started_at_s + self.unix_offset_s, 3)
+        start_time = started_at_s + self.unix_offset_s
         self.queue.append(Placed(task.id, session.record.node, session.record.epoch, start_time))
         session.add_attempt(task, started_at_s)
         self.changed_nodes.add(session.record.node)

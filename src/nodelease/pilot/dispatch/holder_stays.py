@@ -13,6 +13,7 @@ class HolderStays:
 
     def __init__(self) -> None:
         self.longest_stay_s = math.inf  # Infinite while the pilot has a permanent node, or has had no holder.
+        self.is_limited_by_walltime = False  # The pilot ends before its holders do.
         self._holder_stay_s = 0.0
         self._expiry_time_s = -math.inf  # Of `_holder_stay_s`, because holders can become shorter.
 
@@ -24,6 +25,7 @@ class HolderStays:
         if stays_s and (is_new or cluster_time_s > self._expiry_time_s):
             self._holder_stay_s = max(stay_s, self._holder_stay_s) if is_new else stay_s
             self._expiry_time_s = cluster_time_s + 2 * stay_s  # The holder's successor has ended too.
+        self.is_limited_by_walltime = self._holder_stay_s >= NEW_HOLDER_FRACTION * walltime_s
         has_permanent_node = len(stays_s) < len(kept)
         self.longest_stay_s = math.inf if has_permanent_node else self._holder_stay_s or math.inf
 

@@ -105,7 +105,8 @@ class NodeHealth:
         return node not in self.faults and (streak is None or now_s >= streak.next_start_s)
 
     def accepts_program(self, node: str, program: Program, now_s: float) -> bool:
-        streak = self._find_improbable_streak(node, program)
+        series = self._programs.get(program)
+        streak = series.find_improbable_streak(node) if series is not None and series.streaks else None
         return streak is None or now_s >= streak.next_start_s
 
     def is_failing(self, node: str, program: Program) -> bool:
@@ -126,7 +127,8 @@ class NodeHealth:
         return None
 
     def record_start(self, node: str, task: TaskStatus, now_s: float) -> None:
-        self._starts.record_start(node, now_s)
+        if self._starts.streaks:
+            self._starts.record_start(node, now_s)
         if POOL_VARIABLE in task.entry.spec.environment:  # The worker pool delays its own restarts.
             return
         program = task.entry.program
@@ -141,11 +143,11 @@ class NodeHealth:
         self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float
     ) -> None:
         node, task = session.record.node, attempt.task
-        if session.grant is None or not (is_failure(outcome) or outcome.kind == "exited"):
+        if session.grant is None or outcome.kind not in ("exited", "timed_out"):
             return
         # A missing working directory is the fault of the node only if other nodes have it.
         program = None if outcome.node_error and not outcome.is_directory_missing else task.entry.program
-        if program is not None:
+        if program is not None and self._starts.streaks:
             self._starts.record_success(node, attempt.started_at_s)
         if (series := self._starts if program is None else self._programs.get(program)) is None:
             return

@@ -50,7 +50,8 @@ class Placement:
         for first_rank, shape in candidates:
             if not session.capacity.count_tasks(shape):
                 continue
-            if (rank := self._find_eligible_task(session, first_rank, shape, now_s)) is None:
+            is_eligible = self._is_eligible(session, first_rank[2], now_s)
+            if (rank := first_rank if is_eligible else self._find_later_task(session, shape, now_s)) is None:
                 continue
             if self.is_allowed is not None and not self.is_allowed(session, rank[2]):
                 continue
@@ -70,10 +71,8 @@ class Placement:
         duration_s = min(entry.spec.estimate_s or 0.0, entry.spec.time_limit_s or math.inf)
         return duration_s + self._return_margin_s > self.holder_stays.longest_stay_s and duration_s > 0
 
-    def _find_eligible_task(self, session: Session, rank: Rank, shape: Shape, now_s: float) -> Rank | None:
-        """Return `rank`, which is the best of `shape`, or the next one that `session` may start."""
-        if self._is_eligible(session, rank[2], now_s):
-            return rank
+    def _find_later_task(self, session: Session, shape: Shape, now_s: float) -> Rank | None:
+        """Return the best task of `shape`, after the first, that `session` may start."""
         ranks = self._window.list_launchable_ranks(shape, MAX_SKIPPED_TASK_COUNT + 1)[1:]
         return next((rank for rank in ranks if self._is_eligible(session, rank[2], now_s)), None)
 
@@ -82,7 +81,7 @@ class Placement:
         return (
             self._health.accepts_program(session.record.node, task.entry.program, now_s)
             and (not task.history or self._retries.may_start(session, task, now_s))
-            and not self.exceeds_longest_stay(task.entry)
+            and (task.entry.spec.estimate_s is None or not self.exceeds_longest_stay(task.entry))
         )
 
     def _order_candidates(

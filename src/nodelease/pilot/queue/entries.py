@@ -1,5 +1,6 @@
 """The decoded form of submitted entries, and of the tasks that were admitted."""
 
+import functools
 import math
 import re
 from typing import Literal, NamedTuple
@@ -145,12 +146,16 @@ def get_unsaved_s(outcome: Outcome) -> float:
     return max(0.0, outcome.duration_s - outcome.saved_s)
 
 
+@functools.lru_cache(maxsize=256)
+def _is_interpreter(executable: str) -> bool:
+    return _INTERPRETER_PATTERN.search(executable) is not None
+
+
 def compute_program(spec: TaskSpec) -> Program:
-    executable, *arguments = get_submitted_command(spec)[:4]
-    scripts = (
-        (item for item in arguments if item[:1] != "-") if _INTERPRETER_PATTERN.search(executable) else ()
-    )
-    return (executable, next(iter(scripts), ""), spec.slots, spec.memory_mb, spec.gpus)
+    command, script = get_submitted_command(spec), ""
+    if _is_interpreter(command[0]):
+        script = next((argument for argument in command[1:4] if argument[:1] != "-"), "")
+    return (command[0], script, spec.slots, spec.memory_mb, spec.gpus)
 
 
 def compute_shape(spec: TaskSpec) -> Shape:
