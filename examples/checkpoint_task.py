@@ -1,4 +1,4 @@
-"""A task that saves its progress when its pilot's signal arrives. Its next attempt resumes from there.
+"""A task that saves its progress periodically and at its pilot's signal, and resumes from there.
 
 nodelease pilot start long --nodes 1 --signal USR1 --notice 90s
 nodelease task submit --pilot long -- python examples/checkpoint_task.py --steps 600 --write-time 60
@@ -12,6 +12,8 @@ import signal
 import time
 from pathlib import Path
 
+import nodelease
+
 STEP_S = 0.1
 
 
@@ -19,6 +21,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=100, help=f"of {STEP_S} s each")
     parser.add_argument("--write-time", type=float, default=0.0, help="seconds that a checkpoint takes")
+    parser.add_argument("--interval", type=int, default=3000, help="steps between two checkpoints")
     options = parser.parse_args()
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])  # It is taken between two steps.
 
@@ -29,11 +32,16 @@ def main() -> None:
     for step in range(first_step, options.steps):
         time.sleep(STEP_S)
         total += step
-        if signal.SIGUSR1 in signal.sigpending():
+        is_signalled = signal.SIGUSR1 in signal.sigpending()
+        if is_signalled or (step + 1) % options.interval == 0:
             time.sleep(options.write_time)
             partial_path = path.with_suffix(".partial")  # SIGKILL may come first, so replace it atomically.
             partial_path.write_text(json.dumps([step + 1, total]))
             partial_path.replace(path)
+            # The work so far no longer counts as lost. In a shell script:
+            # echo $NODELEASE_TASK_ID > $NODELEASE_CHECKPOINT_PIPE
+            nodelease.report_checkpoint()
+        if is_signalled:
             return  # An attempt that ends after the signal is queued again, whatever its exit code.
     print(f"total: {total}")
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from nodelease.client.allocation import Allocation
     from nodelease.client.async_client import AsyncClient
+    from nodelease.client.checkpoints import report_checkpoint
     from nodelease.client.client import Client
     from nodelease.client.task_file import read_task_file
     from nodelease.client.waiting import WaitTimeoutError
@@ -48,6 +49,7 @@ __all__ = [
     "Work",
     "Worker",
     "read_task_file",
+    "report_checkpoint",
 ]
 
 _MODULES = {
@@ -62,6 +64,7 @@ _MODULES = {
     "Work": "protocol.workers",
     "Worker": "protocol.workers",
     "read_task_file": "client.task_file",
+    "report_checkpoint": "client.checkpoints",
 }
 
 if not TYPE_CHECKING:

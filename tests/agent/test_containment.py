@@ -98,6 +98,7 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     lines = (await pilot.receive_outcome(7)).stdout.inline.decode().splitlines()
     environment = dict(line.split("=", 1) for line in lines)
     assert all(environment.pop(name) for name in ("PATH", "HOME", "LANG"))
+    assert environment.pop("NODELEASE_CHECKPOINT_PIPE").startswith("/")
     assert environment == {
         "USER": site.agent_user,
         "A": "b c",

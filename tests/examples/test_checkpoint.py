@@ -28,5 +28,6 @@ def test_checkpoint_outlasts_the_node_lease_and_the_next_attempt_resumes(
         assert WRITE_TIME_S < request.timeline["committed"] < 120  # The task's exit ends the notice period.
 
         client.wait_for_tasks("long", timeout_s=120)
+        assert client.get_task("long", 1).attempts[0].saved_s > WRITE_TIME_S
         output = client.read_task_logs("long", 1).decode()
         assert re.fullmatch(rf"attempt 2 starts at step [1-9]\d*\ntotal: {sum(range(STEP_COUNT))}\n", output)

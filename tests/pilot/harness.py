@@ -24,6 +24,7 @@ from tests.pilot.calls import submit_tasks
 
 STEP_S = 0.1
 NODE_ERROR_EXIT_CODE = 127
+MISSING_DIRECTORY_EXIT_CODE = 126  # A stand-in, with which a task asks this model for that error.
 TIMEOUTS = Timeouts(
     leader_timeout_s=0.25,
     heartbeat_interval_s=1,
@@ -75,6 +76,8 @@ class Node:
             outcome = Outcome(attempt_id, self.epoch, kind, exit_code, self.harness.now_s - started_at_s)
             if exit_code == NODE_ERROR_EXIT_CODE:
                 outcome = msgspec.structs.replace(outcome, node_error=self.node_error or "repaired")
+            if exit_code == MISSING_DIRECTORY_EXIT_CODE:
+                outcome = msgspec.structs.replace(outcome, node_error="ENOENT", is_directory_missing=True)
             self.spool[attempt_id] = outcome
             outcomes.append(outcome)
             self.harness.completions[attempt_id.task_id] += kind == "exited"

@@ -7,7 +7,7 @@ import pytest
 from nodelease.pilot.queue.attempt_limits import MAX_NODE_ERROR_COUNT
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from tests.pilot.calls import explain_task
-from tests.pilot.harness import TIMEOUTS, Harness, create_task
+from tests.pilot.harness import MISSING_DIRECTORY_EXIT_CODE, TIMEOUTS, Harness, create_task
 
 
 def start_harness(*specs, broken_nodes=(), node_error="", **options):
@@ -147,3 +147,18 @@ def test_node_that_the_pilot_cannot_reach_is_named_with_its_address():
     harness.run_until(lambda: harness.list_messages(Release))
     assert "host:1 does not answer" in harness.list_messages(Release)[0].detail
     assert any("n0 at host:1 does not answer" in r.wait_reason for r in harness.list_messages(Renew))
+
+
+def test_missing_working_directory_fails_soon_and_delays_no_other_program():
+    harness = start_harness(create_task(0, 20, MISSING_DIRECTORY_EXIT_CODE, slots=2), node_count=4)
+    harness.run_for(1)
+    harness.submit(create_task(0.1, 100))
+    harness.run_until(lambda: harness.queue.counts["failed"] == 20, timeout_s=15)
+    assert harness.queue.counts["succeeded"] == 100
+    assert not harness.list_messages(Release)
+
+
+def test_one_retry_is_enough_with_several_broken_nodes():
+    harness = start_harness(create_task(10, 200, retries=1), broken_nodes=["n1", "n2", "n3"], node_count=8)
+    harness.run_until_finished()
+    assert harness.queue.counts["succeeded"] == 200

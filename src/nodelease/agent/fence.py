@@ -191,6 +191,11 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
+    def record_checkpoint(self, attempt_id: AttemptId, saved_s: float) -> None:
+        """The next `LeaseExtended` tells the pilot."""
+        if (ownership := self._get_live_ownership()) is not None and attempt_id in ownership.running:
+            ownership.running[attempt_id].saved_s = saved_s
+
     def handle_rank_output_error(self, error: str, now_s: float) -> list[Effect]:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.output_error = error
@@ -388,7 +393,8 @@ class Fence:
             return "ended"
         if isinstance(command, RenewLease):
             ownership.lease_until_s = max(ownership.lease_until_s, command.lease_until_s)
-            self._send(peer, LeaseExtended(command.authority.epoch, now_s))
+            saved = [(key, attempt.saved_s) for key, attempt in ownership.running.items() if attempt.saved_s]
+            self._send(peer, LeaseExtended(command.authority.epoch, now_s, saved))
         elif isinstance(command, Cancel):
             self._kill_attempt(ownership, command.attempt_id, "cancelled")
         elif not (

@@ -29,6 +29,7 @@ class RunningAttempt:
     gpu_indices: tuple[int, ...] = ()
     time_out_at_s: float = math.inf
     kill_kind: OutcomeKind | None = None  # Why it was first signalled.
+    saved_s: float = 0.0  # As in `Outcome`.
 
 
 class Ownership:

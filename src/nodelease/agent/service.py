@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import (
     AttemptEnded,
+    CheckpointReported,
     InitToAgent,
     OutputStaged,
     RankOutputFailed,
@@ -230,6 +231,8 @@ class AgentService:
                     self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_ending, message)
                 else:
                     endings.append(message)
+            elif isinstance(message, CheckpointReported):
+                self._fence.record_checkpoint(message.attempt_id, message.saved_s)
             elif isinstance(message, OutputStaged):
                 self._saver.follow_stream(message.job)
             elif isinstance(message, RankStarted):

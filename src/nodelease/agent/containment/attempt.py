@@ -35,6 +35,8 @@ class Attempt:
     cpu_time_s: float | None = None
     peak_memory_bytes: int | None = None
     kill_reason: str = ""
+    saved_s: float = 0.0
+    is_directory_missing: bool = False
 
     def get_kind(self) -> OutcomeKind:
         # SIGKILL reaches the main process first, so any other exit code means that it had already ended.
@@ -55,6 +57,8 @@ class Attempt:
             self.cpu_time_s,
             self.peak_memory_bytes,
             kill_reason=self.kill_reason,
+            saved_s=min(self.saved_s, self.duration_s),
+            is_directory_missing=self.is_directory_missing,
         )
 
     def list_unsaved_files(self, owner: FileOwner | None) -> UnsavedFiles | None:

@@ -35,6 +35,11 @@ class AttemptEnded(Message):
     unsaved: UnsavedFiles | None = None
 
 
+class CheckpointReported(Message):
+    attempt_id: AttemptId
+    saved_s: float
+
+
 class OutputStaged(Message):
     """A stream has begun to fill its staged file."""
 
@@ -46,7 +51,7 @@ class StrictModeEntered(Message):
 
 
 AgentToInit = ContainmentEffect | ReadAttemptOutput
-InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | OutputStaged | OutputChunk
+InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | CheckpointReported | OutputStaged | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)
 

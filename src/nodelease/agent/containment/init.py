@@ -23,9 +23,11 @@ from nodelease.agent.containment.channel import (
     AgentToInit,
     AttemptEnded,
     Channel,
+    CheckpointReported,
     RankStarted,
     ReadAttemptOutput,
 )
+from nodelease.agent.containment.checkpoint_pipe import CheckpointPipe
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.namespaces import Namespaces
 from nodelease.agent.containment.notice import STOP_TIMEOUT_S, Notice
@@ -38,7 +40,13 @@ from nodelease.agent.containment.process_table import (
     read_exit_code,
     send_signal,
 )
-from nodelease.agent.containment.spawner import Spawn, Spawner, StartMissedError, is_node_error
+from nodelease.agent.containment.spawner import (
+    MissingDirectoryError,
+    Spawn,
+    Spawner,
+    StartMissedError,
+    is_node_error,
+)
 from nodelease.agent.containment.workers import WorkerPool
 from nodelease.agent.effects import (
     CloseContainment,
@@ -145,6 +153,7 @@ class _Init:
         self._poller.register(self._wakeup_reader, select.POLLIN)
         self._channel_events = 0
         self._spool_descriptor: int | None = None
+        self._checkpoint_pipe: CheckpointPipe | None = None
 
     def open_grant(self, grant: OpenContainment, staging: StagingDirectory, output_directory: str) -> None:
         """Open, while still privileged, what the owner's account could not. No failure is fatal."""
@@ -153,8 +162,10 @@ class _Init:
         if grant.queue_id:
             try:
                 self._spool_descriptor = self._spool.open_writer()
+                self._checkpoint_pipe = CheckpointPipe(self._spool.run_directory)
+                self._poller.register(self._checkpoint_pipe.descriptor, select.POLLIN)
             except OSError as error:
-                _logger.warning("cannot open the spool: %s", error, extra={"epoch": grant.epoch})
+                _logger.warning("cannot use the run directory: %s", error, extra={"epoch": grant.epoch})
             self._spawner.require_account(grant.user, lambda _: None)
 
     def run(self, commands: list[AgentToInit]) -> None:
@@ -191,6 +202,8 @@ class _Init:
                 has_wakeup = bool(os.read(descriptor, 4096))
             elif descriptor in self._pipes:
                 self._pipes.copy_from_pipe(descriptor)
+            elif self._checkpoint_pipe is not None and descriptor == self._checkpoint_pipe.descriptor:
+                self._record_checkpoints()
             elif descriptor in self._worker_attempts:
                 answered_attempts.append(self._worker_attempts[descriptor])
             elif descriptor in self._awaiting_attempts:
@@ -282,6 +295,8 @@ class _Init:
             if start.run_command is not None:
                 self._namespaces.prepare_command(start.run_command)
             command = self._namespaces.prepare_command(start.command)
+            if self._checkpoint_pipe is not None:
+                command = self._checkpoint_pipe.add_variable(command)
             descriptors = {1: writers[0], 2: writers[1]}
             if command.worker_request is not None and self._grant.queue_id:
                 worker = attempt.worker = self._workers.send_request(
@@ -322,6 +337,7 @@ class _Init:
             message = f"cannot start the command: {error}"[:_MAX_ERROR_LENGTH]
             self._pipes.write_error(attempt, f"nodelease: {message}\n")
             attempt.exit_code = EXEC_FAILURE_EXIT_CODE
+            attempt.is_directory_missing = isinstance(error, MissingDirectoryError)
             attempt.node_error = message.encode(errors="replace").decode() if is_node_error(error) else ""
             self._end_main_process(attempt)
         self._report_start(attempt, is_started=True)
@@ -511,7 +527,16 @@ class _Init:
             if not attempt.is_starting:
                 self._spool_outcome(attempt)
 
+    def _record_checkpoints(self) -> None:
+        if self._checkpoint_pipe is not None and (task_ids := self._checkpoint_pipe.read_task_ids()):
+            for attempt_id, attempt in self._attempts.items():
+                if attempt_id.task_id in task_ids:
+                    attempt.saved_s = read_clock_s() - attempt.started_at_s
+                    self._channel.enqueue(CheckpointReported(attempt_id, attempt.saved_s))
+
     def _spool_outcome(self, attempt: Attempt) -> SpoolRecord:
+        if attempt.get_kind() != "exited":  # A signal handler may have reported one since the last poll.
+            self._record_checkpoints()
         unsaved = self._pipes.drain_pipes(attempt)
         outcome = attempt.create_outcome(self._grant.epoch)
         record = self._spool.create_record(self._grant.queue_id, outcome, unsaved)

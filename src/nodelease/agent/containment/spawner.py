@@ -38,6 +38,10 @@ class StartMissedError(Exception):
     """The `start_by_s` of a start has passed."""
 
 
+class MissingDirectoryError(OSError):
+    """The working directory does not exist, as on a node that has not mounted its file system."""
+
+
 def is_node_error(error: Exception) -> bool:
     """Return whether the node, and not the command, is the cause of a failed start."""
     return isinstance(error, OSError) and error.errno not in _COMMAND_ERROR_NUMBERS
@@ -203,9 +207,9 @@ def _raise_cause(error: OSError, command: Command, path: str) -> None:
         os.stat(os.path.join(command.working_directory, "."))
     except OSError as directory_error:
         message = f"working_directory={command.working_directory!r}: {directory_error.strerror}"
-        # A file system that this node has not mounted looks like a missing directory.
-        is_node_fault = is_node_error(directory_error) or directory_error.errno == errno.ENOENT
-        raise OSError(message) if is_node_fault else ValueError(message) from None
+        if directory_error.errno == errno.ENOENT:
+            raise MissingDirectoryError(message) from None
+        raise OSError(message) if is_node_error(directory_error) else ValueError(message) from None
     if error.errno == errno.ENOENT and os.path.isfile(os.path.join(command.working_directory, path)):
         raise ValueError(
             f"the interpreter of {path} does not exist; check its #! line, also for a CRLF line end"

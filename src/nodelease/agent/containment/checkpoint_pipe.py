@@ -1,0 +1,37 @@
+"""The init's end of the named pipe on which a pilot's tasks report checkpoints."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from nodelease.client.checkpoints import PIPE_VARIABLE
+from nodelease.protocol.message import Command
+
+_PIPE_BYTES = 2**16  # Its default capacity, so one read takes only whole lines.
+_MAX_ID_LENGTH = 18
+
+
+class CheckpointPipe:
+    def __init__(self, run_directory: Path) -> None:
+        """Replace the pipe of the former grant, or raise OSError. Only the owner learns the random name."""
+        directory = run_directory / "checkpoints"
+        directory.mkdir(exist_ok=True)
+        directory.chmod(0o711)
+        for former_path in directory.iterdir():
+            former_path.unlink()
+        self._path = directory / os.urandom(16).hex()
+        os.mkfifo(self._path)
+        self._path.chmod(0o622)
+        # As a writer too, it never reads the end of the file.
+        self.descriptor = os.open(self._path, os.O_RDWR | os.O_NONBLOCK)
+
+    def add_variable(self, command: Command) -> Command:
+        return replace(command, environment=command.environment | {PIPE_VARIABLE: str(self._path)})
+
+    def read_task_ids(self) -> set[int]:
+        words: list[bytes] = []
+        with contextlib.suppress(BlockingIOError):
+            words = os.read(self.descriptor, _PIPE_BYTES).split()
+        return {int(word) for word in words if word.isdigit() and len(word) <= _MAX_ID_LENGTH}
