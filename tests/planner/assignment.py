@@ -30,5 +30,5 @@ def _can_assign_groups(counts, groups, limits):
 def count_within_limits(nodes, limits):
     if not limits:
         return len(nodes)
-    counts = Counter(None if node.is_firmly_held else node.agent.owner for node in nodes)
+    counts = Counter(None if node.is_firmly_held or node.fault else node.agent.owner for node in nodes)
     return sum(min(count, max(0, limits.get(owner, count))) for owner, count in counts.items())

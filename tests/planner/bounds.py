@@ -23,7 +23,7 @@ def count_most_nodes(state, nodes, time_s):
     The scheduler may not know of a fault yet, so a node with one counts.
     """
     limits = {
-        pilot.entry.owner: len(pilot.tasks) - pilot.spec.min_nodes
+        pilot.entry.owner: state.count_held_nodes(pilot) - pilot.spec.min_nodes
         for pilot in state.list_running_pilots()
         if pilot.spec.min_nodes and pilot.entry.resource.end_time - pilot.spec.notice_s > time_s
     }

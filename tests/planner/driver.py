@@ -97,6 +97,7 @@ class Driver:
         self._has_changed = False
         self._last_activity_s = traffic.operations[-1].time_s
         self._is_finished = False
+        self._was_empty = False  # At the previous heartbeat, nothing held or needed a node but the queue.
         self.state.trace(f"features: {' '.join(traffic.features)}\n{describe_value(traffic.policy)}")
         for model in traffic.nodes:
             self.state.trace(describe_value(model))
@@ -309,6 +310,7 @@ class Driver:
         """Stop the pilots once only they keep entries waiting, and end the seed when nothing waits."""
         state = self.state
         has_runs = any(entry.is_running and entry.kind != "pilot" for entry in state.entries.values())
+        has_runs |= any(node.agent.get_state(state.now_s) == "draining" for node in state.nodes.values())
         has_reservations = any(reservation.end_time_s > state.now_s for reservation in state.reservations)
         self._is_finished = not (state.queue or state.pending_requests) or state.now_s > MAX_DURATION_S
         if not (self._is_finished or has_runs or has_reservations or state.pending_requests):
@@ -318,7 +320,10 @@ class Driver:
                 self.stop_pilot(pilot.entry.name)
             if pilots:
                 self._last_activity_s = state.now_s
-            self._is_finished = state.now_s > self._last_activity_s + 3 * SETTLE_DURATION_S
+            self._is_finished = not pilots and self._was_empty
+        self._was_empty = not (
+            has_runs or has_reservations or state.pending_requests or state.list_running_pilots()
+        )
 
     # Leaders.
 

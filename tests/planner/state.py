@@ -129,6 +129,13 @@ class State:
     def list_nodes_of(self, owner):
         return [node for node in self.nodes.values() if node.agent.owner == owner]
 
+    def count_held_nodes(self, pilot):
+        """Agents learn of a commit before pilots do, unless they have a fault."""
+        return sum(
+            node.name in pilot.tasks if node.fault else node.agent.owner == pilot.entry.owner
+            for node in self.nodes.values()
+        )
+
     def list_idle_nodes(self):
         return [n for n in self.nodes.values() if n.is_usable and n.agent.get_state(self.now_s) == "clean"]
 

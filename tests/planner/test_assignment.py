@@ -7,7 +7,7 @@ from tests.planner.assignment import Demand, can_assign
 
 
 class Node:
-    is_firmly_held = False
+    is_firmly_held, fault = False, None
 
     def __init__(self, owner):
         self.agent = SimpleNamespace(owner=owner)

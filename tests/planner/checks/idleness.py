@@ -96,6 +96,7 @@ class IdlenessCheck(Check):
         return (
             state.config.policy.lends_nodes
             and self._is_plan_certain()
+            and not any(entry.resource.state == "starting" for entry in state.queue)
             and min(self._list_planned_starts(), default=0.0) > state.now_s + MIN_LOAN_WINDOW_S
             and count_least_available_nodes(state) > state.get_headroom()
         )

@@ -58,7 +58,7 @@ class KillCheck(Check):
         state = self.state
         requests = [r for r in state.pending_requests if node in r.matching_nodes and may_be_met(state, r)]
         recipients = {request.owner for request in requests}
-        if self._count_held_nodes(pilot) > pilot.spec.nodes:
+        if self.state.count_held_nodes(pilot) > pilot.spec.nodes:
             recipients.update(entry.owner for entry in state.queue if node in entry.matching_nodes)
             recipients.update(
                 other.entry.owner
@@ -66,12 +66,6 @@ class KillCheck(Check):
                 if other is not pilot and node.matches(other.spec) and self._may_grow(other)
             )
         return recipients
-
-    def _count_held_nodes(self, pilot):
-        return sum(
-            node.name in pilot.tasks if node.fault else node.agent.owner == pilot.entry.owner
-            for node in self.state.nodes.values()
-        )
 
     def _may_grow(self, pilot):
         kept_count = sum(
@@ -88,7 +82,7 @@ class KillCheck(Check):
             not node.is_usable
             or not entry.is_running
             or entry.resource.end_time - pilot.spec.notice_s <= self.state.now_s + 0.2
-            or self._count_held_nodes(pilot) > pilot.spec.node_limit
+            or self.state.count_held_nodes(pilot) > pilot.spec.node_limit
             or node.repair_time_s > self.state.now_s - FAILOVER_DELAY_S
         )
 

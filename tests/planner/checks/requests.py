@@ -44,6 +44,17 @@ class RequestCheck(Check):
             if self._is_covered(request, reservation):
                 self._covered_requests[request] = reservation
 
+    def handle_grant(self, node, grant):
+        """The scheduler cannot know that it gives away a fast node and keeps a slow or a silent one."""
+        if node.is_firmly_held or getattr(self.state.entries[grant.owner].spec, "min_nodes", 0):
+            for request in list(self._feasible_counts):
+                if node in request.matching_nodes and any(map(self._has_hidden_risk, request.matching_nodes)):
+                    del self._feasible_counts[request]
+
+    def _has_hidden_risk(self, node):
+        is_estimated = node.agent.build_report(self.state.now_s).exit_estimate_s is not None
+        return node.fault == "silent" or (node.is_slow and not is_estimated)
+
     def check_state(self):
         state, conditions = self.state, {}
         self._update_feasibility()
