@@ -5,6 +5,7 @@ Usage: python -m nodelease.local.launcher STATE_DIRECTORY NAME...
 Each module is imported once, before the fork. Agents are forked first, so they lack gRPC and aiohttp.
 """
 
+import fcntl
 import gc
 import importlib
 import os
@@ -52,8 +53,12 @@ def fork_daemons(state: StateDirectory, names: set[str]) -> None:
 def _write_hosts_file(state: StateDirectory, manifest: Manifest) -> None:
     """Write the /etc/hosts of the nodes. Containments that have mounted an earlier version keep it."""
     lines = [f"{node.host} {node.name}\n" for node in manifest.topology.list_daemons("node")]
-    replace_synced_file(state.hosts_path, "".join(lines).encode() + Path("/etc/hosts").read_bytes())
-    state.hosts_path.chmod(0o644)
+    data = "".join(lines).encode() + Path("/etc/hosts").read_bytes()
+    with state.manifest_path.open() as lock_file:  # Several launchers may run at once.
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not state.hosts_path.exists() or state.hosts_path.read_bytes() != data:
+            replace_synced_file(state.hosts_path, data)
+            state.hosts_path.chmod(0o644)
 
 
 def _run_child(state: StateDirectory, manifest: Manifest, config: SiteConfig, daemon: Daemon) -> NoReturn:
