@@ -1,0 +1,23 @@
+/* The program of launch.py. Usage: first_collective ADDRESS PORT.
+ * Once every rank has the result of its first MPI_Allreduce, rank 0 sends the number of correct ranks there. */
+#include <arpa/inet.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+int main(int argc, char **argv) {
+    int rank, size, one = 1, sum, correct_count;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    int is_correct = sum == size;
+    MPI_Reduce(&is_correct, &correct_count, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
+    if (rank == 0) {
+        struct sockaddr_in address = {AF_INET, htons(atoi(argv[2])), {inet_addr(argv[1])}};
+        int connection = socket(AF_INET, SOCK_STREAM, 0);
+        if (connect(connection, (struct sockaddr *)&address, sizeof address)) MPI_Abort(MPI_COMM_WORLD, 1);
+        dprintf(connection, "%d\n", correct_count);
+    }
+    return MPI_Finalize();
+}
