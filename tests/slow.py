@@ -8,6 +8,8 @@ SLOW_PREFIXES = (
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot]",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot scheduler]",
     "tests/exhaustive/test_searches.py::test_cluster_time_",
+    "tests/launch/test_accounts.py",
+    "tests/launch/test_gate.py::test_worlds_and_steps_on_busy_nodes",
     "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[borrower_frozen]",
     "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",

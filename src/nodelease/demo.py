@@ -10,6 +10,7 @@ from nodelease.verify.checker import Verdict
 from nodelease.verify.metrics import measure_regrowth, measure_start_latency
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.workload import Workload
+from nodelease.verify.worlds import build_mpi_program, read_world_ranks
 
 URGENT_FRACTION = 0.3
 MAX_PILOT_COUNT = 25
@@ -17,6 +18,7 @@ TASK_DURATION_S = 20.0
 WARM_UP_S = 2.0
 URGENT_DURATION_S = 2.0
 DEADLINE_S = 120.0
+MAX_MPI_RANK_COUNT = 32  # MPI ranks spin while they wait, and these share one machine.
 
 
 @dataclass(frozen=True)
@@ -28,6 +30,7 @@ class DemoResult:
     reason: str | None
     start_latency_s: float
     regrowth_s: float
+    world_size: int | None  # The MPI ranks that had the result of an Allreduce. None without MPI.
     is_passed: bool
     gate: Verdict
 
@@ -43,14 +46,18 @@ def run_demo(
         start_temporary_cluster(node_count, slots) as (cluster, evidence_directory),
         Workload(cluster.client_config_path, evidence_directory, task_duration_s=TASK_DURATION_S) as workload,
     ):
+        program = (
+            build_mpi_program(evidence_directory) if requested_node_count <= MAX_MPI_RANK_COUNT else None
+        )
         show_step(f"Filling it with {pilot_count} pilots; some tasks ignore SIGTERM or leave a daemon")
         workload.fill_cluster(pilot_count)
         show_nodes(workload.client.list_nodes())
         time.sleep(WARM_UP_S)
 
-        show_step(f"Requesting {requested_node_count} nodes urgently, with no grace")
+        purpose = "for an MPI program" if program else "for a plain command"
+        show_step(f"Requesting {requested_node_count} nodes urgently and with no grace, {purpose}")
         call = workload.request_urgent(
-            requested_node_count, deadline_s=DEADLINE_S, duration_s=URGENT_DURATION_S
+            requested_node_count, deadline_s=DEADLINE_S, duration_s=URGENT_DURATION_S, world_program=program
         )
         show_nodes(workload.client.list_nodes())
         if call.status == "granted":
@@ -69,6 +76,7 @@ def run_demo(
             reason=call.reason,
             start_latency_s=measure_start_latency(workload.evidence, call),
             regrowth_s=measure_regrowth(workload.evidence, call),
-            is_passed=verdict.is_passed and call.status == "granted",
+            world_size=len(read_world_ranks(evidence_directory, call.owner)) if program else None,
+            is_passed=verdict.is_passed and call.final_state == "succeeded",
             gate=verdict,
         )

@@ -68,6 +68,7 @@ def _print_summary(result: DemoResult) -> None:
             "Request": f"{result.status}, {result.requested_node_count} of {result.node_count} nodes",
             "Reason": result.reason,
             "Start latency": f"{result.start_latency_s:.2f} s from the first send to the last node's start",
+            "MPI": None if result.world_size is None else f"one world of {result.world_size} ranks",
             "Regrowth": f"{result.regrowth_s:.2f} s from the command's end until 90% of its nodes ran tasks",
             "Tasks requeued": f"{result.gate.requeued_task_count} of {result.gate.task_count}",
         }

@@ -10,6 +10,7 @@ from typing import Literal
 from nodelease.protocol.tasks import Task
 from nodelease.verify.evidence import Evidence, Execution
 from nodelease.verify.history import History, UrgentCall
+from nodelease.verify.worlds import read_world_ranks
 
 ANSWER_TOLERANCE_S = 0.1  # For the client's own thread to be scheduled.
 EXIT_TOLERANCE_S = 2.0  # From a probe's end record until its agent has seen the exit.
@@ -24,6 +25,7 @@ ViolationKind = Literal[
     "repeated_task",
     "unanswered_request",
     "wrong_answer",
+    "wrong_world",
     "late_return",
 ]
 
@@ -70,6 +72,7 @@ def check_gate(evidence: Evidence, history: History) -> Verdict:
                 for call in history.urgent_calls
                 for violation in _check_call(call, evidence, history)
             ),
+            *_check_worlds(evidence, history),
             *_check_loans(evidence, history),
         ],
         task_count=sum(map(len, history.accepted_task_ids.values())),
@@ -219,7 +222,8 @@ def _check_call(call: UrgentCall, evidence: Evidence, history: History) -> Itera
     started_nodes = {rank.node for rank in ranks}
     if len(started_nodes) < len(ranks):
         yield Violation("wrong_answer", f"{name} started {len(ranks)} times on {len(started_nodes)} nodes")
-    if late_nodes := [rank.node for rank in ranks if rank.started_at_s > call.deadline_at_s]:
+    late_nodes = [rank.node for rank in ranks if rank.started_at_s > call.deadline_at_s]
+    if late_nodes and not call.is_step:
         yield Violation("wrong_answer", f"{name} started after its deadline on {late_nodes[:5]}")
     if "refused" in (call.status, call.final_status) and ranks:
         yield Violation("wrong_answer", f"{name} is refused, but started on {len(ranks)} nodes")
@@ -234,10 +238,23 @@ def _check_call(call: UrgentCall, evidence: Evidence, history: History) -> Itera
             if fault.start_at_s <= call.deadline_at_s and fault.end_at_s >= call.sent_at_s
             for node in fault.nodes
         }
+        if (call.has_world or call.is_step) and not interrupted_nodes.isdisjoint(call.nodes):
+            interrupted_nodes.update(call.nodes)  # The loss of one node ends the others.
         if missing_nodes := set(call.nodes) - started_nodes - interrupted_nodes:
             yield Violation("wrong_answer", f"{name} did not start on {sorted(missing_nodes)[:5]}")
         if other_nodes := started_nodes - set(call.nodes):
             yield Violation("wrong_answer", f"{name} also started on {sorted(other_nodes)[:5]}")
+
+
+def _check_worlds(evidence: Evidence, history: History) -> Iterator[Violation]:
+    """A world is whole or fails: no rank sees another size, and a success has every rank."""
+    for call in (call for call in history.urgent_calls if call.has_world):
+        ranks, size = read_world_ranks(evidence.directory, call.owner), call.node_count
+        expected_ranks = [(rank, size, sum(range(size))) for rank in range(size)]
+        is_part = len(set(ranks)) == len(ranks) and set(ranks) <= set(expected_ranks)
+        if not is_part or (call.final_state == "succeeded" and ranks != expected_ranks):
+            detail = f"{call.owner} ({call.final_state}) of {size=} has (rank, size, sum) of {ranks[:5]}"
+            yield Violation("wrong_world", detail)
 
 
 def _check_loans(evidence: Evidence, history: History) -> Iterator[Violation]:

@@ -20,6 +20,9 @@ class UrgentCall:
     reason: str | None = None
     reclaimed_node_counts: dict[str, int] = field(default_factory=dict)
     final_status: str | None = None  # From a second query at the end of the run.
+    has_world: bool = False  # Its probes run beside a program that forms one world.
+    is_step: bool = False  # Its probes are a step, which its command starts on all nodes.
+    final_state: str | None = None
 
     @property
     def owner(self) -> str:

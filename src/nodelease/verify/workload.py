@@ -5,6 +5,7 @@ import heapq
 import itertools
 import math
 import random
+import sys
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -21,6 +22,7 @@ from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence, Variant
 from nodelease.verify.history import History, Interruption, UrgentCall
 from nodelease.verify.loans import observe_loans
 from nodelease.verify.waiting import start_thread, wait_until
+from nodelease.verify.worlds import add_world
 
 CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
 REFILL_INTERVAL_S = 0.2
@@ -123,12 +125,19 @@ class Workload:
         start_after_s: float = 0.0,
         duration_s: float = 0.5,
         labels: Mapping[str, str] | None = None,
+        world_program: Path | None = None,  # From worlds.py.
+        is_step: bool = False,
     ) -> UrgentCall:
         """Send one request whose command is a probe. Threads may call it concurrently."""
         call = UrgentCall(f"scan{next(self._request_numbers)}", node_count, deadline_s, read_clock_s())
         self.history.urgent_calls.append(call)
+        call.has_world, call.is_step = world_program is not None, is_step
+        command = self._create_urgent_command(call.owner, duration_s)
+        if world_program is not None:
+            command = add_world(command, world_program, self.evidence.directory, call.owner)
         answer = self.client.request_urgent(
-            self._create_urgent_command(call.owner, duration_s),
+            [sys.executable, "-m", "nodelease", "exec", "--", *command] if is_step else command,
+            is_once=is_step,
             nodes=node_count,
             deadline_s=deadline_s,
             walltime_s=duration_s + 60,
@@ -189,7 +198,8 @@ class Workload:
         self._record_repeated_attempts()
         for call in self.history.urgent_calls:
             try:
-                call.final_status = self.client.get_urgent(call.id).status
+                request = self.client.get_urgent(call.id)
+                call.final_status, call.final_state = request.status, request.state
             except NotFoundError:
                 call.final_status = "not_found"
         self._is_closed.set()
