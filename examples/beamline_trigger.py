@@ -1,40 +1,64 @@
-"""Run by a beamline when a scan ends: analyses it on urgent nodes, and prints the output of each rank.
+"""Run by a beamline when a scan ends: analyses it on urgent nodes, and prints the output of each node.
 
 python examples/beamline_trigger.py scan-0042 --nodes 2 -- sh -c 'echo $SCAN part $NODELEASE_RANK'
+
+Its ids follow from the scan's name, so a trigger that fires twice, or is restarted, starts one analysis.
 """
 
 import argparse
 import sys
+import time
 
 from nodelease import Client, NodeleaseError
+from nodelease.protocol.resources import UrgentRequest
+
+
+def request_nodes(client: Client, options: argparse.Namespace) -> UrgentRequest:
+    refusal_count = 0
+    for try_number in range(1, options.tries + 1):
+        request = client.request_urgent(
+            options.command,
+            id=f"{options.scan}.{refusal_count}" if refusal_count else options.scan,
+            nodes=options.nodes,
+            ranks_per_node=options.ranks_per_node,
+            deadline_s=options.deadline,
+            grace_s=0,
+            walltime_s="10m",
+            restarts=1,  # A lost node is replaced, and the command starts again.
+            environment={"SCAN": options.scan},
+        )
+        if request.status == "granted":
+            break
+        print(f"{request.id} is {request.status}: {request.reason}", file=sys.stderr)
+        # A refusal is final, so the next try needs a new id. "unavailable" may hide a grant: the id stays.
+        refusal_count += request.status == "refused"
+        if try_number < options.tries:
+            time.sleep(options.retry_delay)
+    return request
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scan", help="the name of the scan")
     parser.add_argument("--nodes", type=int, default=2)
-    parser.add_argument("--deadline", default="60s", help="for the start of the analysis")
-    parser.add_argument("command", nargs="+", help="runs once on each node")
+    parser.add_argument("--ranks-per-node", type=int, default=1)
+    parser.add_argument("--deadline", default="60s", help="of each try, for the start of the analysis")
+    parser.add_argument("--tries", type=int, choices=range(1, 101), default=3, metavar="1-100")
+    parser.add_argument("--retry-delay", type=float, default=2.0, help="seconds")
+    parser.add_argument("command", nargs="+", help="the program of each rank")
     options = parser.parse_args()
     with Client() as client:
-        request = client.request_urgent(
-            options.command,
-            id=options.scan,  # A trigger that fires twice starts one analysis.
-            nodes=options.nodes,
-            deadline_s=options.deadline,
-            grace_s="1s",
-            walltime_s="10m",
-            environment={"SCAN": options.scan},
-        )
-        if request.status != "granted":  # Known by the deadline, in time to use another facility.
-            print(f"{options.scan} is {request.status}: {request.reason}", file=sys.stderr)
-            return 3
+        request = request_nodes(client, options)
+        if request.status != "granted":  # Known in time to use another facility.
+            return 3 if request.status == "refused" else 4
         request = client.wait_for_urgent(request.id)
-        for rank in range(options.nodes):
+        for node_index in range(options.nodes):
             offset = 0
-            while chunk := client.read_urgent_logs(request.id, rank=rank, offset=offset):
+            while chunk := client.read_urgent_logs(request.id, rank=node_index, offset=offset):
                 offset += sys.stdout.buffer.write(chunk)
-    return 0 if all(rank.exit_code == 0 for rank in request.ranks) else 1
+    if request.state != "succeeded":
+        print(f"{request.id} is {request.state}: {request.reason}", file=sys.stderr)
+    return 0 if request.state == "succeeded" else 1
 
 
 if __name__ == "__main__":

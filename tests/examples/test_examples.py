@@ -30,8 +30,8 @@ def test_examples(start_cluster, tmp_path, monkeypatch):
         assert (trigger.returncode, trigger.stdout) == (0, "scan-1 part 0\nscan-1 part 1\n"), trigger.stderr
     assert len((tmp_path / "runs").read_text().splitlines()) == 2
 
-    trigger = run_example("beamline_trigger.py", "scan-2", "--nodes", "4", "--", "true")
-    assert trigger.returncode == 3 and "scan-2 is refused" in trigger.stderr
+    trigger = run_example("beamline_trigger.py", "scan-2", "--nodes=4", "--retry-delay=0", "--", "true")
+    assert trigger.returncode == 3 and "scan-2.2 is refused" in trigger.stderr
     trigger = run_example("beamline_trigger.py", "scan 3", "--", "true")
     assert trigger.returncode == 2 and trigger.stderr.startswith("id='scan 3' is not a valid name")
 
