@@ -38,7 +38,8 @@ def test_errors_of_the_sdk_the_scheduler_and_the_pilot_name_options(config_path,
         ),
         "pilot resize tomo --min-nodes 2": "--min-nodes=2 is greater than --nodes=1",
         "task submit --pilot tomo --slots 2 -- true": "--slots=2 fits no node: the largest has 1",
-        "node history node0001 --at never": "--at='never' is not a time",
+        "task submit --pilot tomo --after 99 -- true": "--after=99 is not a task's id",
+        "usage --since 2021-01-01 --until 2020-01-01": "--since='2021-01-01 00:00:00' is after --until=",
     }
     monkeypatch.setenv("NODELEASE_CONFIG", str(config_path))
     starts = {

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -13,6 +14,7 @@ from playwright.sync_api import expect
 from nodelease import Client
 from nodelease.client.config import load_client_config
 from nodelease.local.cluster import LocalCluster
+from nodelease.protocol.tasks import TaskSpec
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.dashboard.support import find_row, find_value, sign_in
 
@@ -142,6 +144,27 @@ def test_drained_node_shows_its_reason(cluster, client, open_page):
     expect(find_value(page, "State")).to_have_text("free")
 
 
+def test_pilot_shows_why_its_tasks_wait_and_what_they_used(cluster, client, open_page):
+    client.start_pilot("sized", 1)
+    tasks = [TaskSpec(command=("true",), name=MARKUP), TaskSpec(command=("sleep", "600"), key="first")]
+    client.submit_tasks("sized", [*tasks, TaskSpec(command=("true",), after=("first",))])
+    page = open_page(cluster)
+    page.get_by_role("link", name="sized", exact=True).click()
+    expect(find_value(page, "Reason")).to_contain_text("dependenc")
+    page.get_by_role("link", name="succeeded 1").click()
+    expect(find_row(page, "tasks", "1")).to_contain_text(re.compile(rf"{MARKUP}succeeded.*:\d\d:.*\d MB"))
+
+
+def test_reservation_is_listed(cluster, client, open_page):
+    client.create_reservation(
+        "beamtime", user="nobody", nodes=2, start_time=time.time() + 2 * 86400 + 1800, duration_s="8h"
+    )
+    row = find_row(open_page(cluster), "reservations", "beamtime")
+    expect(row).to_contain_text(re.compile(r"nobodypending0 of 2.*\(in 2d\).*\(in 2d8h\)"))
+    client.delete_reservation("beamtime")
+    expect(row).to_have_count(0)
+
+
 @pytest.mark.parametrize("role", ["user", "urgent"])
 def test_user_sees_only_own_work(cluster, client, open_page, role):
     token, _ = client.create_token("nobody", role)
@@ -182,10 +205,12 @@ def test_browser_that_trusts_the_authority_outlives_its_replica(
     config = load_client_config(cluster.client_config_path)
     with pytest.raises(Exception, match="ERR_CERT_AUTHORITY_INVALID"):
         create_page(browser).goto(config.endpoints[0])
-    (database := tmp_path / ".pki" / "nssdb").mkdir(parents=True)
-    for options in (["-N", "--empty-password"], ["-A", "-t", "C,,", "-n", "nodelease", "-i", config.ca_file]):
-        subprocess.run(["certutil", "-d", f"sql:{database}", *options], check=True)
-    page = create_page(launch_browser(env={**os.environ, "HOME": str(tmp_path)}))
+    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path)}
+    command = [sys.executable, "-m", "nodelease", "dashboard", "--config", cluster.client_config_path]
+    instructions = subprocess.check_output(command, env=environment, text=True)
+    [import_command] = re.findall("Chrome on Linux: (.*)", instructions)
+    subprocess.run(import_command, shell=True, env=environment, stdin=subprocess.DEVNULL, check=True)
+    page = create_page(launch_browser(env=environment))
     urls = []
     page.on("request", lambda request: urls.append(request.url))
     replicas = [process for process in cluster.list_processes() if process.role == "scheduler"]

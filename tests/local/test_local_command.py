@@ -107,7 +107,7 @@ def test_up_resumes_data_and_adds_nodes(run_local, state_directory):
     wait_until(started_path.exists)
     run_local("down")
 
-    assert "nodes=2" in run_local("up", "--nodes", 1, expected_exit_code=2)["message"]
+    assert "has 2 nodes" in run_local("up", "--nodes", 1, expected_exit_code=2)["message"]
     assert "slots=0" in run_local("up", "--slots", 0, expected_exit_code=2)["message"]
     assert "unknown" in run_local("up", "--set", "policy.unknown=1", expected_exit_code=2)["message"]
     assert run_local("up", "--nodes", 3)["slots"] == 1

@@ -81,8 +81,8 @@ def test_entry_key_is_idempotent_across_submissions():
         ({"array": ((0, 100, 10), (1, 1, 1), (20, 20, 1))}, "array contains the index 20 twice"),
         ({"array": ((0, 10, 2), (1, 10, 3))}, "array contains the index 4 twice"),
         ({"environment": {"A=B": "c"}}, "environment has the invalid variable 'A=B'"),
-        ({"after": (1,)}, "after contains 1"),
-        ({"key": "self", "after": ("self",)}, "after contains 'self'"),
+        ({"after": (1,)}, "after=1 is not"),
+        ({"key": "self", "after": ("self",)}, "after='self' is not"),
     ],
 )
 def test_invalid_entry_rejects_the_whole_submission(fields, expected_message):

@@ -4,7 +4,7 @@ import shlex
 from collections.abc import Collection, Mapping
 from typing import Any
 
-from nodelease.cli.display import format_duration
+from nodelease.cli.display import format_duration, format_time
 from nodelease.protocol.errors import NodeleaseError, format_field
 
 # Any other option is the field's name with dashes, and without `is_` or the unit `_s`.
@@ -27,6 +27,8 @@ def format_error(error: NodeleaseError, options: Collection[str]) -> str:
             return f"{option}={','.join(map(str, value))}"
         if name.endswith("_s") and isinstance(value, int | float):
             return f"{option}={format_duration(value)}"
+        if name in ("since", "until") and isinstance(value, int | float):
+            return f"{option}={format_time(value)!r}"
         return f"{option}={value!r}"
 
     return error.format_message(format_option)

@@ -75,7 +75,7 @@ def _print_allocations(overview: Overview) -> None:
                 pilot.state,
                 pilot.node_count,
                 format_counts(pilot.task_counts),
-                pilot.reason,
+                pilot.reason or pilot.wait_reason,
             )
             for pilot in sorted(overview.pilots, key=lambda pilot: -pilot.node_count)
         ],

@@ -67,8 +67,10 @@ def validate_command(command: object) -> None:
             f"{command=} is a string, and commands never pass through a shell; "
             'write a list of arguments such as ["echo", "hello"] or ["sh", "-c", "..."]'
         )
-    if not isinstance(command, Sequence) or not command or command[0] == "":
+    if not isinstance(command, Sequence) or not command:
         raise InvalidInputError(f"{command=} is not a list of arguments that starts with a program")
+    if command[0] == "":
+        raise InvalidInputError("the first argument of the command is empty; name the program to run")
 
 
 def resolve_directory(working_directory: PathLike | None) -> str:

@@ -201,10 +201,11 @@ class LocalCluster:
             )
             if topology.node_count < stored.node_count or topology.replicas != stored.replicas:
                 raise ConflictError(
-                    f"the cluster in {state.path} has nodes={stored.node_count} and replicas="
-                    f"{stored.replicas}, and cannot resume with nodes={topology.node_count} and replicas="
-                    f"{topology.replicas}; choose another state directory, or delete this one with "
-                    "`nodelease local down --delete-data`"
+                    f"the cluster in {state.path} has {stored.node_count} nodes and {stored.replicas} "
+                    "replicas, and cannot resume with $nodes and $replicas; choose another state directory, "
+                    "or delete this one with `nodelease local down --delete-data`",
+                    nodes=topology.node_count,
+                    replicas=topology.replicas,
                 )
             return replace(manifest, topology=topology)
         topology = create_topology(

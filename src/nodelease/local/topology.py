@@ -51,7 +51,7 @@ class Topology(Struct, frozen=True, kw_only=True):
             ("slots", self.slots, MAX_SLOTS),
         ):
             if not 1 <= value <= limit:
-                raise InvalidInputError(f"{name}={value} is not between 1 and {limit}")
+                raise InvalidInputError(f"${name} is not between 1 and {limit}", **{name: value})
         if self.replicas not in REPLICA_COUNTS:
             raise InvalidInputError(f"$replicas is not one of {REPLICA_COUNTS}", replicas=self.replicas)
 

@@ -17,7 +17,8 @@ MAX_DETAIL_LENGTH = 300
 
 def _find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     if unknown_names := [name for name in selection.nodes if name not in ledger.nodes]:
-        raise NotFoundError(f"the cluster has no node named {unknown_names[:10]}; `node list` has the names")
+        names = ", ".join(map(repr, unknown_names[:10]))
+        raise NotFoundError(f"the cluster has no node named {names}; `node list` has the names")
     return [ledger.nodes[name] for name in dict.fromkeys(selection.nodes)]
 
 

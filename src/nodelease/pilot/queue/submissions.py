@@ -131,9 +131,8 @@ class SubmissionPlan:
             return (entry.ids.start, entry.ids[-1], False)
         else:
             problem = "the key of an earlier entry"
-        raise InvalidInputError(
-            f"tasks[{self._entry_count}].after contains {dependency!r}, which is not {problem}"
-        )
+        name = f"tasks[{self._entry_count}].after"
+        raise InvalidInputError(f"${name} is not {problem}", **{name: dependency})
 
     async def _add_known_entry(self, key: str, spec: TaskSpec, encoded: bytes) -> bool:
         """Add the entry that already has `key` to the receipt, and return whether there is one."""

@@ -241,5 +241,5 @@ def _find_common_index(earlier: range, later: range) -> int | None:
 def _validate_key(parameter: str, key: str) -> None:
     if not 1 <= len(key) <= MAX_KEY_LENGTH:
         raise InvalidInputError(
-            f"{parameter}={key[:64]!r} has {len(key)} characters; use 1 to {MAX_KEY_LENGTH}"
+            f"${parameter} has {len(key)} characters; use 1 to {MAX_KEY_LENGTH}", **{parameter: key[:64]}
         )

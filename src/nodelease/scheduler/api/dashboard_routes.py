@@ -34,7 +34,8 @@ class DashboardRoutes:
         self._origins = {other.name: f"https://{other.http_address}" for other in replica.config.scheduler}
         # They are read now, so that an upgrade of the package cannot mix two releases in one page.
         directory = resources.files(__package__).joinpath("static")
-        self._files = {file.name: file.read_text(encoding="utf-8") for file in directory.iterdir()}
+        files = (file for file in directory.iterdir() if Path(file.name).suffix in CONTENT_TYPES)
+        self._files = {file.name: file.read_text(encoding="utf-8") for file in files}
         context = ssl.create_default_context(cafile=Path(replica.config.tls_directory, "ca.pem"))
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(FORWARD_TIMEOUT_S)

@@ -74,7 +74,8 @@ def validate_urgent_spec(spec: UrgentSpec) -> None:
         for field in msgspec.structs.fields(RunSpec):
             if field.name in SUPERVISION_FIELDS and (value := getattr(spec, field.name)) != field.default:
                 raise InvalidInputError(
-                    f"{field.name}={value} does not apply to a batch script; use the batch system's option"
+                    f"${field.name} does not apply to a batch script; use the batch system's option",
+                    **{field.name: value},
                 )
     if spec.min_nodes is not None and spec.min_nodes > spec.nodes:
         raise InvalidInputError(
