@@ -20,7 +20,7 @@ from nodelease.protocol.allocation import (
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import ClockWitness
 from nodelease.protocol.node import AgentHello, AgentToScheduler, Holder
-from nodelease.protocol.pool import PoolReport, TransferReport
+from nodelease.protocol.pool import NodeGroup, NodeType, PoolReport, TransferReport
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.protocol.service_host import ServiceHello, ServiceToScheduler
 from tests.scheduler.harness import COMMAND, DESCRIPTION, START_TIME_S, Cluster
@@ -93,7 +93,8 @@ def create_service_hello(cluster):
 
 def create_pool_report(cluster, state, job_id):
     transfer = TransferReport(key=cluster.start_transfer(), state=state, job_id=job_id, reason="cause")
-    report = PoolReport(bridge_id="bridge", transfers=[transfer])
+    group = NodeGroup(key="key", node_type=NodeType(slots=2, memory_mb=1, gpus=1), node_count=1)
+    report = PoolReport(bridge_id="bridge", transfers=[transfer], node_groups=[group], warnings=["cause"])
     return report, PoolReport, lambda message: cluster.scheduler.apply_pool_report(message, cluster.now_s)
 
 

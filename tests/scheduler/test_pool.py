@@ -9,7 +9,7 @@ from nodelease.config import Pool
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.node import Holder
-from nodelease.protocol.pool import PoolReport, TransferReport
+from nodelease.protocol.pool import NodeGroup, NodeShortage, NodeType, PoolReport, TransferReport
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from tests.scheduler.harness import DESCRIPTION, Cluster, ModelAgent
@@ -63,6 +63,58 @@ def test_demand_follows_the_queue_and_the_backlog():
     assert sorted(node.state for node in state.nodes) == ["surplus", "surplus", "used"]
     with pytest.raises(InvalidInputError, match="nodes=9 exceeds the cluster's 8 nodes"):
         cluster.start_pilot("b", 9)
+
+
+NODE_GROUPS = [
+    NodeGroup(key="plain", node_type=NodeType(slots=2, memory_mb=100, labels={"rack": "a"}), node_count=3),
+    NodeGroup(key="large", node_type=NodeType(slots=2, memory_mb=900, labels={"rack": "b"}), node_count=3),
+    NodeGroup(
+        key="gpu", node_type=NodeType(slots=2, memory_mb=100, gpus=4, labels={"rack": "b"}), node_count=2
+    ),
+]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_keys", "max_node_count"),
+    [
+        ({"gpus": 1}, ("gpu",), 2),
+        ({"memory_mb": 500}, ("large",), 3),
+        ({"labels": {"rack": "a"}}, ("plain",), 3),
+        ({"same_label": "rack"}, ("gpu", "large"), 5),
+    ],
+)
+def test_job_that_only_some_nodes_serve_gets_holders_on_those(fields, expected_keys, max_node_count):
+    cluster = PoolCluster()
+    cluster.add_holders("h1")  # It suits none of them.
+    cluster.sync_pool(node_groups=NODE_GROUPS)
+    cluster.submit_job(2, 60, **fields)
+    state = cluster.sync_pool()
+    assert (state.missing_node_count, state.shortages) == (0, [NodeShortage(expected_keys, 2)])
+    assert [node.state for node in state.nodes] == ["surplus"]
+    with pytest.raises(InvalidInputError, match=f"exceeds the cluster's {max_node_count} nodes"):
+        cluster.submit_job(max_node_count + 1, 60, **fields)
+
+
+def test_tasks_that_need_gpus_are_accepted_and_get_holders_with_gpus():
+    cluster = PoolCluster()
+    cluster.add_holders("h1")
+    cluster.sync_pool(node_groups=NODE_GROUPS)
+    assert (2, 100, 4) in cluster.scheduler.ledger.node_sizes
+    cluster.start_pilot("a", 1, max_nodes=8)
+    for required_size, expected in (((1, 0, 1), (0, [NodeShortage(("gpu",), 2)])), ((1, 50, 0), (7, []))):
+        cluster.send_as_pilot("a", Renew(0.0, 8, required_sizes=[required_size]))
+        state = cluster.sync_pool()
+        assert (state.missing_node_count, state.shortages) == expected
+
+
+def test_status_has_the_warnings_of_the_bridge_and_reports_its_silence():
+    cluster = PoolCluster()
+    cluster.sync_pool(warnings=["too many jobs"])
+    assert cluster.view.build_status("leader").warnings == ["too many jobs"]
+    cluster.advance_time(100)
+    cluster.scheduler.run_step(cluster.now_s)
+    [warning] = cluster.view.build_status("leader").warnings
+    assert warning.startswith("no bridge has called for 100 s")
 
 
 def test_busy_nodes_and_min_nodes_are_no_surplus():

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from nodelease import InvalidInputError
+from nodelease import InvalidInputError, TaskSpec
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.commands import SlurmSystem
 from nodelease.protocol.clock import read_clock_s
@@ -51,7 +51,6 @@ def test_features_gpus_and_memory_of_slurm_can_be_requested(start_site, base_por
         f"NodeName=n8 Port={base_port + 8} CPUs=2 RealMemory=500 Features=ib Gres=gpu:2",
     )
     client, command = site.client, ["sh", "-c", 'echo "$NODELEASE_NODE:$CUDA_VISIBLE_DEVICES"']
-    wait_for(lambda: not client.get_status().warnings and "submitted" not in site.bridge_log_path.read_text())
     for options, expected_nodes in (
         ({"gpus": 2}, ["n8"]),
         ({"memory_mb": 1000}, ["n7"]),
@@ -65,8 +64,13 @@ def test_features_gpus_and_memory_of_slurm_can_be_requested(start_site, base_por
     for options in ({"nodes": 2, "gpus": 1}, {"nodes": 1, "labels": {"rack": "r3"}}):
         with pytest.raises(InvalidInputError, match="exceeds"):
             client.submit_job(command, walltime_s=60, **options)
-    client.start_pilot("gpu", 1)
-    client.wait_for_pilot("gpu", node_count=1, timeout_s=TIMEOUT_S)
+    wait_for(lambda: not list_pool_nodes(site))
+    client.start_pilot("work", 1)  # It starts on a node without GPUs, and exchanges it for its task.
+    client.wait_for_pilot("work", node_count=1, timeout_s=TIMEOUT_S)
+    client.submit_tasks("work", [TaskSpec(command=command, gpus=2)])
+    client.wait_for_tasks("work", timeout_s=TIMEOUT_S)
+    [task] = client.list_tasks("work")
+    assert client.read_task_logs("work", task.id) == b"n8:0,1\n"
 
 
 @pytest.mark.parametrize("proctrack", ["linuxproc", "pgid"])

@@ -21,7 +21,7 @@ from nodelease.integrations.slurm.calls import (
     SubmitTransfer,
 )
 from nodelease.protocol.message import Command
-from nodelease.protocol.pool import NodeGroup, NodeType, PoolNode, PoolState, Transfer, TransferReport
+from nodelease.protocol.pool import NodeShortage, NodeType, PoolNode, PoolState, Transfer, TransferReport
 
 STEP_S = 0.125
 ABSENCE_TIMEOUT_S = 600
@@ -51,7 +51,7 @@ class Driver:
         self.missing_count, self.nodes, self.transfers, self.jobs, self.windows = 0, [], [], [], []
         self.error = self.report = None
         self.job_limit = math.inf
-        self.call_times_s, self.missing_groups, self.is_job_limit = [], [], False
+        self.call_times_s, self.shortages, self.is_job_limit = [], [], False
 
     def add_holders(self, *states, kind="holder"):
         for state in states:
@@ -74,7 +74,7 @@ class Driver:
                 missing_node_count=self.missing_count,
                 nodes=self.nodes,
                 transfers=self.transfers,
-                missing_groups=self.missing_groups,
+                shortages=self.shortages,
             )
             self.bridge.handle_state(state, self.now_s)
             if (call := self.bridge.plan_call(self.now_s)) is None:
@@ -156,20 +156,18 @@ def test_holders_that_a_limit_keeps_waiting_are_reported():
 
 
 def test_demand_for_a_node_type_gets_holders_on_suitable_nodes_first():
-    driver = Driver(max_nodes=3)
+    driver = Driver(max_nodes=3, poll_interval_s=CALL_INTERVAL_S)  # A listing is due at every call.
     assert driver.run_until_change() is None
-    assert driver.report.node_groups == [
-        NodeGroup(node_type=NodeType(), node_count=2),
-        NodeGroup(node_type=GPU_TYPE, node_count=1),
-    ]
-    driver.missing_count, driver.missing_groups = 5, [NodeGroup(node_type=NodeType(gpus=2), node_count=1)]
+    groups = driver.report.node_groups
+    assert [(group.node_type, group.node_count) for group in groups] == [(NodeType(), 2), (GPU_TYPE, 1)]
+    driver.missing_count, driver.shortages = 5, [NodeShortage((groups[1].key,), 1)]
     call = driver.run_until_change()
     assert (call.count, call.excluded_nodes) == (1, {"n1", "n2"})
     driver.jobs = [Job("7_0", "holder", "pending", key=call.key)]
     assert driver.run_until_change() == SubmitHolders(2)
     driver.add_holders("pending", "pending")
     assert driver.run_until_change() is None
-    driver.missing_groups = []
+    driver.shortages = []
     assert driver.run_until_change() == CancelJobs(["7_0"], True)
 
 

@@ -50,14 +50,15 @@ def test_parse_jobs():
 
 def test_parse_node_types():
     output = (
-        "NodeName=n1 ActiveFeatures=(null) Gres=(null) OS=Linux 6.1 RealMemory=1 Partitions=pool,batch\n"
-        "NodeName=n2 ActiveFeatures=ib,mig=on Gres=gpu:a100:4(S:0,1),shard:gpu:8,gpu:2 RealMemory=9000 "
+        "NodeName=n1 CPUTot=1 ActiveFeatures=(null) Gres=(null) OS=Linux 6 RealMemory=1 Partitions=pool,b\n"
+        "NodeName=n2 CPUEfctv=6 CPUTot=8 ActiveFeatures=ib,mig=on "
+        "Gres=gpu:a100:4(S:0,1),shard:gpu:8,gpu:2 RealMemory=9000 "
         "MemSpecLimit=1000 Partitions=pool CfgTRES=cpu=2,mem=9000M Reason=was RealMemory=5\n"
         "NodeName=n3 ActiveFeatures=(null) Gres=(null) RealMemory=1 Partitions=pool2\n"
     )
     assert parse_node_types(output, "pool") == {
         "n1": NodeType(),
-        "n2": NodeType(labels={"ib": "yes", "mig": "on"}, gpus=6, memory_mb=8000),
+        "n2": NodeType(slots=6, labels={"ib": "yes", "mig": "on"}, gpus=6, memory_mb=8000),
     }
 
 

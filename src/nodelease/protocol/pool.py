@@ -29,23 +29,25 @@ class TransferReport(Spec, frozen=True, kw_only=True):
 
 
 class NodeType(Spec, frozen=True, kw_only=True):
-    """What a node of the batch system has, or what a demand needs of one."""
+    """What a node of the batch system has. The fields are those of a `NodeDescription`."""
 
-    labels: dict[str, str] = {}
-    gpus: Count = 0
+    slots: Count = 1
     memory_mb: Count = 0
-
-    def covers(self, requirement: "NodeType") -> bool:
-        return (
-            requirement.labels.items() <= self.labels.items()
-            and requirement.gpus <= self.gpus
-            and requirement.memory_mb <= self.memory_mb
-        )
+    gpus: Count = 0
+    labels: dict[str, str] = {}
 
 
 class NodeGroup(Spec, frozen=True, kw_only=True):
+    key: ShortText
     node_type: NodeType
     node_count: Count
+
+
+class NodeShortage(Struct, frozen=True):
+    """Missing nodes that only some of the groups can supply."""
+
+    group_keys: tuple[str, ...]
+    node_count: int
 
 
 class PoolReport(Spec, frozen=True, kw_only=True):
@@ -86,4 +88,4 @@ class PoolState(Struct, frozen=True, kw_only=True):
     missing_node_count: int | None  # None while a new leader has not heard from all nodes.
     nodes: list[PoolNode]
     transfers: list[Transfer]
-    missing_groups: list[NodeGroup] = []  # Further missing nodes, which must cover a type.
+    shortages: list[NodeShortage] = []  # In addition to `missing_node_count`.

@@ -14,6 +14,7 @@ from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import Work
+from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot, Run, ServiceHost
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.losses import LossMeter
@@ -96,7 +97,7 @@ class Ledger:
         self._changed_owners: dict[str, None] = {}
         # Connections.
         self.service_hosts: dict[str, ServiceHost] = {}
-        self.bridge_id: str | None = None
+        self.bridge = Bridge()
         self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.quarantined_nodes: dict[Node, None] = {}
@@ -216,7 +217,7 @@ class Ledger:
         self.events.append(event)
         self.save(event)
         self.outbox.topics[EVENTS_TOPIC] = None
-        if len(self.events) > self.max_event_count:
+        if len(self.events) > self.max_event_count and self.step > 1:  # An `EventLog` attaches before step 2.
             self.delete(self.events.popleft())
 
     def record_revocations(self) -> None:

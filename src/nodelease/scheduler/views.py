@@ -8,6 +8,7 @@ from typing import Literal
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState
 from nodelease.protocol.version import VERSION
+from nodelease.scheduler.batch_pool.pool import list_pool_warnings
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.limits import count_urgent_nodes
@@ -264,6 +265,7 @@ class LedgerView:
                 f"{silent_count} of {len(ledger.running_pilots)} running pilots have no connected process, "
                 "so their task counts are not current"
             )
+        yield from list_pool_warnings(ledger)
 
 
 def _is_loss_complete(record: RunRecord, urgent: UrgentRecord) -> bool:

@@ -23,7 +23,7 @@ class Job:
     kind: JobKind
     state: JobState
     node: str = ""  # Of a holder that has started.
-    key: str = ""  # Of a transfer, or of the node type for which a holder was submitted.
+    key: str = ""  # Of a transfer, or of the shortage for which a holder was submitted.
     user: str | None = None  # None if every job runs under the bridge's account.
     detail: str = ""  # The batch system's own words for the state.
     has_crashed: bool = False  # Its script failed by itself.

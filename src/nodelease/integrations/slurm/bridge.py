@@ -75,9 +75,9 @@ class Bridge:
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
         if is_recent and not self._transfers.is_active and (call := self._holders.plan_call(now_s)):
             return call
-        if now_s >= listing_time_s:
-            return ListJobs()
-        return ListNodeTypes() if now_s >= self._node_types_due_s and not self._transfers.is_active else None
+        if now_s >= self._node_types_due_s and self._is_listing_valid and not self._transfers.is_active:
+            return ListNodeTypes()
+        return ListJobs() if now_s >= listing_time_s else None
 
     def handle_jobs(self, jobs: list[Job], now_s: float) -> None:
         self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True

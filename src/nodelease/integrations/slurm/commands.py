@@ -35,7 +35,7 @@ FAILED_STATES = (
     *("BOOT_FAIL", "CANCELLED", "DEADLINE", "FAILED", "NODE_FAIL"),
     *("OUT_OF_MEMORY", "PREEMPTED", "REVOKED", "TIMEOUT"),
 )
-HOLDER_COMMENT_PREFIX = "node-type:"
+HOLDER_COMMENT_PREFIX = "shortage:"
 # Of a pending job's reason, such as QOSMaxJobsPerUserLimit or PartitionTimeLimit.
 BLOCKING_REASON_PREFIXES = (
     "Account",

@@ -12,7 +12,7 @@ from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, Window
 from nodelease.integrations.slurm.calls import Call, CancelJobs, ListWindows, SubmitHolders, SubmitLoans
 from nodelease.protocol.host_lists import format_host_list
-from nodelease.protocol.pool import NodeGroup, NodeType, PoolState
+from nodelease.protocol.pool import NodeGroup, NodeShortage, NodeType, PoolState
 
 EXCLUSION_S = 600.0  # A node on which an agent could not start gets no holder for this long.
 TIME_LIMIT_STEP_S = 60.0
@@ -37,13 +37,13 @@ class HolderPlanner:
         self._next_submissions_s: dict[str, float] = {}  # By key, while that time is in the future.
         self._max_submission_count = sys.maxsize
         self._submission_error: str | None = None
-        self._node_types: dict[str, NodeType] = {}  # By node.
-        self._missing_groups: dict[str, NodeGroup] = {}  # By key.
+        self._group_keys: dict[str, str] = {}  # By node.
+        self._shortages: dict[str, NodeShortage] = {}  # By the key of their holders.
         self.node_groups: list[NodeGroup] | None = None
 
     def update_state(self, state: PoolState, jobs: Mapping[str, Job], now_s: float) -> None:
         self._missing_count = state.missing_node_count
-        self._missing_groups = {_format_key(group.node_type): group for group in state.missing_groups}
+        self._shortages = {_format_key(shortage.group_keys): shortage for shortage in state.shortages}
         self._next_submissions_s = {
             key: at_s for key, at_s in self._next_submissions_s.items() if at_s > now_s
         }
@@ -66,10 +66,12 @@ class HolderPlanner:
         self._windows = sorted(((w.nodes, now_s + w.remaining_s) for w in windows), key=lambda pair: pair[1])
 
     def update_node_types(self, node_types: dict[str, NodeType]) -> None:
-        self._node_types = node_types
-        types_by_key = {_format_key(node_type): node_type for node_type in node_types.values()}
-        counts = Counter(map(_format_key, node_types.values()))
-        self.node_groups = [NodeGroup(node_type=types_by_key[key], node_count=counts[key]) for key in counts]
+        self._group_keys = {name: _format_key(node_type) for name, node_type in node_types.items()}
+        types_by_key = {key: node_types[name] for name, key in self._group_keys.items()}
+        self.node_groups = [
+            NodeGroup(key=key, node_type=types_by_key[key], node_count=count)
+            for key, count in Counter(self._group_keys.values()).items()
+        ]
 
     def list_released_ids(self, now_s: float) -> list[str]:
         """Return the holders that have long been surplus, and any above `max_nodes`."""
@@ -102,7 +104,7 @@ class HolderPlanner:
             return CancelJobs(surplus_ids, is_waiting_only=True)
         excluded_nodes = self._list_excluded_nodes(now_s)
         for key, shortage in shortages.items():
-            is_due = key not in self._next_submissions_s and (key == ANY_NODE_KEY or self._node_types)
+            is_due = key not in self._next_submissions_s and (key == ANY_NODE_KEY or self._group_keys)
             if shortage > len(waiting_ids[key]) and is_due:
                 self._next_submissions_s[key] = now_s + pool.poll_interval_s
                 if not waiting_ids[key]:  # They may start at once.
@@ -142,10 +144,10 @@ class HolderPlanner:
         return warnings
 
     def _compute_shortages(self) -> dict[str, int]:
-        """Return how many holders should wait in the batch system, by the key of the required node type."""
+        """Return how many holders should wait in the batch system, by their key."""
         pool = self._pool
         held_count = len(self._joined_ids.intersection(self._list_ids("used", "surplus", "unreachable")))
-        missing_counts = {key: group.node_count for key, group in self._missing_groups.items()}
+        missing_counts = {key: shortage.node_count for key, shortage in self._shortages.items()}
         missing_counts[ANY_NODE_KEY] = max(
             self._missing_count or 0, pool.min_nodes - held_count - sum(missing_counts.values())
         )
@@ -167,8 +169,10 @@ class HolderPlanner:
         return frozenset(node for node, (_, at_s) in self._crashes.items() if now_s < at_s + EXCLUSION_S)
 
     def _list_unsuitable_nodes(self, key: str) -> set[str]:
-        requirement = self._missing_groups[key].node_type if key != ANY_NODE_KEY else NodeType()
-        return {name for name, node_type in self._node_types.items() if not node_type.covers(requirement)}
+        if key == ANY_NODE_KEY:
+            return set()
+        suitable_keys = set(self._shortages[key].group_keys)
+        return {name for name, group_key in self._group_keys.items() if group_key not in suitable_keys}
 
     def _plan_loans(self, count: int, excluded_nodes: frozenset[str], now_s: float) -> Call | None:
         pool = self._pool
@@ -187,5 +191,5 @@ class HolderPlanner:
         return [id for id, (state, time_s) in self._states.items() if state in states and time_s <= since_s]
 
 
-def _format_key(node_type: NodeType) -> str:
-    return hashlib.sha256(msgspec.json.encode(node_type, order="sorted")).hexdigest()[:16]
+def _format_key(value: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()[:16]

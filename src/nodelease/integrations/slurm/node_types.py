@@ -1,4 +1,4 @@
-"""What Slurm knows of a node: its features, GPUs and memory."""
+"""What Slurm knows of a node: its features, CPUs, GPUs and memory."""
 
 import os
 import re
@@ -42,6 +42,7 @@ def _create_node_type(fields: Mapping[str, str]) -> NodeType:
     gres = re.sub(r"\([^)]*\)", "", fields["Gres"])  # Without the sockets, as in "gpu:a100:4(S:0,1)".
     memory_mb = int(fields["RealMemory"]) - int(fields.get("MemSpecLimit", 0))
     return NodeType(
+        slots=int(fields.get("CPUEfctv") or fields["CPUTot"]),
         labels={key: value or FEATURE_VALUE for key, _, value in features},
         gpus=sum(int(count) for count in re.findall(r"(?:^|,)gpu:(?:[^,]*:)?(\d+)(?=,|$)", gres)),
         memory_mb=memory_mb if memory_mb > 1 else 0,  # 1 is Slurm's default for a node without RealMemory.
@@ -51,6 +52,7 @@ def _create_node_type(fields: Mapping[str, str]) -> NodeType:
 def apply_pool_settings(node_type: NodeType, pool: Pool) -> NodeType:
     return replace(
         node_type,
+        slots=pool.slots or node_type.slots,
         gpus=node_type.gpus if pool.gpus is None else pool.gpus,
         memory_mb=node_type.memory_mb if pool.memory_mb is None else pool.memory_mb,
     )

@@ -1,23 +1,32 @@
-"""The nodes that a bridge gets from a batch system: how many are missing, and which are surplus."""
+"""The call of a bridge to a batch system: its report, and the answer."""
 
 from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.pool import PoolNode, PoolReport, PoolState
+from nodelease.scheduler.batch_pool.bridge import Bridge
+from nodelease.scheduler.batch_pool.demand import compute_balance
 from nodelease.scheduler.batch_pool.departures import dismiss_nodes
 from nodelease.scheduler.batch_pool.transfers import apply_transfer_reports, list_transfers
 from nodelease.scheduler.drains import remove_nodes
-from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.nodes import end_ownership
-from nodelease.scheduler.ownership.states import Dismissal, Owned, Reclaiming, Transfer
-from nodelease.scheduler.planning.demands import compute_min_stay_s
+from nodelease.scheduler.ownership.states import Dismissal, Transfer
+
+BRIDGE_TIMEOUT_S = 60.0  # Three times the timeout of one of its calls to the batch system.
 
 
 def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
     if ledger.config.pool is None:
         raise InvalidInputError("the schedulers' site.toml has no [pool] table; add it and restart them")
-    if report.version is not None and ledger.bridge_id not in (None, report.bridge_id):
+    if report.version is not None and ledger.bridge.id not in (None, report.bridge_id):
         raise ConflictError(f"bridge_id={report.bridge_id!r} is replaced by a bridge that started later")
-    ledger.bridge_id = report.bridge_id
+    node_groups = ledger.bridge.node_groups if report.node_groups is None else report.node_groups
+    if node_groups != ledger.bridge.node_groups:  # A task may need a node that is not in the pool yet.
+        for size in (group.node_type for group in node_groups):
+            description = NodeDescription("", size.slots, size.memory_mb, size.gpus)
+            ledger.node_sizes = add_node_size(ledger.node_sizes, description)
+    ledger.bridge = Bridge(report.bridge_id, ledger.now_s, node_groups, report.warnings)
     apply_transfer_reports(ledger, report.transfers)
     if not (report.released_holder_ids or report.ended_holder_ids):
         return
@@ -37,7 +46,7 @@ def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
 
 
 def build_pool_state(ledger: Ledger) -> PoolState:
-    missing_count, surplus_nodes = _match_demand(ledger)
+    missing_count, shortages, surplus_nodes = compute_balance(ledger)
     nodes = []
     for node in ledger.nodes.values():
         if (holder := node.description.holder) is None:
@@ -53,43 +62,16 @@ def build_pool_state(ledger: Ledger) -> PoolState:
         missing_node_count=None if ledger.count_unreported_nodes() else missing_count,
         nodes=nodes,
         transfers=list_transfers(ledger),
+        shortages=shortages,
     )
 
 
-def _match_demand(ledger: Ledger) -> tuple[int, set[Node]]:
-    """Return the shortage of nodes, and the nodes that nobody needs. A holder's node has no labels."""
-    free_nodes = [n for n in ledger.iterate_unowned_nodes() if n.is_usable and n.demand_id is None]
-    free_nodes.sort(key=lambda node: node.leave_time_s)
-    max_stay_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
-    demands: list[tuple[float, int]] = []  # (required stay, node count)
-    surplus_nodes: set[Node] = set()
-    for entry in (*ledger.waiting.values(), *ledger.running_pilots.values()):
-        count = entry.record.spec.nodes
-        if isinstance(entry, Pilot) and entry.record.state == "running":
-            count = _count_missing_nodes(entry)
-            surplus_nodes.update([node for node in entry.nodes.values() if _is_idle(node)][: max(0, -count)])
-        if count > 0 and not entry.record.spec.labels:
-            demands.append((compute_min_stay_s(ledger.config, entry.record.spec), count))
-    missing_count = 0
-    for stay_s, count in sorted(demands, reverse=True):
-        while count and free_nodes and free_nodes[-1].leave_time_s >= ledger.now_s + stay_s:
-            free_nodes.pop()
-            count -= 1
-        missing_count += count if stay_s < max_stay_s else 0
-    return missing_count, surplus_nodes.union(free_nodes)
-
-
-def _count_missing_nodes(pilot: Pilot) -> int:
-    """Return a negative count if the pilot has more nodes than its tasks and its `min_nodes` need."""
-    held_count = sum(not isinstance(node.state, Reclaiming) for node in pilot.nodes.values())
-    return max(pilot.record.spec.min_nodes, pilot.desired_node_count) - held_count
-
-
-def _is_idle(node: Node) -> bool:
-    is_regular = isinstance(node.state, Owned) and node.loan is None
-    return (
-        is_regular
-        and node.description.holder is not None
-        and node.is_usable
-        and (node.cost is None or node.cost.busy_slots == 0)
-    )
+def list_pool_warnings(ledger: Ledger) -> list[str]:
+    if ledger.config.pool is None:
+        return []
+    silence_s = ledger.now_s - max(ledger.bridge.report_time_s, ledger.elected_time_s)
+    if silence_s > BRIDGE_TIMEOUT_S:
+        return [
+            f"no bridge has called for {silence_s:.0f} s, so the pool cannot grow; see `nodelease slurm run`"
+        ]
+    return ledger.bridge.warnings

@@ -5,6 +5,7 @@ from collections import Counter
 
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
+from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.demands import create_constraints
@@ -28,9 +29,7 @@ def validate_node_count(ledger: Ledger, spec: JobSpec | PilotSpec) -> None:
         if not kind.has_holder and constraints.matches_kind(kind):
             counts[dict(kind.labels).get(label_key) if label_key else ""] += len(nodes)
     counts.pop(None, None)
-    matching_count = max(counts.values(), default=0) + (
-        ledger.config.pool.max_nodes if ledger.config.pool else 0
-    )
+    matching_count = max(counts.values(), default=0) + count_obtainable_nodes(ledger, constraints, label_key)
     if spec.nodes > matching_count:
         same_label = f" that share a value of the label {label_key}" if label_key else ""
         raise InvalidInputError(
