@@ -37,3 +37,17 @@ def test_process_of_another_account_dies_with_its_attempt():
             assert (await pilot.receive_outcome(2)).stdout.inline.split() == [b"CapPrm:", b"0" * 16]
 
     asyncio.run(run_test())
+
+
+def test_other_account_reports_a_checkpoint_in_a_private_run_directory():
+    async def run_test():
+        async with open_site(CURRENT_USER) as site:
+            (site.work_directory.parent / "run").mkdir(mode=0o700, exist_ok=True)
+            (site.work_directory.parent / "run").chmod(0o700)  # As that of a holder job is.
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "echo $NODELEASE_TASK_ID > $NODELEASE_CHECKPOINT_PIPE")
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.exit_code, outcome.saved_s > 0) == (0, True), outcome
+
+    asyncio.run(run_test())

@@ -23,6 +23,8 @@ _logger = logging.getLogger(__name__)
 async def lock_run_directory(run_directory: Path) -> AsyncIterator[None]:
     try:
         run_directory.mkdir(parents=True, exist_ok=True)
+        # Other accounts open the host file and the checkpoint pipe, also in a temporary directory.
+        run_directory.chmod(run_directory.stat().st_mode | 0o011)
         descriptor = os.open(run_directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
     except OSError as error:
         raise InvalidInputError(f"cannot use run_directory={str(run_directory)!r}: {error}") from None
