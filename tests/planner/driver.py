@@ -95,9 +95,8 @@ class Driver:
         self._commits_until_failure, self._downtime_s = None, 0.0
         self._event_sequence = 0
         self._has_changed = False
-        self._last_activity_s = traffic.operations[-1].time_s
+        self._last_activity_s = self._last_work_s = traffic.operations[-1].time_s
         self._is_finished = False
-        self._was_empty = False  # At the previous heartbeat, nothing held or needed a node but the queue.
         self.state.trace(f"features: {' '.join(traffic.features)}\n{describe_value(traffic.policy)}")
         for model in traffic.nodes:
             self.state.trace(describe_value(model))
@@ -303,27 +302,30 @@ class Driver:
             self._send_report(node)
         for pilot in state.pilots.values():
             pilot.renew_lease()
-        if state.now_s > self._last_activity_s + SETTLE_DURATION_S and state.now_s >= self._ready_time_s:
+        if state.now_s >= self._ready_time_s:
             self._finish_seed()
 
     def _finish_seed(self):
-        """Stop the pilots once only they keep entries waiting, and end the seed when nothing waits."""
-        state = self.state
-        has_runs = any(entry.is_running and entry.kind != "pilot" for entry in state.entries.values())
-        has_runs |= any(node.agent.get_state(state.now_s) == "draining" for node in state.nodes.values())
-        has_reservations = any(reservation.end_time_s > state.now_s for reservation in state.reservations)
-        self._is_finished = not (state.queue or state.pending_requests) or state.now_s > MAX_DURATION_S
-        if not (self._is_finished or has_runs or has_reservations or state.pending_requests):
-            pilots = state.list_running_pilots()
-            for pilot in pilots:
-                state.trace(f"stop_pilot {pilot.entry.name}")
-                self.stop_pilot(pilot.entry.name)
-            if pilots:
-                self._last_activity_s = state.now_s
-            self._is_finished = not pilots and self._was_empty
-        self._was_empty = not (
-            has_runs or has_reservations or state.pending_requests or state.list_running_pilots()
+        """End the seed once nothing waits, or an empty cluster has started nothing for a while.
+
+        Pilots are stopped when only they keep entries waiting.
+        """
+        state, pilots = self.state, self.state.list_running_pilots()
+        has_other_work = (
+            bool(state.pending_requests)
+            or any(entry.is_running and entry.kind != "pilot" for entry in state.entries.values())
+            or any(node.agent.get_state(state.now_s) == "draining" for node in state.nodes.values())
+            or any(reservation.end_time_s > state.now_s for reservation in state.reservations)
         )
+        if has_other_work or pilots:
+            self._last_work_s = state.now_s
+        if state.now_s < self._last_activity_s + SETTLE_DURATION_S:
+            return
+        is_stuck = state.now_s > min(self._last_work_s + SETTLE_DURATION_S, MAX_DURATION_S)
+        self._is_finished = is_stuck or not (state.queue or state.pending_requests)
+        for pilot in () if self._is_finished or has_other_work else pilots:
+            state.trace(f"stop_pilot {pilot.entry.name}")
+            self.stop_pilot(pilot.entry.name)
 
     # Leaders.
 
