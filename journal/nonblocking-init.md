@@ -30,6 +30,10 @@ CPU time for `/bin/true`, parent and child together, from a process with the age
 belong to the whole process, so two spawns cannot overlap freely. The main thread sets them and waits until the child
 *exists*, which takes no I/O. It finds a child that has not executed yet in the thread's `children` file, and can then kill it.
 
+On a real agent the price is higher than in that loop, because the two threads run with cold caches. The init's CPU time for
+each start of `/bin/true` rose from 0.5-0.7 ms to 1.0-1.3 ms, in alternating runs on a loaded machine. The child costs about
+1.3 ms beside that. Not tried yet: searching `PATH` and spawning in one call, and caching the encoded environment.
+
 The main thread also waits up to 10 ms for each call. Without that wait, a frame of 62 launches would create 62 threads.
 Threads stay until the close, because the exit of one fires the parent-death signal of its children.
 
@@ -60,7 +64,8 @@ therefore holds the kernel's boot id.
 
 An exiting process has already dropped its `mm`, so `/proc` shows no resident set for it. Progress is therefore its CPU
 clock, and the estimate comes from the machine's `AnonPages`. `/proc/PID/stat` is avoided for live processes, because it waits
-for a lock that an exec holds while it closes files.
+for a lock that an exec holds while it closes files. For one process of 20 GiB, the estimates at 0.2, 1.2 and 2.2 s predicted
+an empty node at 3.17, 2.89 and 2.76 s. It was empty at 3.05 s.
 
 The init is killed 2 s after the close, so a task that had called `exit` and was still freeing memory lost its result. The
 init now spools what it knows after 0.25 s, with the exit code from `/proc`. That field reads 0 without ptrace permission,

@@ -415,3 +415,28 @@ def test_delayed_grant_keeps_its_walltime(now_s, expected_kill_at_s, expected_de
     assert SetKillTimer(expected_kill_at_s) in effects
     [report] = [e.report for e in fence.handle_rank_start(True, now_s) if isinstance(e, SendReport)]
     assert (report.state, report.start_delay_s) == ("owned", expected_delay_s)
+
+
+def test_attempt_with_unsaved_files_runs_for_its_pilot_but_delays_no_handoff():
+    driver = Driver([GRANT, ATTACH, LAUNCH])
+    assert driver.fence.handle_unsaved_outcome("q", EXITED, 0.0) == []
+    assert driver.apply_event(create_launch(2)) == []  # A duplicate.
+    assert CloseContainment("reclaimed") in driver.apply_event(LONG_REVOKE)
+    driver.apply_event(EMPTY)
+    assert (driver.fence.state, driver.get_messages()) == ("clean", [])
+
+    driver.apply_event(create_grant(7, queue_id="other"))
+    driver.apply_event(create_attach(3))
+    assert driver.get_messages() == [create_attached("draining", running=[(TASK, 0.0)])]
+    driver.effects = driver.fence.handle_saved_outcome(EXITED, 0.0)
+    assert driver.effects[0] == SpoolOutcome("q", EXITED)
+    assert driver.get_messages() == [AttemptsEnded([EXITED]), OwnershipEnded(5)]
+
+
+@pytest.mark.parametrize(("now_s", "expected_exit_code"), [(99.0, None), (100.0, 3)])
+def test_exit_code_waits_for_the_log_only_until_the_grant_ends(now_s, expected_exit_code):
+    driver = Driver([RANK_GRANT, True])
+    driver.fence.begin_log_sync()
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), now_s, Probe()):
+        driver.apply_event(event)
+    assert driver.select_effects(SendReport)[0].report.exit_code == expected_exit_code
