@@ -152,6 +152,8 @@ class _Copier:
                         os.fsync(descriptor)
         except OSError as error:
             return CopierReply(f"cannot sync the result directory {path}: {error.strerror}")
+        except RecursionError:
+            return CopierReply(f"cannot sync the result directory {path}: it is nested too deeply")
         return CopierReply()
 
     def _read_stream(self, request: ReadStream) -> bytes:
