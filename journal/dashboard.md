@@ -51,6 +51,12 @@ The attribution is in memory only. Storing it would add an entry for each node t
 counter of unreported victims keeps the answer true instead: after a failover in that second, it reads "at least".
 In one run on 36 nodes, a request for 6 lost 19 slot-seconds where the estimate, which includes idle slots, was 43.
 
+## Steps
+
+A step goes directly to the nodes, so the scheduler knew nothing about it. Recording each would put the leader on the path
+of a script that starts thousands. The step server now sends its agent a count at most once a second, and the next heartbeat
+carries it. So the page shows where steps run, but neither their commands nor those that have ended.
+
 ## The chart
 
 Samples in the leader's memory would be lost at each failover, which is when people look. A replay of the event log

@@ -155,6 +155,21 @@ def test_pilot_shows_why_its_tasks_wait_and_what_they_used(cluster, client, open
     expect(find_row(page, "tasks", "1")).to_contain_text(re.compile(rf"{MARKUP}succeeded.*:\d\d:.*\d MB"))
 
 
+def test_job_shows_where_steps_run(cluster, client, open_page, tmp_path):
+    script = f"until [ -e {tmp_path}/stop ]; do sleep 0.1; done"
+    client.submit_job(SLEEP, id="stepped", nodes=2, walltime_s=600)
+    page = open_page(cluster)
+    page.get_by_role("link", name="stepped", exact=True).click()
+    expect(find_row(page, "ranks", "1")).to_contain_text("running0")
+    access = client.get_job_access("stepped")
+    step = start_thread(lambda: client.run_step(access, ["sh", "-c", script], node=access.nodes[1]))
+    expect(find_row(page, "ranks", "1")).to_contain_text("running1")
+    expect(find_value(page, "Running steps")).to_have_text("on 1 of 2 nodes")
+    (tmp_path / "stop").touch()
+    assert step.result(TIMEOUT_S).exit_code == 0
+    expect(find_row(page, "ranks", "1")).to_contain_text("running0")
+
+
 def test_reservation_is_listed(cluster, client, open_page):
     client.create_reservation(
         "beamtime", user="nobody", nodes=2, start_time=time.time() + 2 * 86400 + 1800, duration_s="8h"

@@ -132,7 +132,7 @@ def test_commands_show_a_node_the_dashboard_and_an_expiring_token(cluster, capfd
         re.sub('token = ".*"', f'token = "{secret}"', cluster.client_config_path.read_text())
     )
     assert "warning: your token expires on" in run("status", config_path=config_path)
-    assert "your token" not in run("status")
+    assert "warning" not in run("status")
 
 
 def test_status_watch_repeats_until_interrupted(cluster):

@@ -34,6 +34,8 @@ from nodelease.protocol.node import Grant, NodeReport
 MAX_HELD_CONNECTION_COUNT = 64  # For each listener. The others wait in the kernel's backlog.
 MAX_QUEUED_PACKET_COUNT = 400
 HEADER_TIMEOUT_S = 5.0
+# At a time. A server sends two packets and one `StepsCounted` a second, but it runs as the user.
+_MAX_RECEIVED_PACKET_COUNT = 64
 _ENDED_TAG_COUNT = 256
 _BACKLOG = 4096
 _NODE_VARIABLES = [f"NODELEASE_{name}" for name in ("NODE", "OWNER", "EPOCH", "NODE_COUNT", "NODELIST")]
@@ -162,6 +164,7 @@ class Launcher:
     def complete_report(self, report: NodeReport) -> None:
         if (group := self._group) is not None and group.epoch == report.epoch:
             report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
+            report.step_count = group.step_count  # A change waits for the next heartbeat.
 
     def _write_hostfile(self, step: Step) -> None:
         """One line for each rank is the format that Hydra, Open MPI and Dask share."""
@@ -273,7 +276,7 @@ class Launcher:
         if (server := self._server) is None or (group := self._group) is None:
             return
         try:
-            for _ in range(2):  # A server sends no more, but it runs as the user.
+            for _ in range(_MAX_RECEIVED_PACKET_COUNT):
                 packet = server.recv(control.MAX_PACKET_BYTES)
                 message = msgspec.msgpack.decode(packet, type=control.ServerToAgent)
                 if self._get_grant() is not None:  # After a Revoke, each rank keeps its notice period.

@@ -10,7 +10,7 @@ import sys
 from msgspec.structs import replace
 
 from nodelease.agent.effects import RANK_ATTEMPT_ID, KillAttempt, StartProcess
-from nodelease.launch.control import RankExited, ServerToAgent, WorldStarted
+from nodelease.launch.control import RankExited, ServerToAgent, StepsCounted, WorldStarted
 from nodelease.launch.environment import create_rank_variables, get_python_path
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.protocol.attempts import AttemptId, Outcome
@@ -28,6 +28,7 @@ class RankGroup:
         self.failure = ""
         self.exits: list[RankExited] = []  # In the order of their ends.
         self.server_id: AttemptId | None = None  # While the step server runs.
+        self.step_count = 0
         self.is_ended = False
         self.commands: list[StartProcess | KillAttempt] = []  # For the init. The caller sends them.
         step = context.command_step
@@ -67,6 +68,9 @@ class RankGroup:
         return self._unstarted_count <= 0
 
     def handle_server_message(self, message: ServerToAgent) -> None:
+        if isinstance(message, StepsCounted):
+            self.step_count = message.step_count
+            return
         self.is_world = True
         if not isinstance(message, WorldStarted):
             # MPI_Abort with code 0 is a failure too.
@@ -84,7 +88,7 @@ class RankGroup:
             self._running.discard(outcome.attempt_id.attempt)
             self.exits.append(RankExited(outcome.attempt_id.attempt, exit_code))
         if outcome.attempt_id == self.server_id:
-            self.server_id = None
+            self.server_id, self.step_count = None, 0
             if is_granted and self._running and (self.is_world or has_waiting_rank):
                 reason = f"{describe_exit(exit_code)}; the log of that node has the details"
                 self._fail(f"the step server on {self.context.node_name}: {reason}", self._exit_code)

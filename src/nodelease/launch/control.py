@@ -3,6 +3,7 @@
 from typing import Literal
 
 from nodelease.launch.layout import derive_key
+from nodelease.protocol.limits import Count
 from nodelease.protocol.message import Message
 
 MAX_PACKET_BYTES = 4096
@@ -45,5 +46,11 @@ class WorldFailed(Message):
     exit_code: int | None  # The code of MPI_Abort, if a rank of this node has called it.
 
 
+class StepsCounted(Message):
+    """The steps that run on this node besides the command, for display. At most one is sent in a second."""
+
+    step_count: Count
+
+
 AgentToServer = ContextFile | NewConnection | RankExited
-ServerToAgent = WorldStarted | WorldFailed
+ServerToAgent = WorldStarted | WorldFailed | StepsCounted

@@ -25,6 +25,7 @@ from nodelease.launch.control import (
     NewConnection,
     RankExited,
     ServerToAgent,
+    StepsCounted,
     WorldFailed,
     WorldStarted,
 )
@@ -44,6 +45,7 @@ from nodelease.protocol.launch import RunAccess
 _CREDENTIALS = struct.Struct("iII")  # pid, uid, gid
 _MAX_GREETING_BYTES = 2**16
 _MAX_CAUSE_LENGTH = 500
+_STEP_COUNT_DELAY_S = 1.0
 
 
 def run_server() -> None:
@@ -73,6 +75,8 @@ class StepServer:
         self._step_started: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._pmix_server = pmix.PmixServer(context.node_name)
         self._step_ended = asyncio.Event()
+        self._step_count = 0
+        self._is_count_scheduled = False
         self._command_service = WorldService(
             replace(context.command_step, ranks_per_node=1) if context.is_once else context.command_step,
             context.secret,
@@ -99,6 +103,19 @@ class StepServer:
         await work
         del self._services[step_id], self._pmi1_servers[step_id]
         self._step_ended.set()
+
+    def _change_step_count(self, change: int) -> None:
+        def send_count() -> None:
+            self._is_count_scheduled = False
+            with contextlib.suppress(OSError):  # A paused agent must not block the steps.
+                self._control.send(
+                    msgspec.msgpack.encode(StepsCounted(self._step_count)), socket.MSG_DONTWAIT
+                )
+
+        self._step_count += change
+        if not self._is_count_scheduled:
+            self._is_count_scheduled = True
+            self._loop.call_later(_STEP_COUNT_DELAY_S, send_count)
 
     def _send_to_agent(self, message: ServerToAgent) -> None:
         self._control.send(msgspec.msgpack.encode(message))
@@ -140,7 +157,9 @@ class StepServer:
             match request := await channel.receive():
                 case StartStep() if request.step.id not in self._services:
                     step = StepProcesses(self._context, self._account_environment, request, channel)
+                    self._change_step_count(1)
                     await self._run_step(step.service, step.run())
+                    self._change_step_count(-1)
                 case JoinWorld() if service := await self._wait_for_step(request.step_id):
                     await service.serve_link(request.node_index, channel)
                 case InviteToWorld() if service := await self._wait_for_step(request.step_id):

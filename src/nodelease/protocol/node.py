@@ -96,6 +96,7 @@ class NodeReport(Message):
     is_world: bool = False  # The Grant's command has joined an MPI world, whose ranks end together.
     failure: str = ""  # The first one, such as "rank 5 on n3: exit code 3". It may precede `exit_code`.
     health_error: str = ""  # A health hook fails, so the node must get no new owner.
+    step_count: Count = 0  # Of the steps that run besides the Grant's command.
 
     def __post_init__(self) -> None:
         if self.health_error:

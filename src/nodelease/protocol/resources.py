@@ -160,6 +160,7 @@ class Rank(Struct):
     state: RankState
     exit_code: int | None
     output_error: str | None = None  # Why a part of its output is missing.
+    step_count: int = 0  # Of the steps that ran on the node at its agent's latest heartbeat.
 
 
 class Run(Struct, kw_only=True):

@@ -138,7 +138,10 @@ class LedgerView:
     def build_run(self, run: Run, *, with_ranks: bool = True) -> resources.UrgentRequest | resources.Job:
         record, spec = run.record, run.record.spec
         output_errors = map(record.output_errors.get, itertools.count())
-        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes, output_errors)
+        step_counts = (_count_steps(run.nodes.get(name)) for name in record.nodes)
+        ranks = zip(
+            itertools.count(), record.nodes, record.rank_states, record.exit_codes, output_errors, step_counts
+        )
         common = resources.Run(
             id=spec.id,
             user=record.user,
@@ -260,12 +263,17 @@ class LedgerView:
         ledger = self._ledger
         if not ledger.service_hosts:
             yield f"{NO_SERVICE_HOST}. Until then no pilot starts or fails over"
-        if silent_count := sum(pilot.endpoint is None for pilot in ledger.running_pilots.values()):
+        pilots = ledger.running_pilots.values()  # One whose first process is starting has no counts yet.
+        if silent_count := sum(pilot.endpoint is None for pilot in pilots if pilot.record.task_counts):
             yield (
-                f"{silent_count} of {len(ledger.running_pilots)} running pilots have no connected process, "
+                f"{silent_count} of {len(pilots)} running pilots have no connected process, "
                 "so their task counts are not current"
             )
         yield from list_pool_warnings(ledger)
+
+
+def _count_steps(node: Node | None) -> int:
+    return node.report.step_count if node is not None and node.report is not None else 0
 
 
 def _is_loss_complete(record: RunRecord, urgent: UrgentRecord) -> bool:

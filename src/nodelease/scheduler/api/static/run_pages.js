@@ -112,6 +112,7 @@ function createRunFields(run, isUrgent) {
     "Requested nodes": formatCount(run.requested_node_count),
     "Nodes": formatHostList(run.nodes),
     "Ranks on each node": run.is_once ? "one, on the first node only" : run.ranks_per_node,
+    "Running steps": describeSteps(run),
     "Restarts": run.restart_count || null,
     "Walltime": formatDuration(run.walltime_s),
     "Submitted": formatTime(run.submit_time),
@@ -119,6 +120,11 @@ function createRunFields(run, isUrgent) {
     [isRunOpen(run) ? "Walltime ends" : "Ended"]: formatDueTime(run.end_time),
     ...(isUrgent ? listRequestFields(run) : listJobFields(run)),
   });
+}
+
+function describeSteps({ ranks }) {
+  const nodeCount = ranks.filter((rank) => rank.step_count > 0).length;
+  return nodeCount > 0 && `on ${formatCount(nodeCount)} of ${formatCount(ranks.length)} nodes`;
 }
 
 function listRequestFields(request) {
@@ -184,6 +190,7 @@ function createRankTable(path, ranks) {
       "Rank": (rank) => createLink(rank.rank, `${path}?rank=${rank.rank}`),
       "Node": (rank) => createNodeLink(rank.node),
       "State": (rank) => createState(rank.state),
+      "Running steps": (rank) => rank.step_count,
       "Exit code": (rank) => rank.exit_code,
       "Output error": (rank) => createProse(rank.output_error),
     },
