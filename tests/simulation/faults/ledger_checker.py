@@ -26,7 +26,7 @@ class LedgerChecker:
         self.dead_boot_ids: set[str] = set()
         self.cancelled_owners: set[str] = set()
         self.may_stop_command: Callable[[Execution], bool] = lambda _: False
-        self.lost_nodes: dict[str, set[str]] = defaultdict(set)  # By owner: those that its restarts name.
+        self.lost_nodes: dict[str, set[str]] = defaultdict(set)  # By owner: those that its events name as lost.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.
@@ -42,7 +42,7 @@ class LedgerChecker:
                 self._record_node(record, cluster_offset_s)
             elif isinstance(record, OfferRecord):
                 self._record_confirmation(record)
-            elif isinstance(record, EventRecord) and record.kind == "restarted":
+            elif isinstance(record, EventRecord) and record.kind in ("lost", "restarted"):
                 self.lost_nodes[record.owner or ""].update(record.nodes)
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:

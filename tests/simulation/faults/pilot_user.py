@@ -104,7 +104,7 @@ class PilotUser:
             )
 
     def _submit_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
-        return scheduler.submit_pilot(self._spec, USER, self._secret, now_s).record.state
+        return scheduler.submit_pilot(self._spec, USER, self._secret, now_s, is_admin=True).record.state
 
     def _get_state(self, scheduler: Scheduler, now_s: float) -> PilotState:
         return scheduler.get_pilot(self._name).record.state
