@@ -2,6 +2,7 @@
 
 # Prefixes of node ids. `make test` keeps at least one case of each kind of fault and of each feature.
 SLOW_PREFIXES = (
+    "tests/cli/test_runs.py::test_wait_reports_the_result_despite_a_hung",
     "tests/agent/test_cgroups.py",
     "tests/cluster/test_faults.py",
     "tests/cluster/test_fencing.py::test_paused_pilot_starts_nothing_on_reclaimed_nodes[replaced_",

@@ -11,10 +11,12 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client, ConflictError, InvalidInputError, NotFoundError
+from nodelease.cli.main import run_command
 from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
+from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 REQUEST = ("urgent", "request", "--deadline=2m", "--grace=0", "--walltime=10m")
 OPTIONS = {"deadline_s": 120, "walltime_s": 600, "grace_s": 0}
@@ -121,6 +123,24 @@ def test_replayed_refusal_says_so(client, run_json, run_text):
     assert not run_json(*request, exit_code=3)["is_replay"]
     assert run_json(*request, exit_code=3)["is_replay"]
     assert "use a new --id" in run_text(*request, exit_code=3)
+
+
+def test_replayed_job_says_so(client, run_json):
+    submission = ("job", "submit", "--nodes=1", "--walltime=1m", "--id=again", "--wait", "--", "true")
+    assert [run_json(*submission)["is_replay"] for _ in range(2)] == [False, True]
+
+
+@pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+def test_wait_reports_the_result_despite_a_hung_output_directory(start_default_cluster, tmp_path, capfd):
+    with mount_slow_file_system(tmp_path / "shared") as file_system:
+        cluster = start_default_cluster(1, 1)
+        file_system.replace_directory(cluster.client_config_path.with_name("output"))
+        file_system.pause_server()
+        try:
+            assert run_command([*REQUEST, "--nodes=1", "--wait", "--", "echo", "hello"]) == 0
+        finally:
+            file_system.resume_server()
+    assert "cannot show the output: output_directory=" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("dry_run", [(), ("--dry-run",)], ids=["request", "dry_run"])

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_result
+from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_hint, print_result
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
@@ -37,6 +37,7 @@ from nodelease.cli.runs import (
     SameLabelOption,
     SignalOption,
     WalltimeOption,
+    describe_replay,
     parse_run_options,
     print_run_details,
     print_run_logs,
@@ -97,10 +98,13 @@ def submit_job(
             export=export,
             **options,
         )
+        if job.is_replay:
+            print_hint(describe_replay(job))
         if wait:
             monitor = RunMonitor(None if quiet else OutputReader(client.read_job_log_chunks, job_id))
-            job = client.wait_for_job(job_id, on_progress=monitor.update)
-            report_ended_run(job, has_printed_output=monitor.has_printed_output)
+            ended_job = client.wait_for_job(job_id, on_progress=monitor.update)
+            ended_job.is_replay = job.is_replay
+            report_ended_run(ended_job, has_printed_output=monitor.has_printed_output)
             return
     print_run_state(job)
 

@@ -117,6 +117,13 @@ def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
     )
 
 
+def describe_replay(run: Run) -> str:
+    return (
+        f"This is the answer to the submission of {format_time(run.submit_time)} with this id "
+        f"(state: {run.state}). To submit it again, use a new --id."
+    )
+
+
 def print_run_state(run: Run) -> None:
     def print_text() -> None:
         is_repeated = run.state == "failed" and len(run.ranks) == 1 and not run.ranks[0].output_error

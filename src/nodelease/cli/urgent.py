@@ -45,6 +45,7 @@ from nodelease.cli.runs import (
     SameLabelOption,
     SignalOption,
     WalltimeOption,
+    describe_replay,
     parse_run_options,
     print_run_details,
     print_run_logs,
@@ -238,12 +239,7 @@ def print_logs(
 
 
 def _describe_answer(answer: UrgentRequest) -> str:
-    if not answer.is_replay:
-        return _describe_status(answer)
-    return (
-        f"{_describe_status(answer)}\nThis is the answer to the request of {format_time(answer.submit_time)} "
-        f"with this id (state: {answer.state}). To request nodes again, use a new --id."
-    )
+    return _describe_status(answer) + (f"\n{describe_replay(answer)}" if answer.is_replay else "")
 
 
 def _describe_status(answer: UrgentRequest) -> str:

@@ -32,6 +32,7 @@ from nodelease.protocol.resources import (
 
 ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
 URGENT_LONG_POLL_S = 0.5
+LOG_RESPONSE_TIMEOUT_S = 6.0  # The leader reports a hung `output_directory` after 5 s.
 CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
 # `unavailable` is returned this long before the deadline, or a twentieth of it, so that a busy client is on
 # time. The scheduler decides at least twice as early.
@@ -313,13 +314,17 @@ class RunMethods:
 
     async def _read_run_logs(self, path: str, rank: int, offset: int, restart: int | None) -> bytes:
         query = {"rank": rank, "offset": offset, "restart": restart}
-        return await self._session.request("GET", f"{path}/logs", bytes, query=query)
+        return await self._session.request(
+            "GET", f"{path}/logs", bytes, query=query, response_timeout_s=LOG_RESPONSE_TIMEOUT_S
+        )
 
     async def _read_log_chunks(
         self, path: str, offsets: Mapping[int, int], restart: int | None
     ) -> dict[int, bytes]:
         body = create_spec(LogOffsets, offsets=list(offsets.items()), restart=restart)
-        chunks = await self._session.request("POST", f"{path}/logs", list[LogChunk], body)
+        chunks = await self._session.request(
+            "POST", f"{path}/logs", list[LogChunk], body, response_timeout_s=LOG_RESPONSE_TIMEOUT_S
+        )
         return {chunk.rank: chunk.data for chunk in chunks}
 
 

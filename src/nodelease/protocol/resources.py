@@ -181,6 +181,7 @@ class Run(Struct, kw_only=True):
     ranks_per_node: int = 1
     is_once: bool = False
     restart_count: int = 0
+    is_replay: bool = False  # In the answer to a submission: an earlier call with this id has caused it.
 
 
 class UrgentRequest(Run, kw_only=True):
@@ -195,7 +196,6 @@ class UrgentRequest(Run, kw_only=True):
     start_after_s: float = 0.0  # From `submit_time`.
     labels: dict[str, str] = {}
     batch_job_id: str | None = None
-    is_replay: bool = False  # In the answer to a request: an earlier call with this id has caused it.
 
 
 class UrgentEstimate(Struct):

@@ -172,6 +172,7 @@ class RunRecord(StoredRecord):
     exit_codes: list[int | None] = []
     output_errors: dict[int, str] = {}  # By rank.
     content_digest: bytes = b""  # Of the submission, to which a retry is compared.
+    call_id: str = ""  # Of the call that submitted it, whose copies are no replays.
     is_id_shared: bool = False  # Another user's run had the id first, so `owner` names the user too.
     secret: bytes = b""  # From which the key of its steps is derived.
     is_world: bool = False  # Its ranks have formed an MPI world, so they end together.

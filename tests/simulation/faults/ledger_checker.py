@@ -26,7 +26,9 @@ class LedgerChecker:
         self.dead_boot_ids: set[str] = set()
         self.cancelled_owners: set[str] = set()
         self.may_stop_command: Callable[[Execution], bool] = lambda _: False
-        self.lost_nodes: dict[str, set[str]] = defaultdict(set)  # By owner: those that its events name as lost.
+        self.lost_nodes: dict[str, set[str]] = defaultdict(
+            set
+        )  # By owner: those that its events name as lost.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.

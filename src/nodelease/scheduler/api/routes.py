@@ -309,8 +309,11 @@ async def _request_urgent(
     await call.leader.wait_for_commit()
     _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
+    is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
     wait_end_time_s = call.now_s + wait
-    await call.leader.wait_until(run.owner, lambda: run.record.state != "starting", wait)
+    await call.leader.wait_until(
+        run.owner, lambda: run.record.state != "starting" or bool(run.record.nodes), wait
+    )
     if run.record.state == "running":
         start_wait_s = min(
             (run.record.start_time_s or 0.0) + MAX_START_WAIT_S - call.now_s,
@@ -318,11 +321,7 @@ async def _request_urgent(
             (run.deadline_time_s - call.now_s) / 2,
         )
         await call.leader.wait_until(run.owner, lambda: run.starting_rank_count == 0, start_wait_s)
-    answer = _build_run(call, run, resources.UrgentRequest)
-    # The copies of one call have one `sent_cluster_time_s`.
-    if (urgent := run.record.urgent) and urgent.spec.sent_cluster_time_s is not None:
-        answer.is_replay = urgent.spec.sent_cluster_time_s != body.sent_cluster_time_s
-    return answer
+    return replace(_build_run(call, run, resources.UrgentRequest), is_replay=is_replay)
 
 
 async def _estimate_urgent(
@@ -346,7 +345,14 @@ async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
         is_admin=call.principal.role == "admin",
         secret=secrets.token_bytes(32),
     )
-    return _build_run(call, run, resources.Job)
+    is_replay = _record_call(run, call.request.query.get("call_id") or secrets.token_hex(8))
+    return replace(_build_run(call, run, resources.Job), is_replay=is_replay)
+
+
+def _record_call(run: Run, call_id: str) -> bool:
+    """Return whether another call has submitted `run`. The first call's id is committed with the run."""
+    run.record.call_id = run.record.call_id or call_id
+    return run.record.call_id != call_id
 
 
 def _build_run(call: Call, run: Run, _: type[RunT], *, with_ranks: bool = True) -> RunT:

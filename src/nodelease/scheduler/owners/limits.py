@@ -78,7 +78,9 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
 
 def count_urgent_nodes(ledger: Ledger, user: str) -> int:
     return sum(
-        len(run.nodes) if run.ranks or run.stopping_ranks else run.record.spec.nodes
+        len(run.nodes)
+        if (run.ranks or run.stopping_ranks) and not run.record.needs_restart
+        else run.record.spec.nodes
         for run in ledger.open_runs.values()
         if run.record.urgent and run.record.user == user
     )

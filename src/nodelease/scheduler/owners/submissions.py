@@ -96,7 +96,7 @@ def create_urgent_run(
     validate_urgent_spec(spec)
     sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
     job_spec = JobSpec(**{name: getattr(spec, name) for name in RunSpec.__struct_fields__})
-    urgent = UrgentRecord(spec)
+    urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
     urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
     if spec.is_batch_script:
         if ledger.config.pool is None or ledger.config.pool.urgent_partition is None:
