@@ -61,7 +61,7 @@ def send_delayed_calls(config_path, record, generator, is_finished):
     config = load_client_config(config_path)
     transport, network = DelayingTransport(config, generator), BlockingTransport(config)
     client = Client(config_path, timeout_s=OUTAGE_TIMEOUT_S)  # An `unavailable` call promises no order.
-    client._methods._session._transport = transport
+    client._methods._session.transport = transport
     client.start_pilot(PILOT, 1, max_nodes=1, notice_s=0)
     for index in itertools.count():
         if is_finished.wait(generator.uniform(0.5, 2.0)):
