@@ -6,21 +6,19 @@ import shutil
 import signal
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 import pytest
 
-from nodelease import Client, NodeleaseError
+from nodelease import Client, NodeleaseError, TaskSpec
 from nodelease.cli.main import run_command
 from nodelease.local.cluster import LocalCluster
-from nodelease.verify.waiting import start_thread, wait_until
-from nodelease.verify.workload import Workload
-from tests.cluster.support import assert_gate_passes, assert_granted
+from nodelease.verify.waiting import wait_until
+from tests.operations import load
+from tests.operations.load import TIMEOUT_S, run_load
 
 NODE_COUNT = 12
 AGENT_GROUP_SIZE = 4
-TIMEOUT_S = 120
 
 
 def run_build(python_path, *arguments):
@@ -73,39 +71,36 @@ def restart_cluster(cluster, client):
 
 
 @contextlib.contextmanager
-def run_load(config_path, evidence_directory):
-    """Keep all slots busy and send urgent requests. Each must be granted, and the gate must pass."""
-    with Workload(config_path, evidence_directory, task_duration_s=1.0) as workload:
-        workload.fill_cluster(3)
-        is_ended = threading.Event()
-
-        def send_requests():
-            while not is_ended.wait(1.0):
-                assert_granted(workload.request_urgent(3, deadline_s=60.0, duration_s=0.2))
-
-        requests = start_thread(send_requests)
-        try:
-            yield workload
-        finally:
-            is_ended.set()
-        requests.result()
-        workload.wait_until_busy(TIMEOUT_S, slot_fraction=0.5)
-        print(assert_gate_passes(workload).format_summary())
-        calls = workload.history.urgent_calls
-        print(f"slowest answer: {max(call.answered_at_s - call.sent_at_s for call in calls):.2f} s")
+def run_load_of_build(python_path, config_path, evidence_directory):
+    command = [python_path, "-P", load.__file__, config_path, evidence_directory]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline() == load.READY_LINE
+        yield
+        print(process.communicate()[0])
+    assert process.returncode == 0
 
 
 def test_rolling_upgrade_loses_no_task(tmp_path):
+    """Clients are upgraded last, so the load comes from the old release's SDK throughout."""
     if not (old_build := os.environ.get("NODELEASE_OLD_BUILD")):
         pytest.skip("needs OLD_BUILD, the virtual environment of the release to upgrade from")
+    old_python_path = Path(old_build, "bin", "python")
     with LocalCluster(tmp_path / "cluster") as cluster:
         options = ["--nodes", NODE_COUNT, "--slots", 3, "--state-dir", cluster.state_directory]
-        run_build(Path(old_build, "bin", "python"), "local", "up", *options)
-        with run_load(cluster.client_config_path, tmp_path / "evidence") as workload:
-            restart_cluster(cluster, workload.client)
-            for process in cluster.list_processes():
-                assert old_build not in Path(f"/proc/{process.pid}/cmdline").read_text()
-            assert workload.client.get_usage().users[0].node_s > 0
+        run_build(old_python_path, "local", "up", *options)
+        with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
+            with run_load_of_build(old_python_path, cluster.client_config_path, tmp_path / "evidence"):
+                restart_cluster(cluster, client)
+                for process in cluster.list_processes():
+                    assert old_build not in Path(f"/proc/{process.pid}/cmdline").read_text()
+                assert client.get_usage().users[0].node_s > 0
+
+            pilot = client.list_pilots()[0].name
+            [(task_id, _)] = client.submit_tasks(pilot, [TaskSpec(command=("true",))]).id_ranges
+            client.wait_for_tasks(pilot, timeout_s=TIMEOUT_S)
+            assert client.get_task(pilot, task_id).state == "succeeded"
+            request = client.request_urgent(["true"], nodes=NODE_COUNT, deadline_s=60, walltime_s=60)
+            assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
 
 
 @pytest.mark.timeout(900)
