@@ -15,7 +15,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
-from nodelease.scheduler.ownership.states import SILENT, Fenced, Owned, Reclaiming
+from nodelease.scheduler.ownership.states import SILENT, Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Plan, Scope
 from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_victim
@@ -50,7 +50,11 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if demand is None or demand.kind not in HANDOFF_KINDS:
         if node.is_clean:
             ledger.request_plan()
-    elif handoff.is_complete or node.expected_empty_time_s > demand.cutoff_time_s:
+    elif (
+        handoff.is_complete
+        or (demand.same_label and node.is_clean)
+        or node.expected_empty_time_s > demand.cutoff_time_s
+    ):
         ledger.request_plan(due_scope=Scope.URGENT if demand.kind == "urgent" else None)
 
 
@@ -68,7 +72,7 @@ def detect_silent_nodes(ledger: Ledger) -> None:
             _quarantine_awaited_nodes(ledger, handoff)
         elif not handoff.awaited and now_s >= _compute_probe_time(ledger, handoff):
             handoff.report_request_time_s = now_s
-            _probe_nodes(ledger, handoff, [n for n in handoff.nodes.values() if _is_exiting(ledger, n)])
+            _probe_nodes(ledger, handoff, _list_unconfirmed_nodes(ledger, handoff))
 
 
 def set_handoff_timer(ledger: Ledger) -> None:
@@ -95,7 +99,7 @@ def _compute_stall_time(handoff: Handoff) -> float:
 
 
 def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
-    """Return when an urgent request asks again whether the nodes that are not empty yet are alive."""
+    """Return when an urgent request asks again whether its nodes are alive."""
     assignment, last_time_s = handoff.assignment, handoff.report_request_time_s
     if not assignment or assignment.demand.kind != "urgent" or not assignment.commit_node_count:
         return math.inf
@@ -103,8 +107,15 @@ def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
     return last_time_s + max(handoff.stall_timeout_s, PROBE_INTERVAL_FRACTION * min(age_s, remaining_s))
 
 
-def _is_exiting(ledger: Ledger, node: Node) -> bool:
-    return isinstance(node.state, Fenced) or (node.owner is not None and node.end_time_s <= ledger.now_s)
+def _list_unconfirmed_nodes(ledger: Ledger, handoff: Handoff) -> list[Node]:
+    """Return the nodes that are being emptied, and the clean ones if they can answer before the cutoff."""
+    cutoff_time_s = handoff.assignment.demand.cutoff_time_s if handoff.assignment else math.inf
+    has_time = ledger.now_s + handoff.stall_timeout_s < cutoff_time_s
+    return [
+        node
+        for node in handoff.nodes.values()
+        if (has_time if node.is_clean else node.end_time_s <= ledger.now_s)
+    ]
 
 
 def _probe_nodes(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> None:

@@ -124,7 +124,10 @@ def _create_kind(node: NodeType | NodeDescription, *, has_holder: bool) -> NodeK
 def _count_missing_nodes(pilot: Pilot) -> int:
     """Return a negative count if the pilot has more nodes than its tasks and its `min_nodes` need."""
     held_count = sum(not isinstance(node.state, Reclaiming) for node in pilot.nodes.values())
-    return max(pilot.record.spec.min_nodes, pilot.desired_node_count) - held_count
+    return (
+        max(pilot.record.spec.min_nodes, min(pilot.desired_node_count, pilot.record.spec.node_limit))
+        - held_count
+    )
 
 
 def _is_idle(node: Node) -> bool:

@@ -236,24 +236,18 @@ def fence_pilot_node(
 
 
 def _apply_demand(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
-    node_count, sizes = (
-        min(renew.desired_node_count, pilot.record.spec.node_limit),
-        frozenset(renew.required_sizes),
+    node_limit, sizes = pilot.record.spec.node_limit, frozenset(renew.required_sizes)
+    previous_count, node_count = (
+        min(pilot.desired_node_count, node_limit),
+        min(renew.desired_node_count, node_limit),
     )
-    if node_count > pilot.desired_node_count or sizes != pilot.required_sizes:
-        pilot.declined_kinds.clear()
     backlog_time_s = min(pilot.backlog_time_s, ledger.now_s) if node_count > len(pilot.nodes) else math.inf
-    if (node_count, sizes, backlog_time_s) != (
-        pilot.desired_node_count,
-        pilot.required_sizes,
-        pilot.backlog_time_s,
-    ):
-        pilot.desired_node_count, pilot.required_sizes, pilot.backlog_time_s = (
-            node_count,
-            sizes,
-            backlog_time_s,
-        )
+    if node_count > previous_count or sizes != pilot.required_sizes:
+        pilot.declined_kinds.clear()
+    if (node_count, sizes, backlog_time_s) != (previous_count, pilot.required_sizes, pilot.backlog_time_s):
         ledger.request_plan()
+    pilot.desired_node_count, pilot.required_sizes = renew.desired_node_count, sizes
+    pilot.backlog_time_s = backlog_time_s
 
 
 def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:

@@ -25,7 +25,7 @@ def explain_wait(ledger: Ledger, entry: Pilot | Run) -> str | None:
         return None
     counts = ledger.availability.all_nodes.count_by_pool(plan.partition)
     node_count = sum(count for pool, count in counts.items() if pool.health != "unusable")
-    headroom = get_required_headroom(ledger, demand, node_count)
+    headroom = get_required_headroom(ledger, demand)
     if headroom and demand.firm_node_count + headroom > node_count:
         return (
             f"{demand.firm_node_count} firm nodes exceed the {node_count} nodes in service minus the "

@@ -96,12 +96,13 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
         parts.append(f"{unusable_count} are quarantined or drained")
     if emptying_count := sum(map(count_nodes, groups["emptying"].values())):
         parts.append(f"{emptying_count} are not empty yet")
+    total_count = count_nodes(all_nodes) + unusable_count
     qualifier = demand.constraints.describe()
     if ledger.config.pool and not demand.constraints.needs_holder:
         qualifier += " that stay for the walltime"
     same_label = f" with one value of the label {demand.same_label}" if demand.same_label else ""
     return (
         f"only {secured_count} of the required {demand.min_node_count or demand.node_count} nodes"
-        f"{same_label} {predicate}: the cluster has {count_nodes(all_nodes) + unusable_count}{qualifier}"
-        + (f", of which {', '.join(parts)}" if parts else "")
+        f"{same_label} {predicate}: the cluster has {total_count}{qualifier}"
+        + (f", of which {', '.join(parts)}" if parts and total_count else "")
     )

@@ -2,27 +2,27 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming, Revoked
-from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan, QueueHead
 from nodelease.scheduler.planning.selection import Claims, NodeSelector, get_max_node_count
-from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
+from nodelease.scheduler.planning.timeline import Booking, Shift, Timeline, distribute_nodes
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
 GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # An entry with little time before the head's start gives less grace.
 
 
-def get_required_headroom(ledger: Ledger, demand: Demand, node_count: int) -> int:
-    """Return how many nodes the entry leaves to urgent requests, if `node_count` nodes are in service."""
+def get_required_headroom(ledger: Ledger, demand: Demand) -> int:
+    """An administrator's entry that is too large to leave the headroom exceeds it on purpose."""
     headroom = ledger.get_headroom() if ledger.config.headroom_limits_jobs and demand.firm_node_count else 0
-    is_exempt = not demand.is_restricted and demand.firm_node_count > node_count - headroom
+    is_exempt = not demand.is_restricted and demand.firm_node_count > len(ledger.nodes) - headroom
     return 0 if is_exempt else headroom
 
 
@@ -35,8 +35,7 @@ class QueueTimelines:
     urgent: Timeline
 
     def _count_firm_need(self, demand: Demand) -> int:
-        node_count = sum(self.urgent.totals[pool] for pool in self.urgent.list_all_pools(with_lost=True))
-        return demand.firm_node_count + get_required_headroom(self.ledger, demand, node_count)
+        return demand.firm_node_count + get_required_headroom(self.ledger, demand)
 
     def get_end_time(self, demand: Demand, kill_time_s: float) -> float:
         return max(kill_time_s + self.ledger.timeouts.start_margin_s, self.ledger.now_s) + demand.duration_s
@@ -49,9 +48,10 @@ class QueueTimelines:
         present_counts: Mapping[Pool, int] = {},
         *,
         with_lost: bool = False,
+        pools: list[Pool] | None = None,
     ) -> PoolCounts | None:
         """Return how many nodes of each pool a handoff from `start_time_s` may take, if they suffice."""
-        pools = self.supply.list_pools(demand, start_time_s, with_lost=with_lost)
+        pools = pools or self.supply.list_pools(demand, start_time_s, with_lost=with_lost)
         interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
         limit = get_max_node_count(demand.node_count)
         quotas = self.supply.count_by_pool(pools, *interval, limit)
@@ -76,13 +76,62 @@ class QueueTimelines:
             else None
         )
 
+    def _make_room(self, pools: list[Pool]) -> tuple[Shift, Shift]:
+        return self.supply.make_room(pools), self.urgent.make_room(pools)
+
+    def _undo_shifts(self, shifts: tuple[Shift, Shift]) -> None:
+        self.supply.undo_shift(shifts[0])
+        self.urgent.undo_shift(shifts[1])
+
+    def find_quotas_by_shifts(
+        self, demand: Demand, start_time_s: float, kill_time_s: float, present_counts: Mapping[Pool, int] = {}
+    ) -> PoolCounts | None:
+        """If the quotas do not suffice, make room for `demand` in each of its alternatives."""
+        if quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts):
+            return quotas
+        pools = self.supply.list_pools(demand, start_time_s)
+        is_restricted = demand.same_label is not None or demand.constraints != ANY_NODE
+        for alternative in (
+            self.supply.list_alternatives(demand, pools, demand.node_count) if is_restricted else ()
+        ):
+            if any(shifts := self._make_room(alternative)):
+                if quotas := self.find_quotas(
+                    demand, start_time_s, kill_time_s, present_counts, pools=alternative
+                ):
+                    return quotas
+                self._undo_shifts(shifts)
+        if self.ledger.reservations and demand.firm_node_count and demand.same_label is None:
+            shift = self.urgent.make_room(
+                list(self.supply.count_by_pool(pools, self.ledger.now_s, self.ledger.now_s, 1))
+            )
+            if shift and (quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts)):
+                return quotas
+            self.urgent.undo_shift(shift)
+        return None
+
     def find_head(self, demand: Demand) -> QueueHead | None:
         """Return the earliest start. Lost nodes count, so that a restart of an agent does not move it."""
+        pools = self.supply.list_pools(demand, self.ledger.now_s, with_lost=True)
+        best: tuple[QueueHead, list[Pool]] | None = None
+        for alternative in self.supply.list_alternatives(demand, pools, demand.node_count):
+            shifts = self._make_room(alternative)
+            if head := self._find_start(demand, alternative, best[0].due_time_s if best else math.inf):
+                best = head, alternative
+            self._undo_shifts(shifts)
+        if best is None:
+            return None
+        self._make_room(best[1])
+        return best[0]
+
+    def _find_start(self, demand: Demand, pools: list[Pool], limit_time_s: float) -> QueueHead | None:
+        """Return the earliest start on `pools` that is before `limit_time_s`."""
         now_s, firm_need = self.ledger.now_s, self._count_firm_need(demand)
-        pools, all_pools = (
-            self.supply.list_pools(demand, now_s, with_lost=True),
-            self.urgent.list_all_pools(with_lost=True),
-        )
+        if (
+            limit_time_s <= now_s
+            or self.supply.count_capacity(pools, limit_time_s - 1e-6) < demand.node_count
+        ):
+            return None
+        all_pools = self.urgent.list_all_pools(with_lost=True)
 
         def has_capacity(time_s: float) -> bool:
             return (
@@ -90,12 +139,10 @@ class QueueTimelines:
                 and self.urgent.count_capacity(all_pools, time_s) >= firm_need
             )
 
-        if self.supply.count_possible_nodes(demand, now_s) < demand.node_count:
-            return None
-        gain_times_s = self.supply.list_gain_times(pools, now_s, math.inf)
-        times_s = [now_s, *sorted(gain_times_s | self.urgent.list_gain_times(all_pools, now_s, math.inf))]
+        gain_times_s = self.supply.list_gain_times(pools, now_s, limit_time_s)
+        times_s = [now_s, *sorted(gain_times_s | self.urgent.list_gain_times(all_pools, now_s, limit_time_s))]
         for time_s in times_s[bisect_left(times_s, True, key=has_capacity) :]:
-            if quotas := self.find_quotas(demand, time_s, time_s, with_lost=True):
+            if quotas := self.find_quotas(demand, time_s, time_s, with_lost=True, pools=pools):
                 return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count))
         return None
 
@@ -119,23 +166,30 @@ class QueuePlanner:
             ledger, Timeline(ledger, plan.partition, is_urgent=False), urgent_timeline
         )
         self.idle_head_counts: Counter[Pool] = Counter()  # Idle nodes that the head needs within its grace.
+        allowances = self.timelines.supply.allowances
+        self._surplus_counts = {
+            pilot: Counter(allowances.get(pilot, {})) for pilot in ledger.running_pilots.values()
+        }
         for assignment in plan.assignments.values():
             self._book_urgent_nodes(assignment)
 
     def _book_urgent_nodes(self, assignment: Assignment) -> None:
-        """Remove the nodes of an imminent urgent request from the supply, as far as they were part of it."""
-        supply, counts = self.timelines.supply, Counter[Pool]()
-        victim_counts: Counter[object] = Counter()
-        for node in assignment.kill_times_s:
-            if pilot := self._ledger.get_reclaimable_pilot(node):
-                victim_counts[pilot] += 1
-            elif node.preferred_pilot is None:
-                counts[self._claims.get_pool(node)] += 1
-        for pilot, allowance in supply.allowances.items():
-            counts.update(distribute_nodes(allowance, victim_counts[pilot]))
-        demand, start_time_s = assignment.demand, max(assignment.start_time_s, self._now_s)
+        """Remove each node of an imminent request from the supply, from when it would be a part of it."""
+        ledger, supply, demand = self._ledger, self.timelines.supply, assignment.demand
+        start_time_s = max(assignment.start_time_s, self._now_s)
         end_time_s = self.timelines.get_end_time(demand, max(assignment.ready_time_s, start_time_s))
-        supply.add_booking(Booking(demand, start_time_s, end_time_s, dict(counts)))
+        counts: dict[float, Counter[Pool]] = defaultdict(Counter)
+        for node in assignment.kill_times_s:
+            pool, pilot = self._claims.get_pool(node), ledger.pilots.get(node.preferred_pilot or "")
+            if pilot := pilot or ledger.get_reclaimable_pilot(node):
+                surplus = self._surplus_counts[pilot] if node.preferred_pilot is None else Counter()
+                if surplus_pool := pool if surplus[pool] else next(iter(+surplus), None):
+                    surplus[surplus_pool] -= 1
+                    pool, pilot = surplus_pool, None
+            counts[max(start_time_s, pilot.end_time_s) if pilot else start_time_s][pool] += 1
+        for time_s, pool_counts in counts.items():
+            if time_s < end_time_s:
+                supply.add_booking(Booking(demand, time_s, end_time_s, dict(pool_counts)))
 
     def plan_entries(self, entries: list[Demand]) -> None:
         plan, timelines = self._plan, self.timelines
@@ -180,7 +234,9 @@ class QueuePlanner:
         grace_s, due_time_s = demand.grace_s, self._ledger.owners[demand.id].record.due_time_s
         if due_time_s is not None:
             grace_s = min(grace_s, max(0.0, due_time_s - self._now_s))
-        fractions = GRACE_FRACTIONS if self.timelines.find_quotas(demand, self._now_s, self._now_s) else ()
+        fractions = (
+            GRACE_FRACTIONS if self.timelines.find_quotas_by_shifts(demand, self._now_s, self._now_s) else ()
+        )
         return any(self._assign_nodes(demand, self._now_s, self._now_s + f * grace_s) for f in fractions)
 
     def _create_selector(
@@ -201,7 +257,7 @@ class QueuePlanner:
     def _assign_nodes(self, demand: Demand, start_time_s: float, kill_time_s: float) -> bool:
         claims = self._claims
         present_counts = claims.count_by_pool(claims.list_previous_nodes(demand.id))
-        quotas = self.timelines.find_quotas(demand, start_time_s, kill_time_s, present_counts)
+        quotas = self.timelines.find_quotas_by_shifts(demand, start_time_s, kill_time_s, present_counts)
         if quotas is None:
             return False
         assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()

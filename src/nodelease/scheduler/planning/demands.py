@@ -41,6 +41,7 @@ class Demand:
     duration_s: float = 0.0
     grace_s: float = 0.0
     last_kill_time_s: float = math.inf  # No grace extends past it.
+    last_reclaim_time_s: float = math.inf  # After it, no node could be emptied before the cutoff.
     min_leave_time_s: float = -math.inf  # Its nodes remain in the cluster until this time,
     min_stay_s: float = 0.0  # and for this long after its handoff has started.
     is_immediate: bool = False
@@ -119,6 +120,7 @@ def create_urgent_demand(
         duration_s=record.spec.walltime_s,
         grace_s=window_s / 4 if request.grace_s is None else request.grace_s,
         last_kill_time_s=start_time_s + window_s - kill_margin_s,
+        last_reclaim_time_s=cutoff_time_s - commit_margin_s / 4,
         min_leave_time_s=-math.inf if transfer else cutoff_time_s + record.spec.walltime_s,
         is_immediate=request.is_immediate,
         is_held=transfer is not None and transfer.job_id is None and not is_dry_run,

@@ -59,6 +59,7 @@ class OfferPlanner:
         self.pilots = list(ledger.running_pilots.values())
         # With the nodes that are offered, or that will be once they are clean.
         self.regular_counts = {pilot: pilot.regular_node_count for pilot in self.pilots}
+        self.expected_counts: Counter[Pilot] = Counter()  # Of those, the nodes that are not clean yet.
         self._loan_counts = {pilot: len(pilot.loaned_nodes) for pilot in self.pilots}
         self.spare_counts: PoolCounts = {}  # What the head can spare of each pool that it uses.
         self._firm_counts: Counter[Pool] = Counter()  # That the offers keep from urgent requests.
@@ -138,9 +139,7 @@ class OfferPlanner:
         ledger, end_time_s = self.ledger, terms.return_time_s or terms.pilot.end_time_s
         if not is_return and self._needs_spare_node(pool, terms) and self.spare_counts[pool] <= 0:
             return False
-        has_headroom = terms.return_time_s is not None or (
-            ledger.config.headroom_limits_jobs and not is_return
-        )
+        has_headroom = terms.return_time_s is not None or ledger.config.headroom_limits_jobs
         headroom = ledger.get_headroom() if has_headroom else 0
         return not self._is_firm(terms) or self._has_firm_node(pool, start_time_s, end_time_s, headroom)
 
@@ -155,6 +154,8 @@ class OfferPlanner:
         self.count_offer(self.claims.get_pool(node), terms, is_return=node.preferred_pilot is not None)
         if node.is_clean or terms.kind == "extension":
             self.plan.offers[node] = terms
+        else:
+            self.expected_counts[terms.pilot] += 1
 
     def keep_open_offers(self, is_loan_valid: Callable[[Node, float], bool]) -> None:
         for pilot in self.pilots:

@@ -77,6 +77,8 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
             if idle_count := queue.idle_head_counts[pool]:  # A pilot's tasks on these would soon be killed.
                 spare_count = min(spare_count, supply.unowned_counts[pool] - idle_count)
             offers.spare_counts[pool] = spare_count
+    if ledger.reservations:  # They use the nodes that are not idle, so that the idle ones can be lent.
+        queue.timelines.urgent.make_room(list(+supply.unowned_counts))
     loans = LoanPlanner(offers, queue.timelines)
     offers.keep_open_offers(loans.is_loan_valid)
     offers.plan_returns()

@@ -96,10 +96,16 @@ class SurplusBalancer:
         if not self._donors:
             return
         offers, ledger = self._offers, self._ledger
-        for pilot in offers.pilots:  # Its own nodes come back without a kill.
-            offers.regular_counts[pilot] += sum(
-                n.is_usable and n not in self._plan.offers for n in pilot.preferred_nodes
+        for pilot in offers.pilots:
+            # Its own nodes come back without a kill, so it waits a while for those that a request has.
+            nodes = (
+                node for node in pilot.preferred_nodes if node.is_usable and node not in self._plan.offers
             )
+            if pilot.preferred_nodes and self._has_lasting_backlog(pilot):
+                nodes = (node for node in nodes if node.owner is None and node not in self._claims.demand_ids)
+            count = sum(1 for _ in nodes)
+            offers.regular_counts[pilot] += count
+            offers.expected_counts[pilot] += count
         is_regrowth = {pilot: offers.count_entitled_nodes(pilot) > 0 for pilot in offers.pilots}
         demands = {pilot: create_growth_demand(pilot) for pilot in offers.pilots if self._is_recipient(pilot)}
         for pilot, demand in demands.items():
@@ -112,7 +118,7 @@ class SurplusBalancer:
         donors = list(self._donors.values())
         while heap:
             _, sequence, pilot = heapq.heappop(heap)
-            donors.sort(key=lambda donor: -offers.count_extra_nodes(donor.pilot))
+            donors.sort(key=lambda donor: -self._count_surplus(donor))
             if self._is_recipient(pilot) and any(
                 self._move_node(pilot, demands[pilot], donor, list(donor.max_counts))
                 for donor in self._iterate_richer_donors(pilot, donors)
@@ -123,11 +129,13 @@ class SurplusBalancer:
             min_grace_s = 0.0 if is_regrowth[pilot] else ledger.policy.reclaim_grace_s
             _assign_victims(ledger, self._plan, self._claims, demands[pilot], sources, min_grace_s)
 
+    def _count_surplus(self, donor: Source) -> int:
+        """Nodes that a donor only expects do not count, or it could get back the node that it has emptied."""
+        return self._offers.count_extra_nodes(donor.pilot) - self._offers.expected_counts[donor.pilot]
+
     def _iterate_richer_donors(self, pilot: Pilot, donors: list[Source]) -> Iterator[Source]:
         min_count = self._offers.count_extra_nodes(pilot) + 2
-        return itertools.takewhile(
-            lambda donor: self._offers.count_extra_nodes(donor.pilot) >= min_count, donors
-        )
+        return itertools.takewhile(lambda donor: self._count_surplus(donor) >= min_count, donors)
 
     def _is_recipient(self, pilot: Pilot) -> bool:
         """A pilot that has declined its latest offer would also decline nodes that were emptied for it."""
@@ -140,16 +148,19 @@ class SurplusBalancer:
             or "grow" in pilot.declined_kinds
         ):
             return False
+        return (
+            self._has_lasting_backlog(pilot)
+            and pilot.end_time_s > now_s + 2 * self._ledger.policy.reclaim_grace_s
+        )
+
+    def _has_lasting_backlog(self, pilot: Pilot) -> bool:
         due_time_s = pilot.backlog_time_s + self._ledger.policy.idle_release_s
-        self._plan.limit_validity(None, now_s, due_time_s)
-        return due_time_s <= now_s and pilot.end_time_s > now_s + 2 * self._ledger.policy.reclaim_grace_s
+        self._plan.limit_validity(None, self._ledger.now_s, due_time_s)
+        return due_time_s <= self._ledger.now_s
 
     def _move_node(self, pilot: Pilot, demand: Demand, donor: Source, pools: list[Pool]) -> bool:
         offers = self._offers
-        if (
-            donor.max_count <= 0
-            or offers.count_extra_nodes(donor.pilot) < offers.count_extra_nodes(pilot) + 2
-        ):
+        if donor.max_count <= 0 or self._count_surplus(donor) < offers.count_extra_nodes(pilot) + 2:
             return False
         terms = OfferTerms(pilot, "regrow")
         for pool in self._plan.partition.filter_pools(demand, pools, self._ledger.now_s):

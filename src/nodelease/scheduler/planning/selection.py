@@ -8,18 +8,18 @@ from dataclasses import dataclass, field
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming
+from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming, Revoked
 from nodelease.scheduler.planning.availability import Status
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
-from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import Source, VictimSearch, compute_kill_time
 
 # Substitutes fail as often as the nodes that they replace, and each round costs time.
 FAILURES_PER_SPARE_NODE = 3
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
-MAX_ENTRY_EMPTYING_S = 600.0  # A queue entry has no deadline, and waits this long for a node that answers.
 
 
 def get_max_node_count(node_count: int) -> int:
@@ -130,17 +130,15 @@ class NodeSelector:
         self._take_nodes(slow)
         slow = self._take_unowned_nodes("emptying")
         self._take_nodes(itertools.chain(self._iterate_nodes("firm"), self._iterate_nodes("reclaimable")))
-        if may_reclaim:
-            self._take_victims(victims)
+        self._take_victims(victims)
         if late:  # The next demand has more time to replace them.
             self._take_from_unfinished_demands(lambda node: node.is_clean)
         self._target_count = min(self._target_count, get_max_node_count(self.node_count) - len(late))
         if may_reclaim:
             assignment.waste_slot_s = self._take_new_victims()
-        self._target_count = self.node_count
+        self._target_count = self.node_count - len(late)
         self._take_from_unfinished_demands(lambda node: may_reclaim or node.owner is None)
-        if len(self._kill_times_s) + len(late) < self.node_count:
-            self._take_nodes(slow)
+        self._take_nodes(slow)
         self._target_count = get_max_node_count(self.node_count)
         self._take_nodes(late)
         self._finish_assignment(assignment)
@@ -148,21 +146,22 @@ class NodeSelector:
 
     def select_victims_only(self) -> tuple[Assignment, list[Node]]:
         """For a distant start: hold only victims, and return the other nodes that the demand counts on."""
-        assignment, now_s = self.select_nodes(), self.ledger.now_s
+        assignment, earliest_time_s = self.select_nodes(), self._get_earliest_kill_time()
         other_nodes = []
         for node, kill_time_s in list(assignment.kill_times_s.items()):
             # A node that empties early in its notice period would be fenced again if its pilot got it back.
-            is_in_notice = (
-                node.demand_id == self.demand.id and not node.owner and self._get_kill_time(node) > now_s
-            )
-            if not is_in_notice and (node.owner is None or kill_time_s == NO_KILL):
+            is_in_notice = isinstance(node.state, Revoked) and node.state.kill_time_s >= earliest_time_s
+            if not (is_in_notice and node.demand_id == self.demand.id) and (
+                node.owner is None or kill_time_s == NO_KILL
+            ):
                 del assignment.kill_times_s[node]
                 other_nodes.append(node)
         return assignment, other_nodes
 
     def _finish_assignment(self, assignment: Assignment) -> None:
         now_s, kill_times_s = self.ledger.now_s, self._kill_times_s
-        late_times_s = [self._get_late_time(node) for node in kill_times_s if not node.is_clean]
+        occupied_nodes = [node for node in kill_times_s if not node.is_clean]
+        late_times_s = list(map(self._get_late_time, occupied_nodes))
         victims = [node for node, time_s in kill_times_s.items() if node.owner and time_s != NO_KILL]
         if len(kill_times_s) - late_times_s.count(-math.inf) < min(
             self.demand.min_node_count, self.node_count
@@ -177,7 +176,9 @@ class NodeSelector:
             min(self.latest_kill_time_s, max([assignment.ready_time_s, *fenced_times_s])),
             *map(kill_times_s.__getitem__, victims),
         )
-        self.plan.limit_validity(self.demand, now_s, self.start_time_s, *late_times_s)
+        self.plan.limit_validity(
+            self.demand, now_s, self.start_time_s, *late_times_s, *map(self._get_slow_time, occupied_nodes)
+        )
 
     def _classify_nodes(self, nodes: list[Node]) -> tuple[list[Node], ...]:
         clean, emptying, slow, late = [], [], [], []
@@ -188,7 +189,7 @@ class NodeSelector:
                 continue
             if isinstance(state, Clean):
                 clean.append(node)
-            elif isinstance(state, Granted) and state.end_time_s > max(self.start_time_s, self.ledger.now_s):
+            elif isinstance(state, Granted) and state.end_time_s > self._get_ending_time():
                 victims += [node] if isinstance(state, Reclaiming) else []
             elif self._get_late_time(node) <= self.ledger.now_s:
                 late.append(node)
@@ -204,24 +205,18 @@ class NodeSelector:
             return min(kill_time_s, node.state.end_time_s)
         return min(node.state.kill_time_s, self.latest_kill_time_s)
 
+    def _get_slow_time(self, node: Node) -> float:
+        return get_slow_time(self.ledger, self._get_kill_time(node))
+
     def _is_slow(self, node: Node) -> bool:
-        """Return whether the node has outlived its SIGKILL by more than an ordinary handoff takes."""
-        timeout_s = self.ledger.timeouts.substitution_timeout_s + self.ledger.config.hook_timeout_s
-        return self._get_kill_time(node) + timeout_s <= self.ledger.now_s
+        return self._get_slow_time(node) <= self.ledger.now_s
 
     def _get_late_time(self, node: Node) -> float:
-        """Return when a node that is not empty yet puts the deadline at risk; -inf if it predicts a miss.
+        return get_late_time(self.ledger, self.demand, node, self._get_kill_time(node))
 
-        Without a prediction, that is halfway to the cutoff: a substitute may need as long again.
-        """
-        cutoff_time_s, kill_time_s = self.demand.cutoff_time_s, self._get_kill_time(node)
-        if cutoff_time_s == math.inf:
-            return kill_time_s + MAX_ENTRY_EMPTYING_S
-        if node.expected_empty_time_s > cutoff_time_s:
-            return -math.inf
-        timeout_s = self.ledger.timeouts.substitution_timeout_s
-        halfway_time_s = kill_time_s + max(timeout_s, (cutoff_time_s - kill_time_s) / 2)
-        return max(halfway_time_s, node.expected_empty_time_s + timeout_s)
+    def _get_ending_time(self) -> float:
+        """Return the latest end of an ownership for which the demand waits."""
+        return max(self.start_time_s, self.ledger.now_s) + ENDING_TOLERANCE_S
 
     def _count_missing_nodes(self) -> int:
         return self._target_count - len(self._kill_times_s)
@@ -245,7 +240,7 @@ class NodeSelector:
 
     def _iterate_nodes(self, status: Status) -> Iterator[Node]:
         """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
-        partition, time_s = self.plan.partition, max(self.start_time_s, self.ledger.now_s)
+        partition, time_s = self.plan.partition, self._get_ending_time()
         subsets = [
             (
                 (partition[kind].contention, kind.gpus, kind.memory_mb, len(kind.labels), group.end_time_s),
@@ -320,9 +315,7 @@ class NodeSelector:
                 continue
             self.claims.remove_node(node)
             pilot = ledger.get_reclaimable_pilot(node)
-            if isinstance(node.state, Granted) and node.state.end_time_s > max(
-                self.start_time_s, ledger.now_s
-            ):
+            if isinstance(node.state, Granted) and node.state.end_time_s > self._get_ending_time():
                 if pilot:
                     self._sources.pop(pilot, None)
                     notice_s = pilot.record.spec.notice_s

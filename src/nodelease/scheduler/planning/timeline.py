@@ -3,16 +3,22 @@
 import functools
 import itertools
 import math
+import sys
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
-from nodelease.scheduler.entities import Pilot
+from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+
+ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
+Shift = list[Callable[[], None]]  # What `Timeline.make_room` has done, as calls that reverse it.
 
 
 @dataclass(slots=True, eq=False)
@@ -71,11 +77,16 @@ class Timeline:
             if self.get_available_time(group) == -math.inf:
                 self.unowned_counts.update(nodes.count_by_pool(partition))
         self._available_counts = self.unowned_counts.copy()
+        # By pool: the pilots whose allowance could be in other pools, each with its node count there.
+        self._divided_pilots: dict[Pool, list[tuple[Pilot, int]]] = defaultdict(list)
         self.allowances: dict[Pilot, PoolCounts] = {}  # How many nodes each pilot can lose.
         for pilot in ledger.running_pilots.values():
             counts = ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(partition)
             floor = pilot.record.spec.min_nodes if is_urgent else pilot.record.spec.nodes
             if allowance := _subtract_floor(counts, floor) if floor else counts:
+                if floor and len(counts) > 1:
+                    for pool in counts:
+                        self._divided_pilots[pool].append((pilot, counts[pool]))
                 self.allowances[pilot] = allowance
                 for pool, count in allowance.items():
                     self._available_counts[pool] += count
@@ -87,6 +98,8 @@ class Timeline:
         if group.status == "reclaimable":
             return self._ledger.pilots[(group.owner or "").removeprefix("pilot:")].end_time_s
         time_s = min(group.end_time_s, self._end_times_s.get(group.owner or "", math.inf))
+        if time_s <= self._ledger.now_s + ENDING_TOLERANCE_S:
+            time_s = min(time_s, self._ledger.now_s)
         if group.preferred_pilot is not None and not self.is_urgent:
             time_s = max(time_s, self._ledger.pilots[group.preferred_pilot].end_time_s)
         return time_s
@@ -155,14 +168,70 @@ class Timeline:
         """Return the times after `first_time_s` at which `pools` can gain free nodes."""
         releases = (self._released_counts[pool].times_s for pool in pools if pool in self._released_counts)
         times_s = itertools.chain((booking.end_time_s for booking in self.bookings), *releases)
-        return {time_s for time_s in times_s if first_time_s < time_s <= last_time_s}
+        return {time_s for time_s in times_s if first_time_s < time_s < last_time_s}
 
     def count_capacity(self, pools: list[Pool], time_s: float) -> int:
         """Return an upper bound of the free nodes that never falls with `time_s`."""
         releases = (self._released_counts[pool] for pool in pools if pool in self._released_counts)
+        time_s = min(time_s, sys.float_info.max)
         return sum(self._available_counts[pool] for pool in pools) + sum(
             r.get_value(time_s) for r in releases
         )
+
+    def list_alternatives(self, demand: Demand, pools: list[Pool], node_count: int) -> list[list[Pool]]:
+        """Return the sets of `pools` among which `demand` chooses, without those that are too small."""
+        alternatives = self.partition.split_by_label(demand, {pool: self.totals[pool] for pool in pools})
+        return [list(totals) for totals in alternatives if sum(totals.values()) >= node_count]
+
+    def make_room(self, pools: list[Pool]) -> Shift:
+        """Free as many nodes of `pools` as possible, at the cost of unbooked nodes of other pools.
+
+        A pilot can keep its floor on any of its nodes, and a reservation can use any node that suits it.
+        """
+        shift: Shift = []
+        for pool in (pool for pool in pools if pool.health == "usable"):
+            for pilot, held_count in self._divided_pilots.get(pool, ()):
+                allowance = self.allowances[pilot]
+                for other in [
+                    other for other in allowance if other not in pools and other.health == "usable"
+                ]:
+                    count = min(held_count - allowance.get(pool, 0), allowance[other])
+                    if count := count and self.count_free_nodes(
+                        other, self._ledger.now_s, pilot.end_time_s, count
+                    ):
+                        self._move_allowance(pilot, other, pool, count)
+                        shift.append(functools.partial(self._move_allowance, pilot, pool, other, count))
+        for booking in [booking for booking in self.bookings if booking.demand.kind == "reservation"]:
+            if count := sum(booking.counts.get(pool, 0) for pool in pools):
+                others = [
+                    pool
+                    for pool in self.list_pools(booking.demand, booking.start_time_s)
+                    if pool not in pools
+                ]
+                if free_counts := self.count_by_pool(others, booking.start_time_s, booking.end_time_s, count):
+                    quotas = dict(Counter(free_counts) + Counter(booking.counts))
+                    counts = distribute_nodes(
+                        quotas, booking.node_count, {p: n for p, n in quotas.items() if p in others}
+                    )
+                    shift.append(functools.partial(self._move_booking, booking, booking.counts))
+                    self._move_booking(booking, counts)
+        return shift
+
+    def undo_shift(self, shift: Shift) -> None:
+        for undo_move in reversed(shift):
+            undo_move()
+
+    def _move_booking(self, booking: Booking, counts: PoolCounts) -> None:
+        self._change_counts(booking, -1)
+        booking.counts = counts
+        self._change_counts(booking, 1)
+
+    def _move_allowance(self, pilot: Pilot, source: Pool, target: Pool, count: int) -> None:
+        released_counts, allowance = self._released_counts, self.allowances[pilot]
+        for pool, change in ((source, -count), (target, count)):
+            allowance[pool] = allowance.get(pool, 0) + change
+            self._available_counts[pool] += change
+            released_counts.setdefault(pool, _StepFunction({})).add_value(pilot.end_time_s, math.inf, -change)
 
     def choose_quotas(
         self,
@@ -173,18 +242,53 @@ class Timeline:
     ) -> PoolCounts:
         """Return the part of `free_counts` with the best value of `demand.same_label`.
 
-        That is a value with `node_count` nodes if there is one, then the one with the most nodes of
-        `present_counts`, then the one that needs the fewest victims.
+        That is a value with `node_count` nodes if there is one. Then come the one with the most nodes that
+        are not late, one whose nodes are clean or about to be, the one that needs the fewest victims, and the
+        one with the most nodes of `present_counts`.
         """
         if demand.same_label is None:
             return free_counts
+        late_counts, slow_counts = self.count_late_nodes(demand)
+        unowned_counts = self.unowned_counts.copy()
+        for handoff in self._ledger.handoffs.values():
+            if handoff.demand_id != demand.id:
+                unowned_counts -= self._count_by_pool(
+                    node for node in handoff.nodes.values() if not node.owner
+                )
+        prompt_counts = unowned_counts - slow_counts
 
         def rank_alternative(counts: PoolCounts) -> tuple[int, ...]:
-            unowned_count = sum(min(count, self.unowned_counts[pool]) for pool, count in counts.items())
-            present_count = sum(present_counts.get(pool, 0) for pool in counts)
-            return min(sum(counts.values()), node_count), present_count, min(unowned_count, node_count)
+            def count_nodes(limits: Mapping[Pool, int]) -> int:
+                return min(node_count, sum(min(count, limits.get(pool, 0)) for pool, count in counts.items()))
+
+            timely_counts = {
+                pool: self.count_capacity([pool], demand.cutoff_time_s) - late_counts[pool]
+                if late_counts[pool]
+                else count
+                for pool, count in counts.items()
+            }
+            is_prompt = count_nodes(prompt_counts) == node_count
+            others = map(count_nodes, (unowned_counts, present_counts))
+            return count_nodes(counts), count_nodes(timely_counts), is_prompt, *others
 
         return max(self.partition.split_by_label(demand, free_counts), key=rank_alternative, default={})
+
+    def _count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
+        return Counter(self.partition[self._ledger.availability.kinds[node]] for node in nodes)
+
+    def count_late_nodes(self, demand: Demand) -> tuple[Counter[Pool], Counter[Pool]]:
+        """Count the emptying nodes that are late for `demand`, and those that are slow."""
+        ledger = self._ledger
+        nodes = itertools.chain(*ledger.availability.groups["emptying"].values())
+        kill_times_s = {node: node.state.kill_time_s for node in nodes if isinstance(node.state, Fenced)}
+        return (
+            self._count_by_pool(
+                n for n, t in kill_times_s.items() if get_late_time(ledger, demand, n, t) <= ledger.now_s
+            ),
+            self._count_by_pool(
+                n for n, t in kill_times_s.items() if get_slow_time(ledger, t) <= ledger.now_s
+            ),
+        )
 
     def add_booking(self, booking: Booking) -> Booking:
         self.bookings[booking] = None

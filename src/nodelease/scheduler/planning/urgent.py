@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
@@ -16,6 +17,7 @@ from nodelease.scheduler.planning.selection import Claims, NodeSelector, get_max
 from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
 
 MAX_IDLE_HOLD_S = 10.0  # Until this long before a request's start, pilots can use the idle nodes.
+IDLE_REPORT_WAIT_S = 0.1
 MAX_PERMUTED_REQUEST_COUNT = 4  # Every order of this many requests is tried, and three orders of more.
 MAX_REORDERED_BOOKING_COUNT = 1000  # Bounds the search for other orders in one plan.
 
@@ -41,29 +43,43 @@ class UrgentSchedule:
         self._waiting_requests: list[Demand] = []
         for _, group in itertools.groupby(ranked, key=lambda demand: demand.priority):
             demands = list(group)
-            self._waiting_requests += [demand for demand in demands if not self._admit_request(demand)]
+            self._waiting_requests += [
+                demand for demand in demands if not self._admit_request(demand, demand.min_node_count)
+            ]
             for demand in demands:
                 if demand in self.bookings and demand.min_node_count < demand.node_count:
                     self._enlarge_booking(demand)
+        # A request may still wait for the earlier booking of one that has since been enlarged.
+        for booking in sorted(self.bookings.values(), key=lambda booking: booking.start_time_s):
+            if booking.start_time_s > self._get_first_start_time(booking.demand):
+                self._advance_booking(booking)
 
     def book_reservation(self, reservation: Demand) -> int:
         """Book what the user's own requests leave of it. Return the most nodes that it lacks at any time."""
         timeline, end_time_s = self.timeline, reservation.start_time_s + reservation.duration_s
         start_time_s = max(reservation.start_time_s, self._now_s)
         pools = timeline.list_pools(reservation, start_time_s)
+        own_bookings = self._reservations[reservation.user]
         uses = [
             (start_s, end_s, sum(counts.get(pool, 0) for pool in pools))
             for start_s, end_s, counts in self._list_uses(reservation.user)
         ]
+        # A request counts against one reservation only.
+        uses += [
+            (booking.start_time_s, booking.end_time_s, booking.node_count - other.node_count)
+            for other, bookings in own_bookings.items()
+            if not set(pools).isdisjoint(timeline.list_pools(other, start_time_s))
+            for booking in bookings
+        ]
         times_s = {t for start_s, end_s, _ in uses for t in (start_s, end_s) if start_time_s < t < end_time_s}
-        bookings = self._reservations[reservation.user][reservation] = []
+        bookings = own_bookings[reservation] = []
         missing_count = 0
         for start_s, end_s in itertools.pairwise([start_time_s, *sorted(times_s), end_time_s]):
-            count = reservation.node_count - sum(count for s, e, count in uses if s <= start_s < e)
-            if count > 0 and start_s < end_s:
-                counts = distribute_nodes(timeline.count_by_pool(pools, start_s, end_s, count), count)
-                bookings.append(timeline.add_booking(Booking(reservation, start_s, end_s, counts)))
-                missing_count = max(missing_count, count - bookings[-1].node_count)
+            used_count = max(0, sum(count for s, e, count in uses if s <= start_s < e))
+            count = max(0, reservation.node_count - used_count)
+            counts = distribute_nodes(timeline.count_by_pool(pools, start_s, end_s, count), count)
+            bookings.append(timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts)))
+            missing_count = max(missing_count, count - bookings[-1].node_count)
         return missing_count
 
     def _list_uses(self, user: str) -> list[tuple[float, float, PoolCounts]]:
@@ -96,10 +112,16 @@ class UrgentSchedule:
         return max(demand.start_time_s, self._now_s)
 
     def _find_booking(
-        self, demand: Demand, node_count: int, present_counts: Mapping[Pool, int], *, with_lost: bool = False
+        self,
+        demand: Demand,
+        node_count: int,
+        present_counts: Mapping[Pool, int],
+        *,
+        with_lost: bool = False,
+        pools: list[Pool] | None = None,
     ) -> Booking | None:
         timeline, first_time_s = self.timeline, self._get_first_start_time(demand)
-        pools = timeline.list_pools(demand, first_time_s, with_lost=with_lost)
+        pools = pools or timeline.list_pools(demand, first_time_s, with_lost=with_lost)
 
         def iterate_start_times() -> Iterator[float]:
             yield first_time_s
@@ -120,9 +142,40 @@ class UrgentSchedule:
                 )
         return None
 
+    def _find_booking_by_shifts(
+        self, demand: Demand, node_count: int, present_counts: Mapping[Pool, int]
+    ) -> Booking | None:
+        """If `demand` cannot start at once and without late nodes, make room for it in each alternative."""
+        timeline, first_time_s = self.timeline, self._get_first_start_time(demand)
+
+        def rank_booking(booking: Booking | None) -> tuple[bool, float]:
+            return (True, math.inf) if booking is None else (self._is_at_risk(booking), booking.start_time_s)
+
+        booking = self._find_booking(demand, node_count, present_counts)
+        if rank_booking(booking) > (False, first_time_s):
+            for pools in timeline.list_alternatives(
+                demand, timeline.list_pools(demand, first_time_s), node_count
+            ):
+                if shift := timeline.make_room(pools):
+                    other = self._find_booking(demand, node_count, present_counts, pools=pools)
+                    if rank_booking(other) < rank_booking(booking):
+                        return other
+                    timeline.undo_shift(shift)
+        return booking
+
+    def _is_at_risk(self, booking: Booking) -> bool:
+        """Return whether a booking for one value of a label has too few nodes that are not late."""
+        demand, timeline = booking.demand, self.timeline
+        late_counts = timeline.count_late_nodes(demand)[0] if demand.same_label else Counter()
+        return any(
+            timeline.count_capacity([pool], booking.start_time_s) - late_counts[pool] < count
+            for pool, count in booking.counts.items()
+            if late_counts[pool]
+        )
+
     def _book_request(self, demand: Demand, node_count: int, present_counts: Mapping[Pool, int]) -> bool:
         with self.lift_reservations(demand.user):
-            if booking := self._find_booking(demand, node_count, present_counts):
+            if booking := self._find_booking_by_shifts(demand, node_count, present_counts):
                 self.bookings[demand] = self.timeline.add_booking(booking)
         return booking is not None
 
@@ -136,44 +189,63 @@ class UrgentSchedule:
                 demand: self.timeline.add_booking(booking) for demand, booking in bookings.items()
             }
 
-    def _admit_request(self, demand: Demand) -> bool:
-        """Book the least that `demand` accepts, if necessary with the admitted requests in another order."""
-        if self._book_request(demand, demand.min_node_count, self._count_present_nodes(demand)):
-            return True
-        previous_bookings = self.bookings
-        if not previous_bookings or self._reorder_budget <= 0:
-            return False
-        counts = {other: booking.node_count for other, booking in previous_bookings.items()}
-        counts[demand] = demand.min_node_count
-        for order in _list_orders(demand, list(previous_bookings)):
+    def _admit_request(self, demand: Demand, node_count: int) -> bool:
+        """Book `node_count` nodes for `demand`, if necessary with the admitted requests in another order."""
+        previous_bookings = dict(self.bookings)
+        if previous := self.bookings.pop(demand, None):
+            self.timeline.remove_booking(previous)
+        if is_booked := self._book_request(demand, node_count, self._count_present_nodes(demand)):
+            if not self._is_at_risk(self.bookings[demand]):
+                return True
+            previous_bookings = dict(self.bookings)
+        counts = {
+            other: booking.node_count for other, booking in self.bookings.items() if other is not demand
+        }
+        orders = _list_orders(demand, list(counts)) if counts and self._reorder_budget > 0 else []
+        counts[demand] = node_count
+        for order in orders:
             self._reorder_budget -= len(counts)
             self._replace_bookings({})
             if all(self._book_request(other, counts[other], {}) for other in order):
-                return True
-            if order[0] is demand and not self.bookings:
+                if not (is_booked and self._is_at_risk(self.bookings[demand])):
+                    return True
+            elif order[0] is demand and not self.bookings:
                 break  # It does not fit even alone.
-        self._replace_bookings(previous_bookings)
-        return False
+        if orders or previous:
+            self._replace_bookings(previous_bookings)
+        return is_booked
 
     def _enlarge_booking(self, demand: Demand) -> None:
         """Book as many nodes as can be had by the deadline."""
-        present_counts = self._count_present_nodes(demand)
+        low_count, high_count, count = demand.min_node_count, demand.node_count, demand.node_count
+        while low_count < high_count:
+            if self._admit_request(demand, count):
+                low_count = count
+            else:
+                high_count = count - 1
+            count = (low_count + high_count + 1) // 2
+
+    def _advance_booking(self, booking: Booking) -> None:
+        demand = booking.demand
         with self.lift_reservations(demand.user):
-            booking = self.bookings[demand]
             self.timeline.remove_booking(booking)
-            low_count, high_count, count = booking.node_count, demand.node_count, demand.node_count
-            while low_count < high_count:
-                if larger_booking := self._find_booking(demand, count, present_counts):
-                    booking, low_count = larger_booking, count
-                else:
-                    high_count = count - 1
-                count = (low_count + high_count + 1) // 2
-            self.bookings[demand] = self.timeline.add_booking(booking)
+            earliest = self._find_booking(demand, booking.node_count, booking.counts)
+            is_earlier = earliest is not None and earliest.start_time_s < booking.start_time_s
+            self.bookings[demand] = self.timeline.add_booking(
+                earliest if earliest and is_earlier else booking
+            )
 
     def _list_bookings(self, *, is_distant: bool) -> list[Booking]:
         horizon_s = self._now_s + MAX_IDLE_HOLD_S
         bookings = (b for b in self.bookings.values() if (b.start_time_s > horizon_s) == is_distant)
-        return sorted(bookings, key=lambda booking: (booking.start_time_s, booking.demand.cutoff_time_s))
+        return sorted(
+            bookings,
+            key=lambda booking: (
+                booking.start_time_s,
+                -booking.demand.priority,
+                booking.demand.cutoff_time_s,
+            ),
+        )
 
     def assign_imminent_requests(self) -> None:
         bookings = self._list_bookings(is_distant=False)
@@ -210,7 +282,7 @@ class UrgentSchedule:
             if is_distant:
                 assignment, counted_nodes = selector.select_victims_only()
             else:
-                assignment = selector.select_nodes(may_reclaim=self._now_s < demand.cutoff_time_s)
+                assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
             nodes = [*assignment.kill_times_s, *counted_nodes]
             booking.counts = distribute_nodes(
                 quotas, max(count, len(nodes)), self.claims.count_by_pool(nodes)
@@ -223,6 +295,16 @@ class UrgentSchedule:
             )
         assignment.node_count, plan.assignments[demand.id] = count, assignment
         return counted_nodes
+
+    def _may_reclaim(self, demand: Demand) -> bool:
+        """A new leader kills no task while idle nodes may be about to report."""
+        report_time_s = self._ledger.elected_time_s + IDLE_REPORT_WAIT_S
+        if self._now_s < report_time_s and any(
+            pool.health == "lost" for pool in +self.timeline.unowned_counts
+        ):
+            self._plan.limit_validity(demand, self._now_s, report_time_s)
+            return False
+        return self._now_s < demand.last_reclaim_time_s
 
     def _create_selector(self, booking: Booking) -> NodeSelector:
         demand, timeline, now_s, count = booking.demand, self.timeline, self._now_s, booking.node_count
