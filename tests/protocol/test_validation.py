@@ -1,6 +1,9 @@
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
+from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.protocol.tasks import Submission
 from nodelease.protocol.tokens import TokenSpec
 from nodelease.protocol.validation import create_validation_error
@@ -28,6 +31,8 @@ def describe_error(document, document_type):
         ({"array": [[1, -2, 1]]}, "tasks[0].array[0][1]=-2 must be at least 0"),
         ({"after": [1, None]}, "tasks[0].after[1]=None must be an integer or a string"),
         ({"command": "true"}, "tasks[0].command='true' must be a list"),
+        ({"command": ["a"] * 5 + [1, "a", 2]}, "tasks[0].command[5]=1 must be a string"),
+        ({"environment": {"A": "", "B": 1, "C": 2}}, "tasks[0].environment['B']=1 must be a string"),
         ({"retries": True}, "tasks[0].retries=True must be an integer"),
         ({"slot": "secret"}, "'tasks[0].slot' is not a known key; did you mean slots?"),
     ],
@@ -47,3 +52,16 @@ def test_error_of_a_task_names_the_field_and_value(fields, expected):
 )
 def test_error_of_a_token_names_the_field_and_value(document, expected):
     assert describe_error(document, TokenSpec) == expected
+
+
+def test_field_that_is_decoded_later_is_not_blamed():
+    document = {"key": "a", "tasks": [{}], "environment": {}, "working_directory": 3}
+    assert describe_error(document, EncodedSubmission) == "working_directory=3 must be a string"
+
+
+def test_long_list_takes_few_conversions(monkeypatch):
+    convert = Mock(wraps=msgspec.convert)
+    monkeypatch.setattr(msgspec, "convert", convert)
+    document = {"key": "a", "tasks": [{"command": [""] * 100_000 + [1]}]}
+    assert describe_error(document, Submission) == "tasks[0].command[100000]=1 must be a string"
+    assert convert.call_count < 40

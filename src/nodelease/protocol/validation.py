@@ -10,7 +10,7 @@ import operator
 import re
 import reprlib
 import types
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Annotated, Any, Literal, Union, get_args, get_origin
 
 import msgspec
@@ -59,7 +59,7 @@ class _Validator:
             return msgspec.UNSET
 
     def find_error(self, value: Any, value_type: Any, path: str) -> InvalidInputError | None:
-        if self._convert(value, value_type) is not msgspec.UNSET:
+        if value_type is msgspec.Raw or self._convert(value, value_type) is not msgspec.UNSET:
             return None
         members = list(_iterate_members(value_type))
         for member, constraints in members:
@@ -79,22 +79,36 @@ class _Validator:
 
     def _find_item_error(self, value: Any, container_type: Any, path: str) -> InvalidInputError | None:
         item_types = get_args(container_type)
-        items: Iterator[tuple[Any, Any, str]]
+        items: list[tuple[Any, Any, str]]
         if _is_struct(container_type):
             fields = {field.encode_name: field for field in msgspec.structs.fields(container_type)}
             prefix = f"{path}." if path else ""
             if error := _find_key_error(value, container_type, fields, prefix):
                 return error
-            items = ((value[key], field.type, prefix + key) for key, field in fields.items() if key in value)
+            items = [(value[key], field.type, prefix + key) for key, field in fields.items() if key in value]
         elif isinstance(value, Mapping):
-            for key in value:
-                if error := self.find_error(key, item_types[0], f"a key of {path}"):
-                    return error
-            items = ((item, item_types[1], f"{path}[{reprlib.repr(key)}]") for key, item in value.items())
+            keys, values = list(value), list(value.values())
+            invalid_key = keys[self._find_invalid_index(keys, item_types[0])]
+            key = keys[self._find_invalid_index(values, item_types[1])]
+            items = [
+                (invalid_key, item_types[0], f"a key of {path}"),
+                (value[key], item_types[1], f"{path}[{reprlib.repr(key)}]"),
+            ]
+        elif _get_fixed_length(container_type) is not None:
+            items = [(item, item_types[index], f"{path}[{index}]") for index, item in enumerate(value)]
         else:
-            is_fixed = _get_fixed_length(container_type) is not None
-            items = ((item, item_types[i if is_fixed else 0], f"{path}[{i}]") for i, item in enumerate(value))
+            index = self._find_invalid_index(value, item_types[0])
+            items = [(value[index], item_types[0], f"{path}[{index}]")]
         return next(filter(None, (self.find_error(*item) for item in items)), None)
+
+    def _find_invalid_index(self, items: Sequence[Any], item_type: Any) -> int:
+        """Return the first invalid index, or else the last. One conversion for each would block a server."""
+        start, stop = 0, len(items)
+        while stop - start > 1:
+            middle = (start + stop) // 2
+            is_valid = self._convert(items[start:middle], list[item_type]) is not msgspec.UNSET
+            start, stop = (middle, stop) if is_valid else (start, middle)
+        return start
 
 
 def _iterate_members(value_type: Any) -> Iterator[tuple[Any, list[msgspec.Meta]]]:
