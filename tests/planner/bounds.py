@@ -30,9 +30,13 @@ def count_most_nodes(state, nodes, time_s):
     available_nodes = [
         node
         for node in nodes
-        if not node.is_drained and (node.fault or not node.is_firmly_held or node.agent.kill_time_s <= time_s)
+        if not node.is_drained and (node.fault or not node.is_firmly_held or _has_ended(node.agent, time_s))
     ]
     return count_within_limits(available_nodes, limits)
+
+
+def _has_ended(agent, time_s):
+    return agent.exit_code is not None or agent.kill_time_s <= time_s
 
 
 def may_be_met(state, request):

@@ -281,6 +281,11 @@ class KillCheck(Check):
         tolerance_slot_s = (
             SLOT_COUNT * sum(e.max_idle_s - MAX_IDLE_S + DRY_RUN_TOLERANCE_S for e in emptied_nodes) + 1
         )
+        if (
+            len(emptied_nodes) < sum(estimate.reclaimed_node_counts.values())
+            and delay_s < estimate.start_delay_s
+        ):
+            max_loss_slot_s = math.inf  # Other nodes have become free during the grace.
         waste_slot_s, factor = estimate.estimated_waste_slot_s, DRY_RUN_TOLERANCE_FACTOR
         if (
             not loss_slot_s / factor - tolerance_slot_s
