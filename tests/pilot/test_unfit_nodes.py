@@ -107,3 +107,12 @@ def test_task_with_an_estimate_above_every_holder_says_so_and_blocks_no_other():
     harness.run_for(5)
     assert harness.list_started_ids() == [2]
     assert "holder job" in harness.list_messages(Renew)[-1].wait_reason
+
+
+def test_loan_that_is_longer_than_every_holder_runs_the_tasks_that_fit_it():
+    harness = Harness(node_count=1, holder=Holder("1"))
+    harness.submit(create_task(1, estimate_s=120), create_task(1, estimate_s=70))
+    run_holder(harness, 10)
+    harness.grant(loan_s=100)
+    harness.run_for(5)
+    assert harness.list_started_ids() == [2]

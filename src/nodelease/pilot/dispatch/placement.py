@@ -50,8 +50,10 @@ class Placement:
         for first_rank, shape in candidates:
             if not session.capacity.count_tasks(shape):
                 continue
-            is_eligible = self._is_eligible(session, first_rank[2], now_s)
-            if (rank := first_rank if is_eligible else self._find_later_task(session, shape, now_s)) is None:
+            rank: Rank | None = first_rank
+            if not self._is_eligible(session, first_rank[2], now_s, clock_offset_s):
+                rank = self._find_later_task(session, shape, now_s, clock_offset_s)
+            if rank is None:
                 continue
             if self.is_allowed is not None and not self.is_allowed(session, rank[2]):
                 continue
@@ -67,21 +69,29 @@ class Placement:
         return None
 
     def exceeds_longest_stay(self, entry: Entry) -> bool:
-        """Return whether the task's own estimate rules out every node, also a new one."""
+        """Return whether the task's own estimate rules out every node but a loan, also a new one."""
         duration_s = min(entry.spec.estimate_s or 0.0, entry.spec.time_limit_s or math.inf)
         return duration_s + self._return_margin_s > self.holder_stays.longest_stay_s and duration_s > 0
 
-    def _find_later_task(self, session: Session, shape: Shape, now_s: float) -> Rank | None:
+    def _find_later_task(
+        self, session: Session, shape: Shape, now_s: float, clock_offset_s: float
+    ) -> Rank | None:
         """Return the best task of `shape`, after the first, that `session` may start."""
         ranks = self._window.list_launchable_ranks(shape, MAX_SKIPPED_TASK_COUNT + 1)[1:]
-        return next((rank for rank in ranks if self._is_eligible(session, rank[2], now_s)), None)
+        return next(
+            (rank for rank in ranks if self._is_eligible(session, rank[2], now_s, clock_offset_s)), None
+        )
 
-    def _is_eligible(self, session: Session, task_id: int, now_s: float) -> bool:
-        task = self._queue.tasks[task_id]
+    def _is_eligible(self, session: Session, task_id: int, now_s: float, clock_offset_s: float) -> bool:
+        task, is_loan = self._queue.tasks[task_id], session.grant is not None and session.grant.is_loan
         return (
             self._health.accepts_program(session.record.node, task.entry.program, now_s)
             and (not task.history or self._retries.may_start(session, task, now_s))
-            and (task.entry.spec.estimate_s is None or not self.exceeds_longest_stay(task.entry))
+            and (
+                task.entry.spec.estimate_s is None
+                or not self.exceeds_longest_stay(task.entry)
+                or (is_loan and self.ends_in_time(session, task_id, now_s, clock_offset_s))
+            )
         )
 
     def _order_candidates(
