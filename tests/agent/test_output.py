@@ -161,6 +161,45 @@ def test_finished_attempt_outlasts_a_handoff_while_its_output_hangs(victim):
     asyncio.run(run_tasks())
 
 
+@pytest.mark.parametrize("tail", [b"", bytes(100)], ids=["short", "zeroed"])
+def test_staged_files_of_an_old_disk_change_no_saved_output(tail):
+    """A power loss can undo the deletion of the staged files, and lose or zero their last writes."""
+
+    async def run_task():
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "seq 5000; until test -e resumed; do sleep 0.01; done; seq 5001 10000")
+            await wait_until(lambda: any(path.stat().st_size > 4096 for path in list_staged_files(site)))
+            old_files = {path: path.read_bytes() for path in list_staged_files(site)}
+            (site.work_directory / "resumed").touch()
+            output_path = Path((await pilot.receive_outcome(1)).stdout.path)
+            assert (output_path.read_bytes(), list_staged_files(site)) == (NUMBERS, [])
+
+            site.process.kill()
+            for path, data in old_files.items():
+                path.write_bytes(data + tail if path.suffix else data)
+            await site.start_daemon()
+            await wait_until(lambda: not list_staged_files(site))
+            assert output_path.read_bytes() == NUMBERS
+
+    asyncio.run(run_task())
+
+
+@pytest.mark.parametrize("copied_bytes", [0, 100])
+def test_next_agent_completes_the_log_of_a_lost_rank(copied_bytes):
+    async def run_rank():
+        async with open_patched_site("") as site:
+            output_path = start_rank(site, "seq 10000; exec sleep 600")
+            await wait_until(lambda: output_path.exists() and output_path.read_bytes() == NUMBERS)
+            site.process.kill()
+            os.truncate(output_path, copied_bytes)
+            await site.start_daemon()
+            await wait_until(lambda: not list_staged_files(site))
+            assert output_path.read_bytes() == NUMBERS
+
+    asyncio.run(run_rank())
+
+
 def test_hung_output_bounds_the_staged_files_and_delays_no_other_task():
     async def run_tasks():
         async with open_patched_site(HUNG_SYNC_SCRIPT) as site:

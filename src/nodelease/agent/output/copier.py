@@ -14,6 +14,7 @@ import stat
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -46,6 +47,9 @@ class SyncStream(Message):
     job: CopyJob
     min_size_bytes: int
     is_final: bool
+    # No outcome names the stream. After a power loss its staged files can be older than a copy that was
+    # already reported as saved, so the copy is only appended to.
+    is_abandoned: bool = False
 
 
 class ReadStream(Message):
@@ -128,7 +132,8 @@ class _Copier:
         else:
             if (copy := self._copies.get(request.job)) is None:
                 copy = self._copies[request.job] = _Copy(self._run_directory, request.job)
-                self._start_thread(copy.run)
+                is_abandoned = isinstance(request, SyncStream) and request.is_abandoned
+                self._start_thread(partial(copy.run, is_append_only=is_abandoned))
             if isinstance(request, SyncStream) and request.is_final:
                 del self._copies[request.job]
             copy.requests.put((request, send_reply))
@@ -195,15 +200,18 @@ class _Copy:
         self._descriptor: int | None = None
         self._directory_descriptor: int | None = None
         self._offset = 0
+        self._kept_bytes = 0  # Of the target. They are not written again.
         self._has_unsynced_data = False
         self._error = ""
 
-    def run(self) -> None:
+    def run(self, *, is_append_only: bool) -> None:
         indices = self._staging.list_segment_indices(self._job)
         self._offset = indices[0] * SEGMENT_BYTES if indices else 0
         with self._record_error():
             self._open_target()
-            if indices[:1] == [0] and self._get_size():
+            if is_append_only:
+                self._kept_bytes = self._get_size()
+            elif indices[:1] == [0] and self._get_size():
                 os.ftruncate(self._get_descriptor(), 0)
             self._require_size(self._offset)
         max_interval_s = _MAX_RANK_POLL_INTERVAL_S if self._job.is_rank_log else _MAX_TASK_POLL_INTERVAL_S
@@ -296,7 +304,8 @@ class _Copy:
         return self._offset - first_offset
 
     def _write_data(self, data: bytes) -> None:
-        offset, self._offset = self._offset, self._offset + len(data)
+        offset = max(self._offset, self._kept_bytes)
+        data, self._offset = data[offset - self._offset :], self._offset + len(data)
         self._has_unsynced_data = True
         with self._record_error():
             while data and not self._error:

@@ -67,7 +67,7 @@ class OutputSaver:
         with contextlib.closing(StagingDirectory(self._run_directory).open_disk()) as staging:
             for job in staging.list_jobs():
                 if job.epoch != live_epoch:
-                    self._close_stream(job, 0)
+                    self._close_stream(job, 0, is_abandoned=True)
 
     def read_stream(self, path: str, offset: int, on_data: Callable[[bytes], None]) -> bool:
         """Return False, and do nothing, unless the stream whose copy has the suffix `path` is staged."""
@@ -131,7 +131,9 @@ class OutputSaver:
         for copier in self._copiers.values():
             copier.stop_process()
 
-    def _close_stream(self, job: CopyJob, size_bytes: int) -> asyncio.Task[CopierReply]:
+    def _close_stream(
+        self, job: CopyJob, size_bytes: int, *, is_abandoned: bool = False
+    ) -> asyncio.Task[CopierReply]:
         stream = self._streams.setdefault(job, _Stream())
 
         async def finish_copy() -> CopierReply:
@@ -139,7 +141,7 @@ class OutputSaver:
                 if stream.follower is not None:
                     stream.follower.cancel()
                 reply = await self._get_copier(job.owner).send_request(
-                    SyncStream(job, size_bytes, is_final=True)
+                    SyncStream(job, size_bytes, is_final=True, is_abandoned=is_abandoned)
                 )
             del self._streams[job]
             if reply.error:
