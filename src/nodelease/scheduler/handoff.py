@@ -50,6 +50,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if demand is None or demand.kind not in HANDOFF_KINDS:
         if node.is_clean:
             ledger.request_plan()
+    elif handoff.is_complete and demand.kind == "urgent":
+        ledger.outbox.has_complete_handoff = True
     elif (
         handoff.is_complete
         or (demand.same_label and node.is_clean)
@@ -175,6 +177,14 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
                 close_handoff(ledger, handoff)
                 refuse_request(ledger, run, secured_count)
         elif handoff.is_complete and not _reprobe_nodes(ledger, handoff, demand):
+            _commit_handoff(ledger, handoff, demand)
+
+
+def commit_urgent_handoffs(ledger: Ledger) -> None:
+    """Commit the complete handoffs of urgent requests by the latest plan, which must still be valid."""
+    for handoff in list(ledger.handoffs.values()):
+        demand = handoff.assignment.demand if handoff.assignment and handoff.is_complete else None
+        if demand and demand.kind == "urgent" and not _reprobe_nodes(ledger, handoff, demand):
             _commit_handoff(ledger, handoff, demand)
 
 

@@ -49,6 +49,7 @@ from nodelease.scheduler.timers import TimerQueue
 EVENTS_TOPIC = "events"
 POOL_TOPIC = "pool"
 REJOIN_WAIT_S = 60.0  # A quarantined node defers a refusal and keeps a job's position for this long.
+ALL_SCOPES = frozenset(Scope)
 TRANSITION_LOG_LENGTH = 10_000
 
 
@@ -230,10 +231,14 @@ class Ledger:
 
     def request_plan(self, replan_cause: str | None = None, due_scope: Scope | None = None) -> None:
         """Note that the plan is outdated. The part of `due_scope` is planned in the next step."""
-        self.stale_scopes.update(Scope)
+        self.stale_scopes |= ALL_SCOPES
         self.replan_cause = replan_cause or self.replan_cause
         if due_scope is not None:
             self.due_scopes.add(due_scope)
+
+    def request_queue_plan(self) -> None:
+        """Note a change that affects no urgent request."""
+        self.stale_scopes |= {Scope.RETURNS, Scope.ALL}
 
     def refresh_indexes(self) -> None:
         """Bring `availability` and `demands` up to date."""
@@ -316,8 +321,7 @@ class Ledger:
         """Store the node, and tell its agent and its pilot."""
         self.outbox.stored_nodes[node] = self.outbox.nodes[node] = None
         self.availability.mark_node(node)
-        if len(self.stale_scopes) < len(Scope):
-            self.request_plan()
+        self.stale_scopes |= ALL_SCOPES
         if pilot := self.get_pilot_of(node):
             self.mark_grant(pilot, node)
 
@@ -406,4 +410,4 @@ class Ledger:
             self.rescind_offer(node)
         del offer.pilot.offers[offer.id]
         self.timers.cancel(f"offer/{offer.id}")
-        self.request_plan()
+        self.request_queue_plan()

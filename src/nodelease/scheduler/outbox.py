@@ -25,3 +25,4 @@ class Outbox:
     topics: dict[str, None] = field(default_factory=dict)
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
     has_handoff_report: bool = False
+    has_complete_handoff: bool = False  # Of an urgent request.

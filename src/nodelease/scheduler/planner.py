@@ -1,6 +1,7 @@
 """Decides when to plan and with which scope, and applies each plan."""
 
 import contextlib
+import math
 from collections.abc import Iterator
 
 from nodelease.scheduler import handoff
@@ -14,6 +15,7 @@ from nodelease.scheduler.reconcile import apply_plan
 PLAN_INTERVAL_PER_OWNER_S = 100e-6
 MIN_PLAN_INTERVAL_S = 0.02
 MAX_PLAN_INTERVAL_S = 0.5
+DEFERRAL_S = 0.05
 REPORT_GAP_S = 2.0  # A new leader plans the queue once no further node has reported for this long.
 
 
@@ -21,7 +23,8 @@ class Planner:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._next_times_s = dict.fromkeys(Scope, ledger.now_s)
-        self._has_deferred_queue = False
+        self._deferral_end_s = math.inf
+        self._urgent_validity_end_s = -math.inf
 
     def _get_start_time(self, scope: Scope) -> float:
         """Return when the stale part of `scope` is planned."""
@@ -33,7 +36,7 @@ class Planner:
         return time_s
 
     def get_next_time(self) -> float:
-        return min(map(self._get_start_time, self._ledger.stale_scopes), default=float("inf"))
+        return min(map(self._get_start_time, self._ledger.stale_scopes), default=math.inf)
 
     @contextlib.contextmanager
     def hold_current_plan(self, *, is_needed: bool) -> Iterator[None]:
@@ -51,12 +54,27 @@ class Planner:
             ledger.timers.set("plan_after_acceptance", self._next_times_s[Scope.ALL], ledger.request_plan)
 
     def run_due_plan(self) -> None:
-        ledger = self._ledger
-        scope = max((s for s in ledger.stale_scopes if self._get_start_time(s) <= ledger.now_s), default=None)
-        # The step that starts or commits an urgent request leaves the rest to the next step.
-        self._has_deferred_queue = Scope.URGENT in ledger.due_scopes and not self._has_deferred_queue
-        if scope is not None:
-            self.run_plan(Scope.URGENT if self._has_deferred_queue else scope)
+        ledger, now_s = self._ledger, self._ledger.now_s
+        if ledger.outbox.has_complete_handoff:
+            if Scope.URGENT in ledger.stale_scopes or now_s >= self._urgent_validity_end_s:
+                ledger.request_plan(due_scope=Scope.URGENT)
+            else:
+                self._defer_other_scopes()
+                handoff.commit_urgent_handoffs(ledger)
+                return
+        if Scope.URGENT in ledger.due_scopes:
+            self._defer_other_scopes()
+        if scopes := [scope for scope in ledger.stale_scopes if self._get_start_time(scope) <= now_s]:
+            self.run_plan(max(scopes))
+
+    def _defer_other_scopes(self) -> None:
+        """Leave the processor to an urgent handoff. A stream of them delays a plan by at most its interval."""
+        now_s = self._ledger.now_s
+        self._deferral_end_s = min(self._deferral_end_s, now_s + MAX_PLAN_INTERVAL_S)
+        for scope in (Scope.RETURNS, Scope.ALL):
+            self._next_times_s[scope] = max(
+                self._next_times_s[scope], min(now_s + DEFERRAL_S, self._deferral_end_s)
+            )
 
     def run_plan(self, scope: Scope) -> None:
         ledger = self._ledger
@@ -74,9 +92,12 @@ class Planner:
         ledger.timers.set(
             "urgent_plan", plan.urgent_expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.URGENT)
         )
+        # A request is booked with this margin, so a commit within it delays no other booking.
+        self._urgent_validity_end_s = ledger.now_s + ledger.timeouts.substitution_timeout_s
         if scope >= Scope.RETURNS:
             self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S
         if scope == Scope.ALL:
+            self._deferral_end_s = math.inf
             ledger.timers.set("plan", plan.expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.ALL))
             interval_s = PLAN_INTERVAL_PER_OWNER_S * (len(ledger.open_runs) + len(ledger.pilots))
             self._next_times_s[Scope.ALL] = ledger.now_s + min(

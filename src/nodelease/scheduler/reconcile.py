@@ -118,16 +118,16 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
         elif kill_time_s != NO_KILL and (pilot := ledger.get_pilot_of(node)):
             if not isinstance(state, Reclaiming) or state.cause != demand.id:
                 victims[pilot].append(node)
+            if (signal_time_s := kill_time_s - pilot.record.spec.notice_s) <= now_s:
+                due_victims.append((node, pilot, kill_time_s))
+                continue
+            plan.limit_validity(demand, now_s, signal_time_s)
             if (
                 has_moved
                 or not isinstance(state, Reclaiming)
                 or (state.cause, state.kill_time_s) != (demand.id, kill_time_s)
             ):
                 apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
-            if (signal_time_s := kill_time_s - pilot.record.spec.notice_s) <= now_s:
-                due_victims.append((node, pilot, kill_time_s))
-            else:
-                plan.limit_validity(demand, now_s, signal_time_s)
     for pilot, nodes in victims.items():
         ledger.record_event("reclaimed", pilot.owner, nodes, detail=f"for {demand.id}")
     _count_victims(

@@ -47,7 +47,9 @@ def _decline_offer(ledger: Ledger, offer: OpenOffer) -> None:
         pilot.offer_backoffs_s[offer.kind] = min(2 * backoff_s, ledger.timeouts.node_lease_s)
         pilot.next_offer_times_s[offer.kind] = ledger.now_s + backoff_s
         pilot.declined_kinds.add(offer.kind)
-        ledger.timers.set(f"backoff/{pilot.name}/{offer.kind}", ledger.now_s + backoff_s, ledger.request_plan)
+        ledger.timers.set(
+            f"backoff/{pilot.name}/{offer.kind}", ledger.now_s + backoff_s, ledger.request_queue_plan
+        )
     else:
         pilot.offer_backoffs_s.pop(offer.kind, None)
         pilot.declined_kinds.discard(offer.kind)

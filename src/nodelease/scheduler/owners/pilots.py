@@ -225,7 +225,7 @@ def fence_pilot_node(
 ) -> None:
     """If an urgent request or a failure takes the pilot below its `nodes`, it gets the node back first."""
     state, spec = node.state, pilot.record.spec
-    request = ledger.runs.get(state.cause) if isinstance(state, Reclaiming) else None
+    request = ledger.runs.get(node.demand_id or "") if node.loan is None else None
     if request is not None:
         ledger.loss_meter.expect_loss(node.name, state.epoch, request)
     is_involuntary = is_lost or (request is not None and request.record.urgent is not None)
@@ -245,7 +245,7 @@ def _apply_demand(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     if node_count > previous_count or sizes != pilot.required_sizes:
         pilot.declined_kinds.clear()
     if (node_count, sizes, backlog_time_s) != (previous_count, pilot.required_sizes, pilot.backlog_time_s):
-        ledger.request_plan()
+        ledger.request_queue_plan()
     pilot.desired_node_count, pilot.required_sizes = renew.desired_node_count, sizes
     pilot.backlog_time_s = backlog_time_s
 

@@ -133,11 +133,12 @@ def apply_event(ledger: Ledger, node: Node, event: Event) -> None:
         raise InvalidTransitionError(f"node {node.name!r} in {previous} got {event}, after {history=}")
     ledger.transition_log.append((ledger.now_s, node.name, event))
     node.state = state
-    if isinstance(event, AcceptProof | DiscardProof):
+    if type(event) in (AcceptProof, DiscardProof):
         ledger.availability.mark_node(node)
         return
     if state.epoch != previous.epoch:
-        ledger.rescind_offer(node)
+        if node.offer is not None:
+            ledger.rescind_offer(node)
         if isinstance(previous, Granted):
             _remove_from_owner(ledger, node, previous)
         if isinstance(state, Granted):

@@ -64,6 +64,9 @@ class NodeSet:
         return counts
 
 
+_NO_NODES = NodeSet()
+
+
 class _Position(NamedTuple):
     group: Group
     cost_list: list[CostEntry] | None
@@ -97,7 +100,7 @@ class Availability:
             self._move_between_kinds(node, kind, None)
 
     def get_reclaimable_nodes(self, owner: str) -> NodeSet:
-        return self.groups["reclaimable"].get(Group("reclaimable", owner, math.inf, None)) or NodeSet()
+        return self.groups["reclaimable"].get(Group("reclaimable", owner, math.inf, None), _NO_NODES)
 
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}

@@ -170,7 +170,7 @@ class QueuePlanner:
         self._surplus_counts = {
             pilot: Counter(allowances.get(pilot, {})) for pilot in ledger.running_pilots.values()
         }
-        for assignment in plan.assignments.values():
+        for assignment in plan.assignments.values() if ledger.demands["entry"] else ():
             self._book_urgent_nodes(assignment)
 
     def _book_urgent_nodes(self, assignment: Assignment) -> None:
