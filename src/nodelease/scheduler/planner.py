@@ -68,7 +68,7 @@ class Planner:
             self.run_plan(max(scopes))
 
     def _defer_other_scopes(self) -> None:
-        """Leave the processor to an urgent handoff. A stream of them delays a plan by at most its interval."""
+        """Leave the processor to an urgent handoff. A stream of them delays a plan by a bounded time."""
         now_s = self._ledger.now_s
         self._deferral_end_s = min(self._deferral_end_s, now_s + MAX_PLAN_INTERVAL_S)
         for scope in (Scope.RETURNS, Scope.ALL):

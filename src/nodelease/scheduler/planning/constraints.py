@@ -20,6 +20,11 @@ class NodeKind(NamedTuple):
     has_holder: bool
     leave_time_s: float
 
+    @property
+    def scarcity(self) -> tuple[int, int, int]:
+        """Orders first the kinds that a later demand is least likely to need."""
+        return self.gpus, self.memory_mb, len(self.labels)
+
 
 class Constraints(NamedTuple):
     labels: frozenset[tuple[str, str]] = frozenset()

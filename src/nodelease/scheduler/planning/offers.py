@@ -3,12 +3,12 @@
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 
 from nodelease.protocol.allocation import OfferKind
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.availability import Group
+from nodelease.scheduler.planning.availability import Group, NodeSet
 from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import OfferTerms, Plan, Scope
@@ -19,16 +19,23 @@ MIN_REMAINING_WALLTIME_S = 1.0
 
 
 class IdleNodes:
-    """The nodes of one status that have no preferred pilot, read only as far as they are taken."""
+    """The nodes of some groups, by pool. They are read only as far as they are taken."""
 
-    def __init__(self, ledger: Ledger, plan: Plan, claims: Claims, group: Group) -> None:
-        nodes = ledger.availability.groups[group.status].get(group)
+    def __init__(
+        self, plan: Plan, claims: Claims, groups: Mapping[Group, NodeSet], max_end_time_s: float = -math.inf
+    ) -> None:
+        """It omits the groups that have a preferred pilot, or an owner after `max_end_time_s`."""
+        node_sets = (
+            n
+            for group, n in groups.items()
+            if not group.preferred_pilot and group.end_time_s <= max_end_time_s
+        )
+        subsets = [
+            subset for nodes in node_sets for subset in nodes.by_kind.items() if subset[0].health == "usable"
+        ]
         members: dict[Pool, list[dict[Node, None]]] = defaultdict(list)
-        for kind in (
-            sorted(nodes.by_kind, key=lambda k: (k.gpus, k.memory_mb, len(k.labels))) if nodes else ()
-        ):
-            if nodes and kind.health == "usable":
-                members[plan.partition[kind]].append(nodes.by_kind[kind])
+        for kind, nodes in sorted(subsets, key=lambda subset: subset[0].scarcity):
+            members[plan.partition[kind]].append(nodes)
 
         def iterate_nodes(subsets: list[dict[Node, None]]) -> Iterator[Node]:
             for subset in subsets:

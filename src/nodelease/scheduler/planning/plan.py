@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterable
 
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.availability import Group
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
@@ -70,6 +69,7 @@ def count_urgent_available_nodes(ledger: Ledger) -> int:
 
 def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     ledger, plan, supply = offers.ledger, offers.plan, queue.timelines.supply
+    groups = ledger.availability.groups
     if head := plan.head:
         head_pools = supply.list_pools(head.demand, head.due_time_s)
         for pool in head_pools:
@@ -82,7 +82,7 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     loans = LoanPlanner(offers, queue.timelines)
     offers.keep_open_offers(loans.is_loan_valid)
     offers.plan_returns()
-    clean_nodes = IdleNodes(ledger, plan, offers.claims, Group("clean", None, -math.inf, None))
+    clean_nodes = IdleNodes(plan, offers.claims, groups["clean"])
     if ledger.policy.lends_nodes:
         loans.lend_holder_nodes(clean_nodes)
     offers.plan_growth(clean_nodes)
@@ -91,5 +91,7 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
         loans.lend_reserved_nodes(clean_nodes)
         loans.extend_loans()
     plan.is_contended = bool(ledger.waiting) or any(offers.count_backlog_nodes(p) > 0 for p in offers.pilots)
-    offers.plan_growth(IdleNodes(ledger, plan, offers.claims, Group("emptying", None, -math.inf, None)))
+    # No surplus is reclaimed for a backlog that other nodes will serve about as soon.
+    soon_s = ledger.now_s + ledger.policy.reclaim_grace_s
+    offers.plan_growth(IdleNodes(plan, offers.claims, groups["emptying"] | groups["firm"], soon_s))
     SurplusBalancer(offers, supply).plan_moves()

@@ -90,6 +90,7 @@ class SurplusBalancer:
             for pilot, counts in supply.allowances.items()
         )
         self._donors = {source.pilot: source for source in sources if source}
+        self._victim_counts = {pilot: self._claims.count_victims(pilot) for pilot in self._donors}
         self._moves: dict[Pilot, dict[Pilot, Counter[Pool]]] = defaultdict(lambda: defaultdict(Counter))
 
     def plan_moves(self) -> None:
@@ -130,8 +131,12 @@ class SurplusBalancer:
             _assign_victims(ledger, self._plan, self._claims, demands[pilot], sources, min_grace_s)
 
     def _count_surplus(self, donor: Source) -> int:
-        """Nodes that a donor only expects do not count, or it could get back the node that it has emptied."""
-        return self._offers.count_extra_nodes(donor.pilot) - self._offers.expected_counts[donor.pilot]
+        """Count only the nodes that `donor` has and keeps, or it could get back the one that it empties."""
+        return (
+            self._offers.count_extra_nodes(donor.pilot)
+            - self._offers.expected_counts[donor.pilot]
+            - self._victim_counts[donor.pilot]
+        )
 
     def _iterate_richer_donors(self, pilot: Pilot, donors: list[Source]) -> Iterator[Source]:
         min_count = self._offers.count_extra_nodes(pilot) + 2

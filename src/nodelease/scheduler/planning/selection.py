@@ -243,7 +243,7 @@ class NodeSelector:
         partition, time_s = self.plan.partition, self._get_ending_time()
         subsets = [
             (
-                (partition[kind].contention, kind.gpus, kind.memory_mb, len(kind.labels), group.end_time_s),
+                (partition[kind].contention, kind.scarcity, group.end_time_s),
                 members,
             )
             for group, nodes in self.ledger.availability.groups[status].items()

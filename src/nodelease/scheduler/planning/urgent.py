@@ -10,7 +10,9 @@ from collections.abc import Iterator, Mapping
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.lateness import get_late_time
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan
 from nodelease.scheduler.planning.selection import Claims, NodeSelector, get_max_node_count
@@ -36,6 +38,7 @@ class UrgentSchedule:
         self.claims = Claims(ledger, plan.partition)
         self.bookings: dict[Demand, Booking] = {}  # Of the admitted requests.
         self._reservations: dict[str, dict[Demand, list[Booking]]] = defaultdict(dict)  # By user.
+        self._substitute_counts: dict[Demand, int] = {}  # Booked beyond what the request commits.
         self._reorder_budget = MAX_REORDERED_BOOKING_COUNT
         for reservation in reservations:
             self.book_reservation(reservation)
@@ -49,6 +52,9 @@ class UrgentSchedule:
             for demand in demands:
                 if demand in self.bookings and demand.min_node_count < demand.node_count:
                     self._enlarge_booking(demand)
+        for demand in ranked:
+            if demand in self.bookings and self.bookings[demand].start_time_s <= self._now_s:
+                self._book_substitutes(demand)
         # A request may still wait for the earlier booking of one that has since been enlarged.
         for booking in sorted(self.bookings.values(), key=lambda booking: booking.start_time_s):
             if booking.start_time_s > self._get_first_start_time(booking.demand):
@@ -125,6 +131,8 @@ class UrgentSchedule:
 
         def iterate_start_times() -> Iterator[float]:
             yield first_time_s
+            if demand in self._substitute_counts:
+                return
             times_s = sorted(
                 timeline.list_gain_times(pools, first_time_s, demand.cutoff_time_s - self._margin_s)
             )
@@ -225,6 +233,23 @@ class UrgentSchedule:
                 high_count = count - 1
             count = (low_count + high_count + 1) // 2
 
+    def _book_substitutes(self, demand: Demand) -> None:
+        """Book one more node for each that is late, if other requests have time to wait for it."""
+        ledger, count = self._ledger, self.bookings[demand].node_count
+        states = {node: node.state for node in self.claims.list_previous_nodes(demand.id) if node.is_usable}
+        late_count = sum(
+            isinstance(state, Fenced)
+            and get_late_time(ledger, demand, node, state.kill_time_s) <= self._now_s
+            for node, state in states.items()
+        )
+        if late_count and len(self.bookings) > 1:
+            self._substitute_counts[demand] = late_count
+            if not self._admit_request(demand, count + late_count):
+                del self._substitute_counts[demand]
+
+    def _get_node_count(self, booking: Booking) -> int:
+        return booking.node_count - self._substitute_counts.get(booking.demand, 0)
+
     def _advance_booking(self, booking: Booking) -> None:
         demand = booking.demand
         with self.lift_reservations(demand.user):
@@ -269,7 +294,12 @@ class UrgentSchedule:
 
     def _assign_nodes(self, booking: Booking, *, is_distant: bool) -> list[Node]:
         """Return the nodes that a distant request counts on, but does not hold."""
-        demand, timeline, plan, count = booking.demand, self.timeline, self._plan, booking.node_count
+        demand, timeline, plan, count = (
+            booking.demand,
+            self.timeline,
+            self._plan,
+            self._get_node_count(booking),
+        )
         plan.limit_validity(demand, self._now_s, demand.cutoff_time_s)
         if demand.is_held:
             plan.assignments[demand.id] = Assignment(demand, plan.partition, booking.start_time_s)
@@ -307,7 +337,12 @@ class UrgentSchedule:
         return self._now_s < demand.last_reclaim_time_s
 
     def _create_selector(self, booking: Booking) -> NodeSelector:
-        demand, timeline, now_s, count = booking.demand, self.timeline, self._now_s, booking.node_count
+        demand, timeline, now_s, count = (
+            booking.demand,
+            self.timeline,
+            self._now_s,
+            self._get_node_count(booking),
+        )
         pools = timeline.list_pools(demand, booking.start_time_s)
 
         def count_quotas(delay_s: float) -> PoolCounts:
