@@ -15,6 +15,9 @@ import pytest
 from nodelease import AsyncClient, Client, ConflictError, ForbiddenError, NotFoundError
 from nodelease.client.config import load_client_config
 from nodelease.launch import channel
+from nodelease.launch.layout import Step
+from nodelease.launch.messages import Input, InputConsumed, Output, StartStep
+from nodelease.protocol.message import Command
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.launch.support import (
     NODELEASE,
@@ -103,6 +106,25 @@ def test_step_from_outside_through_each_interface(client):
     with pytest.raises(NotFoundError, match="node='elsewhere'"):
         client.run_step(access, argv, node="elsewhere")
     assert run_cli("exec", "--", "true").returncode == 2
+
+
+def test_input_that_arrives_with_the_start_is_kept(client):
+    access = client.get_urgent_access(start_request(client, ["sh", "-c", WAIT_SCRIPT], 1).id)
+
+    async def run_step(step_id):
+        connection = await channel.connect_channel(access.addresses[0], access.secret)
+        connection.send(
+            StartStep(Step(step_id, 0, 1, access.nodes[0], 1, {}), Command(("cat",)), has_input=True)
+        )
+        for data in (b"early", b""):
+            connection.send(Input(data))
+        while isinstance(message := await connection.receive(), InputConsumed):
+            pass
+        connection.close()
+        return message
+
+    for index in range(20):
+        assert asyncio.run(asyncio.wait_for(run_step(str(index)), TIMEOUT_S)) == Output(0, 1, b"early")
 
 
 def test_terminal_in_a_job(client):

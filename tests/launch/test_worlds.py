@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -21,7 +22,9 @@ from tests.launch.support import (
 REPORT_SCRIPT = """
 import json, os
 hosts = open(os.environ["NODELEASE_HOSTFILE"]).read().split()
-print(json.dumps(dict(os.environ, cpus=sorted(os.sched_getaffinity(0)), hosts=hosts)))
+report = dict(os.environ, cpus=sorted(os.sched_getaffinity(0)), hosts=hosts)
+with open(f"rank{os.environ['NODELEASE_RANK']}.json", "w") as file:
+    json.dump(report, file)
 """
 
 
@@ -66,7 +69,7 @@ def test_killed_step_server_ends_the_world(client, mpi, program):
     argv = ["sh", "-c", script + 'else exec "$0" wait; fi', program]
     request = start_request(client, argv, 2, environment=mpi.environment)
     wait_until(lambda: all("world" in log for log in read_logs(client, request)), TIMEOUT_S, "the world")
-    open("go", "w").close()
+    Path("go").touch()
     request = client.wait_for_urgent(request.id)
     assert request.reason.startswith(f"the step server on {request.nodes[1]}: killed by signal 9")
 
@@ -87,7 +90,8 @@ def test_separate_worlds_on_request(client, mpi, program):
 
 def test_ranks_get_their_variables_and_cores(client):
     request, output = run_request(client, [sys.executable, "-c", REPORT_SCRIPT], 2, ranks_per_node=2)
-    ranks = sorted(map(json.loads, output.splitlines()), key=lambda rank: rank["NODELEASE_RANK"])
+    assert request.state == "succeeded", output
+    ranks = [json.loads(Path(f"rank{rank}.json").read_text()) for rank in range(4)]
     names = ("NODE", "RANK", "LOCAL_RANK", "NODE_RANK", "RANK_COUNT", "NODE_COUNT", "OWNER")
     assert [[rank[f"NODELEASE_{name}"] for name in names] for rank in ranks] == [
         [request.nodes[rank // 2], *map(str, (rank, rank % 2, rank // 2, 4, 2)), f"urgent:{request.id}"]

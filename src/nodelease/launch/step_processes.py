@@ -46,9 +46,11 @@ class StepProcesses:
         self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
 
     async def run(self) -> None:
+        # Tasks begin in the order of their creation, so the ranks exist before the first input or signal.
+        ranks = asyncio.gather(*map(self._run_rank, range(self._request.step.ranks_per_node)))
         request_task = asyncio.create_task(self._serve_requests())
         input_task = asyncio.create_task(self._write_input())
-        await asyncio.gather(*map(self._run_rank, range(self._request.step.ranks_per_node)))
+        await ranks
         input_task.cancel()
         await asyncio.wait([input_task])
         self._close_input()
@@ -65,7 +67,6 @@ class StepProcesses:
             elif isinstance(message, ResizeTerminal) and self._input_descriptor is not None:
                 termios.tcsetwinsize(self._input_descriptor, message.size)
         self._channel.close()
-        await asyncio.sleep(0)  # The ranks have started by now.
         self._signal_ranks(signal.SIGKILL)
 
     async def _write_input(self) -> None:
