@@ -55,6 +55,8 @@ _ReleaseCallback = CFUNCTYPE(None, c_void_p)
 _ModexCallback = CFUNCTYPE(None, c_int, c_char_p, c_size_t, c_void_p, _ReleaseCallback, c_void_p)
 _FinalizedCallback = CFUNCTYPE(c_int, POINTER(_Process), c_void_p, c_void_p, c_void_p)
 _AbortCallback = CFUNCTYPE(c_int, POINTER(_Process), c_void_p, c_int, *[c_void_p] * 5)
+_InfoCallback = CFUNCTYPE(None, c_int, c_void_p, c_size_t, c_void_p, c_void_p, c_void_p)
+_GroupCallback = CFUNCTYPE(c_int, c_int, *[c_void_p] * 5, _InfoCallback, c_void_p)
 _FenceCallback = CFUNCTYPE(
     c_int, POINTER(_Process), c_size_t, c_void_p, c_size_t, c_void_p, c_size_t, _ModexCallback, c_void_p
 )
@@ -82,6 +84,13 @@ def find_library_paths(namespace: str) -> list[str]:
     return [SYSTEM_LIBRARY]  # The program is linked statically, or runs in a container.
 
 
+def _reject_group(*arguments: Any) -> int:
+    """Without this callback, the library answers only the last local rank, and the others wait forever."""
+    *_, info_callback, request = arguments
+    info_callback(_NOT_SUPPORTED, None, 0, request, None, None)
+    return _SUCCESS
+
+
 class PmixLibrary:
     """A process can create one. Its methods raise OSError."""
 
@@ -96,13 +105,15 @@ class PmixLibrary:
             with contextlib.suppress(OSError):
                 ctypes.CDLL(path, ctypes.RTLD_GLOBAL)
         self._library = ctypes.CDLL(paths[-1], ctypes.RTLD_GLOBAL)
-        callbacks = (
-            _FinalizedCallback(self._handle_finalize),
-            _AbortCallback(self._handle_abort),
-            _FenceCallback(self._handle_fence),
-        )
-        self._module = (c_void_p * _MODULE_SIZE)(None, *(ctypes.cast(item, c_void_p) for item in callbacks))
-        self._callbacks = callbacks
+        self._callbacks = {  # By their index in `pmix_server_module_t`.
+            1: _FinalizedCallback(self._handle_finalize),
+            2: _AbortCallback(self._handle_abort),
+            3: _FenceCallback(self._handle_fence),
+            25: _GroupCallback(_reject_group),
+        }
+        self._module = (c_void_p * _MODULE_SIZE)()
+        for index, callback in self._callbacks.items():
+            self._module[index] = ctypes.cast(callback, c_void_p)
         options = self._create_infos(
             ("pmix.srvr.tmpdir", _STRING, directory),
             ("pmix.sys.tmpdir", _STRING, directory),
@@ -208,7 +219,8 @@ class PmixLibrary:
         _, _, data, data_size, modex_callback, request = arguments
         namespace = processes[0].namespace
         if not self._is_whole_world(namespace, processes[:process_count]):
-            return _NOT_SUPPORTED
+            modex_callback(_NOT_SUPPORTED, None, 0, request, _ReleaseCallback(), None)
+            return _SUCCESS
 
         def finish_fence(parts: list[bytes]) -> None:
             result = self._results[request] = b"".join(parts)
