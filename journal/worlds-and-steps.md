@@ -1,0 +1,80 @@
+# MPI worlds and steps
+
+## The problem
+
+An MPI program on three urgent nodes ran as three worlds of size 1, wrote one file three times, and succeeded. The usual
+remedy, `mpirun` over ssh, escapes the containment. Three constraints shaped the fix. The agent cannot know whether a command
+uses MPI, since it may be a script. A plain command must not start later. And no native library may enter the agent.
+
+## Who serves PMI
+
+| Option | Cost for a plain command | Verdict |
+| --- | --- | --- |
+| A Python launcher as the parent of the ranks | Its start: 0.17 s on the benchmark's machines | More than the whole budget of a handoff, and ranks could start after the deadline |
+| A launcher that waits in each spare containment | A further interpreter on every idle node | The agent's 50 MB have no room, and the user is not known yet |
+| A fork of the init | None | It holds a copy of the agent's key, and libpmix loads plug-ins that the user can name |
+| **The agent holds the sockets, and starts a server at the first connection** | Some variables and the hostfile | Chosen |
+
+Only the last was built. Its price is that an MPI program waits for the server's start inside `MPI_Init`. A request took up to
+0.32 s longer than a step on nodes whose servers were up, and that difference includes the handoff.
+
+The init still starts every rank itself, so deadlines, output and kills work as before. The fence sees one attempt for a run, and
+`agent/ranks.py` folds the ranks' ends into it. Neither the fence nor the fault simulator had to change, so the simulator does not
+cover steps. `tests/launch/test_world.py` runs the world's state machine on virtual time instead.
+
+The agent passes accepted connections, and never its listening sockets. A user's process could shut those down for all later owners.
+
+## PMIx before its server exists
+
+A PMIx client needs its server's address in the environment, and libpmix cannot adopt a socket. The rank therefore gets the agent's
+port, and the step server copies bytes to a libpmix that it starts on demand. That delay has a benefit: `/proc/PID/maps` of the
+waiting rank names the exact library that it uses. Loading that copy served Debian's PMIx 4.2, conda-forge's 5, the one in PyPI's wheel,
+and the 3.2 that is compiled into a plug-in of conda-forge's Open MPI 4. The `PMIx_Info_list_*` calls are missing in 3.2, so the
+structures are declared by hand.
+
+## What went wrong
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| MPICH 5 aborts: "Found both env vars PMI_SIZE and PMIX_NAMESPACE" | Every rank gets both protocols' variables | `MPIR_CVAR_PMI_VERSION=1`. Omitting `PMI_SIZE` would still break a node's own `mpirun`, which sets it |
+| Open MPI 4 runs as singletons | `schizo/orte` sees no daemon | `OMPI_MCA_schizo=^orte,slurm`. The known `OMPI_MCA_ess=pmi` would also apply to a nested `mpirun` |
+| Open MPI 5 on a local cluster: "Unable to find reachable pairing" | Two nodes have one external address | `btl_tcp_if_include=lo`, if the first node's address is a loopback one |
+| A warning from every Open MPI rank | PMIx 3's name of the handshake timeout is deprecated in 4 | Only the new name is set |
+| Debian's MPICH hung in 5 of 6 runs | First guess: our barrier. Its own `mpirun` hung in 4 of 6 over TCP | None. The test program pauses before `MPI_Finalize`, and then passed 25 of 25 |
+| mpi4py's suite hung in `testCreateFromGroup` on Open MPI 5 | With no `group` callback, one rank of each node got the error and the other waited | A callback that rejects the operation for all |
+| The suite hung in `testDistgraphcomm` on PyPI's MPICH | The same under its own `mpiexec` | None |
+| `--once --ranks-per-node 2` never ended | The server waited for two exits of a script that runs once | It counts one |
+| One line typed into `--pty` was lost, once, under load | Input that came in one read with `StartStep` was handled before the rank existed | The ranks start first |
+
+## The first cause
+
+When one rank crashes, its peers see a reset and call `MPI_Abort`, often before the crash is reported. Wall clocks cannot order
+these events. Failures travel to the root, which waits 0.25 s and prefers a crash to an abort, and an abort to a closed link. Every
+node then reports the same sentence. A node that hears nothing from the root ends by itself after 1 s.
+
+A rank that exits with 0 before `MPI_Init` has started no server, so nobody would notice it. Each node of a started world therefore
+connects to its children as well as to its parent, and an agent remembers the tags of its last 256 runs to answer "ended".
+
+## Addresses and authentication
+
+Every address in every Grant would be quadratic at the leader. A Grant has those of the root, the parent and the children, and only the
+root's has all: at most 4 for each node in total. `nodelease exec` asks the root for the rest.
+
+The step server cannot use the node's certificate, because it runs as the user. Relaying TLS through the agent would put a step's output
+on the fence's event loop. Python has TLS with a pre-shared key only from 3.13, so the channel is AES-GCM with keys from the run's
+secret and two nonces. The secret is not in the environment, which users print into logs. A process of the run gets it from a Unix
+socket, and the server accepts only a peer whose pid is visible in its PID namespace.
+
+## Measurements
+
+`docs/performance.md` has the table. What it does not explain:
+
+- MPICH needs about 30 ms for each node, under `srun` as under the step server, while Open MPI needs 2.7 s for 300 nodes. We did not profile
+  it. The equal times suggest the library's own connections on a tunnel that competes with spinning ranks.
+- So "the library's own start" has no good measure yet. One process alone is too low. A replay of recorded PMI answers would be the honest floor.
+- The first request on 300 new machines took 19 s, and the next two 9.8 and 9.1 s. The cause was not found.
+- Nothing has been tuned. The next steps would be to start the server beside the ranks when `ranks_per_node` is above 1, to trim its imports
+  (asyncio is a third of them), and to let one process serve all of `mpirun`'s remote shells.
+
+After a power loss on an inner node of the tree, a world of 600 ranks on 300 machines ended after about 10 s (`node_timeout_s` was 12),
+and its reason named that node.
