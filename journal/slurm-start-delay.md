@@ -30,13 +30,13 @@ run.
    manual recommends costs up to 3 s.
 2. **Holders exit one Python process at a time.** From the release to the last completion took 0.1 to 0.2 s for 12 holders
    and 0.7 to 0.8 s for 75: about 10 ms for each, which would be 3 s for 300. That is a dismissal through the scheduler, the
-   agent's teardown, and two RPCs. It is CPU time on one machine, so separate machines should remove most of it.
+   agent's teardown, and two RPCs. That is probably CPU time on the one machine, which separate machines would remove.
 3. **The early pass preempts the holders that are still there.** In 6 of the 9 requests for which that was recorded, Slurm
    sent them its notice. That adds RPCs, and is the path that [congests](slurm-congestion.md) `slurmctld` at 1,000 nodes.
 4. **The launch** of the script and its `srun` took 0.2 to 0.35 s for 12 nodes, and 0.7 to 0.85 s for 75. Stock preemption
    has no such step in our comparison, which runs one `srun` and no batch job.
 
-The first guess was the bridge's polling of `squeue`. It only delays the answer, by at most 0.4 s, and not the start.
+The bridge's polling of `squeue` is no cause. It delays the answer, by up to 0.55 s, and not the start.
 
 ## What to try
 
