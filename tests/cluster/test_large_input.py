@@ -36,6 +36,10 @@ def test_large_commands_and_old_events_survive_a_restart_without_an_archive(
             client.submit_job(["true"], nodes=1, walltime_s=5, labels=labels)
         with pytest.raises(InvalidInputError, match="MAX_LABEL"):
             client.start_pilot("tomo", 1, labels=labels)
+        with pytest.raises(InvalidInputError, match="MAX_LABEL"):
+            client.create_reservation(
+                "beam", user="alice", nodes=1, start_time=0, duration_s=60, labels=labels
+            )
     nodes = [node.name for node in client.list_nodes()]
     client.drain_nodes(nodes)
     job_ids = [

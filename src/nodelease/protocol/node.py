@@ -99,9 +99,8 @@ class NodeReport(Message):
     step_count: Count = 0  # Of the steps that run besides the Grant's command.
 
     def __post_init__(self) -> None:
-        if self.health_error:
-            self.health_error = truncate_text(self.health_error)
-        if self.detail or self.output_error:
+        if self.detail or self.output_error or self.failure or self.health_error:
+            self.failure, self.health_error = truncate_text(self.failure), truncate_text(self.health_error)
             self.detail, self.output_error = truncate_text(self.detail), truncate_text(self.output_error)
 
 

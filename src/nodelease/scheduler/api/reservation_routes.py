@@ -1,11 +1,13 @@
 """The scheduler's endpoints for reservations."""
 
 from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.resources import Reservation, ReservationSpec
 from nodelease.scheduler.api.call import Call
 
 
 async def create_reservation(call: Call, body: ReservationSpec) -> Reservation:
+    validate_labels(body.labels)
     return call.scheduler.create_reservation(body, call.view.unix_offset_s, call.now_s)
 
 
