@@ -208,7 +208,9 @@ def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, *, is_admin:
         raise InvalidInputError("a resize needs at least one of nodes, min_nodes and max_nodes")
     spec = replace(record.spec, **changes)
     # The walltime and the priority do not change, so they may exceed the limits for users.
-    _validate_spec(ledger, replace(spec, walltime_s=1.0, priority=0), record.user, is_admin=is_admin)
+    # So may a `min_nodes` that does not rise: the cluster can have shrunk since the pilot's start.
+    is_exempt = is_admin or spec.min_nodes <= record.spec.min_nodes
+    _validate_spec(ledger, replace(spec, walltime_s=1.0, priority=0), record.user, is_admin=is_exempt)
     check_larger_minimum(ledger, pilot, spec.min_nodes, is_admin=is_admin)
     record.spec, record.is_restricted = spec, not is_admin
     pilot.next_offer_times_s.clear()
