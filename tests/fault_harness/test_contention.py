@@ -207,7 +207,7 @@ def test_reservation_and_priorities_hold_under_each_fault(file_systems, start_ro
     output_file_system.replace_directory(cluster.state_directory / "output")
     save_old_disks(cluster)
     with (
-        tempfile.TemporaryDirectory() as directory,
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,  # Probes outlive a failure.
         ContendedWorkload(
             cluster.client_config_path, Path(directory), slow_file_system.mount_point / "file"
         ) as workload,
