@@ -87,6 +87,8 @@ class QueueTimelines:
         self, demand: Demand, start_time_s: float, kill_time_s: float, present_counts: Mapping[Pool, int] = {}
     ) -> PoolCounts | None:
         """If the quotas do not suffice, make room for `demand` in each of its alternatives."""
+        for timeline in (self.supply, self.urgent):
+            timeline.keep_label_value(demand, present_counts)
         if quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts):
             return quotas
         pools = self.supply.list_pools(demand, start_time_s)

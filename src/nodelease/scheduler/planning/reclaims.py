@@ -145,6 +145,11 @@ class SurplusBalancer:
     def _is_recipient(self, pilot: Pilot) -> bool:
         """A pilot that has declined its latest offer would also decline nodes that were emptied for it."""
         offers, now_s = self._offers, self._ledger.now_s
+        if (
+            offers.count_backlog_nodes(pilot) <= 0
+            and offers.regular_counts[pilot] >= pilot.record.spec.min_nodes
+        ):
+            return False  # Its loans serve its tasks.
         if offers.count_entitled_nodes(pilot) > 0:
             return offers.can_offer(pilot, "regrow") and "regrow" not in pilot.declined_kinds
         if (

@@ -217,6 +217,13 @@ class Timeline:
                     self._move_booking(booking, counts)
         return shift
 
+    def keep_label_value(self, demand: Demand, present_counts: Mapping[Pool, int]) -> None:
+        """Make room where a demand for one value of a label already has nodes, so that it need not move."""
+        if demand.same_label and present_counts:
+            for pools in self.list_alternatives(demand, self.list_pools(demand, self._ledger.now_s), 1):
+                if any(pool in present_counts for pool in pools):
+                    self.make_room(pools)
+
     def undo_shift(self, shift: Shift) -> None:
         for undo_move in reversed(shift):
             undo_move()

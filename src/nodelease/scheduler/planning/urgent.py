@@ -159,6 +159,7 @@ class UrgentSchedule:
         def rank_booking(booking: Booking | None) -> tuple[bool, float]:
             return (True, math.inf) if booking is None else (self._is_at_risk(booking), booking.start_time_s)
 
+        timeline.keep_label_value(demand, present_counts)
         booking = self._find_booking(demand, node_count, present_counts)
         if rank_booking(booking) > (False, first_time_s):
             for pools in timeline.list_alternatives(
