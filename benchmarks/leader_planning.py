@@ -1,7 +1,7 @@
 """The CPU time of the leader's state machine while a job waits and its reserved nodes are on loan.
 
 In-process and on virtual time, without sockets, commits, heartbeats or full garbage collections. A plan is
-always due, and an urgent request for 3% of the nodes comes and goes every 2 s. A step is `run_step` with the
+always due, and an urgent request for 300 nodes comes and goes every 2 s. A step is `run_step` with the
 messages that were handled since the previous one: an urgent request that arrives meanwhile waits for it.
 """
 
@@ -18,18 +18,23 @@ from command_line import create_parser
 from msgspec.structs import replace
 
 from nodelease.protocol.allocation import AllocationDelta, Renew
+from nodelease.protocol.resources import UrgentSpec
 
 sys.path.append(str(Path(__file__).parent.parent))
 
-from tests.scheduler.harness import Cluster
+from tests.scheduler.harness import COMMAND, Cluster
 
 PILOT_COUNT = 100
+DRY_RUN_COUNT = 11
 TICK_S = 0.02
 TICKS_PER_REQUEST = 100
 
 
 class TimedCluster(Cluster):
     """Its pilots ask for deltas, as real ones do."""
+
+    def check_ledger(self) -> None:
+        """The check reads every node."""
 
     def send_as_pilot(self, name: str, message: object) -> None:
         super().send_as_pilot(
@@ -63,7 +68,7 @@ class TimedCluster(Cluster):
 def create_cluster(node_count: int, job_count: int, nominal_fraction: float) -> TimedCluster:
     """Pilots hold 60% of the nodes and a job 20%. The first waiting job needs the other 20% too."""
     generator = random.Random(0)
-    cluster = TimedCluster(node_count, urgent_headroom_nodes=None)
+    cluster = TimedCluster(node_count, urgent_headroom_nodes=None, headroom_limits_jobs=False)
     cluster.submit_job(node_count // 5, 3600)
     firm_job_id = cluster.submit_job(node_count // 5, 3600)
     weights = [1 / (index + 5) for index in range(PILOT_COUNT)]
@@ -84,16 +89,32 @@ def create_cluster(node_count: int, job_count: int, nominal_fraction: float) -> 
     cluster.advance_time(5)
     for name in cluster.demands:
         nodes = cluster.scheduler.get_pilot(name).nodes
-        cluster.publish_costs(name, {node: generator.uniform(0, 120) for node in nodes})
+        ages_s, remaining_s = ({node: generator.uniform(0, 120) for node in nodes} for _ in range(2))
+        cluster.publish_costs(name, ages_s, remaining_s)
     return cluster
+
+
+def measure_dry_runs(cluster: TimedCluster) -> None:
+    """A dry run is the choice of victims alone. With a grace, it compares five kill times."""
+    for node_count, grace_s in ((4, 0), (4, 30), (300, 0), (300, 30)):
+        spec = UrgentSpec(
+            id="u", nodes=node_count, deadline_s=120, walltime_s=60, grace_s=grace_s, command=COMMAND
+        )
+        times_s = []
+        for _ in range(DRY_RUN_COUNT):
+            started_at_s = time.thread_time()
+            cluster.scheduler.estimate_urgent(spec, "user", cluster.now_s)
+            times_s.append(time.thread_time() - started_at_s)
+        print(f"dry run of {node_count} nodes, {grace_s=}: median {1000 * statistics.median(times_s):.1f} ms")
 
 
 def measure_steps(node_count: int, job_count: int, nominal_fraction: float, request_count: int) -> None:
     cluster = create_cluster(node_count, job_count, nominal_fraction)
+    measure_dry_runs(cluster)
     ledger = cluster.scheduler.ledger
     step_times_s = cluster.record_step_times()
     for _ in range(request_count):
-        request_id = cluster.request_urgent(node_count * 3 // 100)
+        request_id = cluster.request_urgent(300)
         for tick in range(TICKS_PER_REQUEST):
             if tick == TICKS_PER_REQUEST // 2:
                 if cluster.get_run(request_id).state != "running":

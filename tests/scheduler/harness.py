@@ -131,9 +131,12 @@ class Cluster:
             for name in [name for name, time_s in end_times_s.items() if time_s <= self.now_s]:
                 self.send_report(name)
 
+    def check_ledger(self):
+        check_invariants(self.scheduler.ledger)
+
     def _run_step(self):
         output = self.scheduler.run_step(self.now_s)
-        check_invariants(self.scheduler.ledger)
+        self.check_ledger()
         assert {record.key for record in output.records}.isdisjoint(output.deleted_keys)
         for key in output.deleted_keys:
             self.store.pop(key, None)

@@ -249,3 +249,16 @@ def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loa
         True: loan_notice_s,
     }
     assert {grant.signal_number for grant in grants} == {fields.get("signal_number", 15)}
+
+
+def test_loan_is_short_and_is_extended_while_the_job_waits():
+    cluster = create_waiting_cluster(7, max_loan_s=90)
+    epochs = {name: cluster.agents[name].epoch for name in cluster.get_loans()}
+    for _ in range(20):
+        assert all(60 <= time_s - cluster.now_s <= 91 for time_s in cluster.get_loans().values())
+        cluster.advance_time(20)
+    assert len(epochs) == 6
+    assert {name: cluster.agents[name].epoch for name in cluster.get_loans()} == epochs
+    cluster.finish_run(cluster.blocker)
+    cluster.advance_time(91)
+    assert cluster.get_run(cluster.big_job).start_time is not None

@@ -1,0 +1,46 @@
+"""The work of a plan, counted in calls, does not grow with the nodes that it leaves alone."""
+
+import cProfile
+import pstats
+
+from nodelease.protocol.resources import NodeSelection, UrgentSpec
+from nodelease.scheduler.planning.plan import compute_plan
+from nodelease.scheduler.planning.results import Scope
+from tests.scheduler.harness import COMMAND, Cluster
+
+
+def count_calls(function, *arguments):
+    with cProfile.Profile() as profile:
+        function(*arguments)
+    return pstats.Stats(profile).total_calls
+
+
+def count_plan_calls(node_count):
+    cluster = Cluster(node_count)
+    cluster.submit_job(node_count // 2, 1000)
+    cluster.start_pilot("a", node_count // 2)
+    cluster.publish_costs(
+        "a", {name: index + 1 for index, name in enumerate(cluster.list_nodes_of("pilot:a"))}
+    )
+    cluster.submit_job(node_count, 1000)
+    spec = UrgentSpec(id="u", nodes=10, deadline_s=60, walltime_s=60, grace_s=0, command=COMMAND)
+    return (
+        count_calls(cluster.scheduler.estimate_urgent, spec, "user", cluster.now_s),
+        count_calls(compute_plan, cluster.scheduler.ledger, Scope.ALL),
+    )
+
+
+def test_plan_does_not_read_every_node():
+    for small_count, large_count in zip(count_plan_calls(100), count_plan_calls(1000), strict=True):
+        assert large_count < 1.1 * small_count
+
+
+def test_job_that_exceeds_the_usable_nodes_costs_no_search():
+    def count_queue_calls(job_count):
+        cluster = Cluster(200)
+        cluster.scheduler.drain_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+        for _ in range(job_count):
+            cluster.submit_job(200, 100)
+        return count_calls(compute_plan, cluster.scheduler.ledger, Scope.ALL)
+
+    assert (count_queue_calls(21) - count_queue_calls(1)) / 20 < 50
