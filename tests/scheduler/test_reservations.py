@@ -23,7 +23,7 @@ def get_status(cluster, nodes, user):
 
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_reserved_nodes_go_to_pilots_and_to_their_user_only(has_failover):
-    cluster = Cluster(6)
+    cluster = Cluster(6, lends_nodes=False)
     create_reservation(cluster, 4)
     if has_failover:
         cluster.elect_leader()
