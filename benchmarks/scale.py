@@ -36,6 +36,7 @@ from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.waiting import start_thread
 from nodelease.verify.workload import Workload
 
+REQUEST_PHASE = "requests with regrowth"
 HOST_COUNT = 4000  # Of the local cluster's subnet, after those of its daemons.
 THREAD_SWITCH_INTERVAL_S = 0.0005  # A request must not wait for the threads that feed the pilots.
 
@@ -61,6 +62,7 @@ def parse_options() -> argparse.Namespace:
     local = parser.add_argument_group("on this machine")
     local.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
     local.add_argument("--agents-per-process", type=parse_count, default=250, help="each has 5 descriptors")
+    local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
     remote = parser.add_argument_group("on separate machines, where you inject the faults")
     remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
     remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
@@ -68,7 +70,9 @@ def parse_options() -> argparse.Namespace:
     remote.add_argument("--interrupted-nodes", help="a host list of the nodes that you kill or cut off")
     options = parser.parse_args()
     for name, value in vars(options).items():
-        if isinstance(value, int | float) and (value < 0 or (value == 0 and name != "fault_duration")):
+        if isinstance(value, int | float) and (
+            value < 0 or (value == 0 and name not in ("fault_duration", "gateways"))
+        ):
             parser.error(f"--{name.replace('_', '-')}={value} is too small")
     if options.request_nodes >= options.nodes:
         parser.error(f"--request-nodes={options.request_nodes} is not less than --nodes={options.nodes}")
@@ -108,7 +112,8 @@ def inject_local_faults(cluster: LocalCluster, duration_s: float) -> None:
 @contextlib.contextmanager
 def start_local_site(options: argparse.Namespace) -> Iterator[Site]:
     names = [f"model{index:05}" for index in range(options.nodes - 1)]  # A local cluster has one real agent.
-    with start_temporary_cluster(1, options.slots, external_agent_names=names) as (cluster, directory):
+    settings: dict[str, Any] = {"external_agent_names": names, "gateway": {"process_count": options.gateways}}
+    with start_temporary_cluster(1, options.slots, **settings) as (cluster, directory):
         addresses = assign_addresses(cluster, names)
         targets = create_model_targets(
             cluster.site_config_path, addresses, options.slots, directory, options.agents_per_process
@@ -143,6 +148,7 @@ def summarize_run(
     timelines = [run.workload.client.get_urgent(call.id).timeline for call in calls]
     figures = {
         "steady_core_fraction": round(run.usages["steady state"].core_fraction, 3),
+        "leader_cpu_s_per_request": round(run.usages[REQUEST_PHASE].cpu_s / len(calls), 3),
         "resident_mib": round(max(usage.resident_mib for usage in run.usages.values())),
         "request_count": len(calls),
         "start_latency_s": summarize_times([measure_start_latency(evidence, call) for call in calls]),
@@ -180,7 +186,7 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
         run.fill_cluster()
     with run.measure_phase("steady state"):
         time.sleep(options.steady_duration)
-    with run.measure_phase(f"{options.count} requests with regrowth"):
+    with run.measure_phase(REQUEST_PHASE):
         calls = run.send_requests()
     interrupted_nodes = []
     if options.interrupted_nodes:

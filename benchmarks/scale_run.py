@@ -31,6 +31,7 @@ STATUS_INTERVAL_S = 0.5
 class Usage(NamedTuple):
     core_fraction: float
     resident_mib: float
+    cpu_s: float
 
 
 def read_leader_metrics(config_path: Path) -> dict[str, float]:
@@ -77,7 +78,8 @@ class ScaleRun:
         if self._client.get_status().term != term:
             raise NodeleaseError(f"the leader of {term=} was deposed without a fault, in phase {title!r}")
         cpu_s = after["process_cpu_seconds_total"] - before["process_cpu_seconds_total"]
-        usage = self.usages[title] = Usage(cpu_s / elapsed_s, after["process_resident_memory_bytes"] / 2**20)
+        resident_mib = after["process_resident_memory_bytes"] / 2**20
+        usage = self.usages[title] = Usage(cpu_s / elapsed_s, resident_mib, cpu_s)
         print(
             f"{title}: {elapsed_s:.1f} s; leader {usage.core_fraction:.1%} of a core, "
             f"{usage.resident_mib:.0f} MiB",

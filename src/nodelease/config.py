@@ -144,6 +144,15 @@ class Policy(Section, frozen=True, kw_only=True):
         return self.urgent_headroom_nodes
 
 
+class Gateway(Section, frozen=True, kw_only=True):
+    """The child processes of each scheduler replica that hold its connections to agents."""
+
+    # Gateways take TLS and the agents' descriptors out of the leader, and pass it heartbeats in batches. They
+    # are off because a small site gains nothing from more processes that can fail. Above 10,000 nodes, set
+    # one for every 10,000; each holds at most 19,000. journal/gateways.md has the measurements.
+    process_count: Annotated[int, Meta(ge=0, le=64)] = 0
+
+
 class Pool(Section, frozen=True, kw_only=True):
     """The nodes that a bridge gets from a batch system."""
 
@@ -184,6 +193,7 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     timeouts: Timeouts = Timeouts()
     policy: Policy = Policy()
     node: NodeSettings = NodeSettings()
+    gateway: Gateway = Gateway()
     pool: Pool | None = None
     hook: tuple[Hook, ...] = ()
     health_hook: tuple[HealthHook, ...] = ()

@@ -81,11 +81,12 @@ class LocalCluster:
         external_agent_names: Sequence[str] = (),
         pool: Mapping[str, object] | None = None,
         node: Mapping[str, object] | None = None,
+        gateway: Mapping[str, object] | None = None,
     ) -> Self:
         """Start a new cluster or resume a stopped one, and return when every node has registered.
 
-        An omitted argument keeps its stored value. `timeouts`, `policy`, `pool` and `node` are merged into
-        site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
+        An omitted argument keeps its stored value. `timeouts`, `policy`, `pool`, `node` and `gateway` are
+        merged into site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
         certificates for `external_agent_names`, whose agents the caller runs.
         """
         cluster = cls(state_directory)
@@ -103,6 +104,7 @@ class LocalCluster:
                 try:
                     cluster._kill_processes()
                     sections = {"timeouts": timeouts, "policy": policy, "pool": pool, "node": node}
+                    sections["gateway"] = gateway
                     cluster._write_files(manifest, sections, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:

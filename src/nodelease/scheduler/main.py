@@ -57,17 +57,17 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
             create_connection = functools.partial(Connection, replica.peers.select_handler)
-            for listener in (
-                (listening_socket, context, create_connection, replica.handshakes, AGENT_PRIORITY),
-                (
-                    http_socket,
-                    http_context,
-                    cast(web.Server, runner.server),
-                    replica.handshakes,
-                    CLIENT_PRIORITY,
-                ),
-            ):
-                group.create_task(accept_connections(*listener))
+            pool, http_server = replica.handshakes, cast(web.Server, runner.server)
+            pass_socket = replica.gateways.pass_socket if config.gateway.process_count else None
+            group.create_task(replica.gateways.run())
+            group.create_task(
+                accept_connections(
+                    listening_socket, context, create_connection, pool, AGENT_PRIORITY, pass_socket
+                )
+            )
+            group.create_task(
+                accept_connections(http_socket, http_context, http_server, pool, CLIENT_PRIORITY)
+            )
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
             group.create_task(health.run())
             group.create_task(metrics.run())

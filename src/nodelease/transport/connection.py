@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import cache
-from typing import Any, cast
+from typing import Any, Protocol, cast
 
 import msgspec
 
@@ -60,6 +60,19 @@ class Handler:
     max_frame_bytes: int = MAX_FRAME_BYTES
 
 
+class PeerConnection(Protocol):
+    """A `Connection`, or one that ends in another process."""
+
+    peer: Identity
+    serial_number: int
+
+    def send(self, message: Message, collapse_key: str | None = None) -> None: ...
+
+    def flush(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
 class Connection(asyncio.Protocol):
     """Delivery is in order. A closed connection drops messages, so peers restate their state on open."""
 
@@ -81,6 +94,15 @@ class Connection(asyncio.Protocol):
         self._remaining_budget = 0.0
         self._budget_end_s = -math.inf
         self._is_reading_paused = False
+
+    @property
+    def was_opened(self) -> bool:
+        """Whether the handler's `on_open` was called."""
+        return self._handler is not None
+
+    @property
+    def is_writing_paused(self) -> bool:
+        return self._is_writing_paused
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Queue `message` without blocking. It replaces a queued message with the same `collapse_key`."""
@@ -114,19 +136,23 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if (handler := self._admit_peer(transport)) is not None:
+            self._handler = handler
+            self._transport.write(_PREAMBLE)
+            handler.on_open(self)
+
+    def _admit_peer(self, transport: asyncio.BaseTransport) -> Handler | None:
         self.peer = get_identity(transport.get_extra_info("peercert"))
         handler = self._select_handler(self.peer)
         if handler is None:
             self._fail("its certificate is not authorized here")
-            return
+            return None
         try:
             enable_keepalive(transport.get_extra_info("socket"))
         except OSError as error:
             self._fail(str(error))
-            return
-        self._handler = handler
-        self._transport.write(_PREAMBLE)
-        handler.on_open(self)
+            return None
+        return handler
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
@@ -202,3 +228,14 @@ class Connection(asyncio.Protocol):
     def _fail(self, cause: str) -> None:
         _logger.warning("closing the connection to %s %s: %s", *self.peer, cause)
         self.close()
+
+
+class LocalConnection(Connection):
+    """A connection without TLS, on a socket pair between a process and its child."""
+
+    def __init__(self, peer: Identity, handler: Handler) -> None:
+        super().__init__(lambda _: handler)
+        self.peer = peer
+
+    def _admit_peer(self, transport: asyncio.BaseTransport) -> Handler | None:
+        return self._select_handler(self.peer)

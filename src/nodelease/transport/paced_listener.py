@@ -7,7 +7,7 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME, resolve_address
@@ -38,15 +38,23 @@ async def accept_connections(
     create_protocol: Callable[[], asyncio.BaseProtocol],
     pool: HandshakePool,
     priority: int,
+    pass_socket: Callable[[socket.socket, bytes], Awaitable[None]] | None = None,
 ) -> None:
-    """Accept until cancelled. A handshake has `priority`, unless it names `SERVICE_SERVER_NAME`."""
+    """Accept until cancelled. A handshake has `priority`, unless it names `SERVICE_SERVER_NAME`.
+
+    If given, `pass_socket` takes each socket without that name, and the bytes that were read from it.
+    """
     loop = asyncio.get_running_loop()
 
     async def open_connection(tcp_socket: socket.socket) -> None:
         try:
             client_hello = await _receive_client_hello(tcp_socket)
-            # The name is not authenticated, so it decides nothing but the order.
-            peer_priority = SERVICE_PRIORITY if SERVICE_SERVER_NAME.encode() in client_hello else priority
+            # The name is not authenticated, so it decides nothing but the order and the process.
+            is_service = SERVICE_SERVER_NAME.encode() in client_hello
+            if pass_socket is not None and not is_service:
+                await pass_socket(tcp_socket, client_hello)
+                return
+            peer_priority = SERVICE_PRIORITY if is_service else priority
             await TlsLayer(context).open(tcp_socket, create_protocol(), pool, peer_priority, client_hello)
         except OSError as error:
             _logger.debug("a handshake failed: %r", error)

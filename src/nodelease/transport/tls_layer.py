@@ -28,8 +28,9 @@ _logger = logging.getLogger(__name__)
 class HandshakePool:
     """Runs steps of handshakes in threads, the lowest `priority` first. One core stays for the event loop."""
 
-    def __init__(self) -> None:
-        thread_count = min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_HANDSHAKE_THREADS)
+    def __init__(self, process_count: int = 1) -> None:
+        """`process_count` processes with a pool share this machine's cores."""
+        thread_count = min(max((len(os.sched_getaffinity(0)) - 1) // process_count, 1), MAX_HANDSHAKE_THREADS)
         self._executor = ThreadPoolExecutor(thread_count, "handshake")
         self._free_count = STEPS_PER_THREAD * thread_count
         self._waiters: list[tuple[int, int, asyncio.Future[None]]] = []

@@ -32,6 +32,7 @@ class LeaderDriver(ABC):
         self._heartbeat_interval_s = config.timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
         self._confirmed_at_s = read_clock_s()  # The start of the latest successful commit.
         self._has_ended = False
+        self._resignation_cause: str | None = None
         self._commit_callbacks: list[Callable[[], None]] = []
 
     @abstractmethod
@@ -53,6 +54,11 @@ class LeaderDriver(ABC):
         timeout_s = self._config.timeouts.authority_timeout_s
         self._has_ended |= self._read_clock_s() - self._confirmed_at_s > timeout_s
         return not self._has_ended
+
+    def resign(self, cause: str) -> None:
+        """End the term now, so that a replica that reaches more nodes takes over."""
+        self._has_ended, self._resignation_cause = True, cause
+        self.request_step()
 
     def call_after_commit(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the present state is durable, and never if the term ends first."""
@@ -81,6 +87,8 @@ class LeaderDriver(ABC):
                 await self._wait_for_request(max(delay_s, MIN_STEP_DELAY_S))
                 if self._read_clock_s() - started_at_s > self._config.timeouts.leader_timeout_s / 2:
                     await self._read_backlog()
+            if self._resignation_cause is not None:
+                raise PartitionedError(f"{self._resignation_cause}, so this replica resigns")
             raise UnavailableError(f"no commit for {self._config.timeouts.authority_timeout_s} s")
         finally:
             self._has_ended = True

@@ -8,21 +8,20 @@ import msgspec
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, ProgramAnswer
+from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, NodeReport, ProgramAnswer
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
-from nodelease.transport.connection import Connection, Handler
+from nodelease.scheduler.service.read_limits import (
+    MAX_SERVICE_FRAME_BYTES,
+    SERVICE_READ_BUDGET,
+    create_agent_handler,
+)
+from nodelease.transport.connection import Handler, PeerConnection
 from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
 
-# Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
-AGENT_READ_BUDGET = 30
-SERVICE_READ_BUDGET = 500
-# A frame is decoded in one iteration of the loop. A pilot's largest has the costs of all its nodes.
-MAX_AGENT_FRAME_BYTES = 4 * 2**20
-MAX_SERVICE_FRAME_BYTES = 64 * 2**20
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
@@ -37,17 +36,17 @@ class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
-        self._announced_times_s: OrderedDict[Connection, float] = OrderedDict()  # The oldest first.
+        self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         self._leader: LeaderDriver | None = None
-        self._hellos: dict[Connection, Hello] = {}
-        self._unannounced: dict[Connection, AgentHello] = {}  # The leader gets these next, the last first.
-        self._connections: dict[PeerKey | PilotProcess, Connection] = {}
-        self._unsent_grants: list[tuple[Connection, Grant, int]] = []  # With the size of the command.
-        callbacks = (lambda _: None, self._handle_message, self._handle_close)
+        self._hellos: dict[PeerConnection, Hello] = {}
+        self._unannounced: dict[
+            PeerConnection, AgentHello
+        ] = {}  # The leader gets these next, the last first.
+        self._connections: dict[PeerKey | PilotProcess, PeerConnection] = {}
+        self._unsent_grants: list[tuple[PeerConnection, Grant, int]] = []  # With the size of the command.
+        callbacks = (lambda _: None, self.handle_message, self.handle_close)
         self._handlers = {
-            "agent": Handler(
-                AgentToScheduler | ProgramAnswer, *callbacks, AGENT_READ_BUDGET, MAX_AGENT_FRAME_BYTES
-            ),
+            "agent": create_agent_handler(*callbacks),
             "service": Handler(
                 ServiceToScheduler | PilotToScheduler,
                 *callbacks,
@@ -128,19 +127,19 @@ class Peers:
             connection.send(grant)
         del self._unsent_grants[first_index:]
 
-    def _send_announcement(self, connection: Connection, term: int) -> None:
+    def _send_announcement(self, connection: PeerConnection, term: int) -> None:
         self._announced_times_s[connection] = now_s = self._clock.read_time_s()
         self._announced_times_s.move_to_end(connection)
         connection.send(LeaderAnnouncement(term, now_s))
 
-    def _handle_message(self, connection: Connection, message: Message) -> None:
+    def handle_message(self, connection: PeerConnection, message: Message) -> None:
         hello = self._hellos.get(connection)
         if hello is None and isinstance(message, Hello):
             if previous := self._connections.get(_get_key(connection, message)):
                 if previous.serial_number > connection.serial_number:
                     connection.close()  # A delayed hello, perhaps of a dead process, replaces no successor.
                     return
-                self._handle_close(previous)
+                self.handle_close(previous)
                 previous.close()
             self._clock.record_hello(message)
             self._hellos[connection] = message
@@ -154,14 +153,26 @@ class Peers:
         elif connection not in self._unannounced:  # Otherwise the agent reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 
-    def _handle_close(self, connection: Connection) -> None:
+    def handle_heartbeats(self, heartbeats: list[tuple[PeerConnection, NodeReport]]) -> None:
+        """Do the work of `handle_message` for the reports of open connections that have sent a hello."""
+        leader = self._leader
+        if leader is None or not heartbeats or not leader.has_authority:
+            return
+        scheduler, now_s = leader.scheduler, leader.clock.read_time_s()
+        for connection, report in heartbeats:
+            if connection not in self._unannounced:
+                scheduler.handle_agent_message(connection.peer.name, report, now_s)
+        if scheduler.ledger.has_pending_work:
+            leader.request_step()
+
+    def handle_close(self, connection: PeerConnection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
             self._announced_times_s.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
             if self._unannounced.pop(connection, None) is None:
                 self._dispatch_message(connection, hello, None)
 
-    def _dispatch_message(self, connection: Connection, hello: Hello, message: Message | None) -> None:
+    def _dispatch_message(self, connection: PeerConnection, hello: Hello, message: Message | None) -> None:
         """Give the leader a message, or None for the end of the connection."""
         leader = self._leader
         if leader is None or not leader.has_authority:
@@ -187,5 +198,5 @@ class Peers:
         leader.request_step()
 
 
-def _get_key(connection: Connection, hello: Hello) -> PeerKey | PilotProcess:
+def _get_key(connection: PeerConnection, hello: Hello) -> PeerKey | PilotProcess:
     return PilotProcess(hello.name, hello.incarnation) if isinstance(hello, PilotHello) else connection.peer

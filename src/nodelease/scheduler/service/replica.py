@@ -10,6 +10,7 @@ from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import PartitionedError
+from nodelease.scheduler.service.gateways.pool import GatewayPool
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
@@ -32,6 +33,7 @@ class Replica:
         self._clock = ClusterClock()
         self.peers = Peers(self._clock)
         self.handshakes = HandshakePool()
+        self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self.election = Election(
             client, name, config.timeouts.leader_timeout_s, self._get_min_silence_s, self._has_replica_exited
         )
@@ -45,7 +47,13 @@ class Replica:
         if self._clock.needs_witness:  # By then a task has ended, unless its pilot is alive and a witness.
             return self.config.timeouts.node_lease_s
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
+        is_cold |= self.gateways.is_cold
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
+
+    def _handle_gateway_loss(self, cause: str) -> None:
+        """A follower has connections to its agents, which may need `node_timeout_s` to reconnect here."""
+        if self.leader is not None and len(self.config.scheduler) > 1:
+            self.leader.resign(cause)
 
     async def _has_replica_exited(self, name: str, timeout_s: float) -> bool:
         """A replica that is slow or paused still listens, and a machine that is down refuses nothing."""
