@@ -40,11 +40,15 @@ structures are declared by hand.
 | Open MPI 4 runs as singletons | `schizo/orte` sees no daemon | `OMPI_MCA_schizo=^orte,slurm`. The known `OMPI_MCA_ess=pmi` would also apply to a nested `mpirun` |
 | Open MPI 5 on a local cluster: "Unable to find reachable pairing" | Two nodes have one external address | `btl_tcp_if_include=lo`, if the first node's address is a loopback one |
 | A warning from every Open MPI rank | PMIx 3's name of the handshake timeout is deprecated in 4 | Only the new name is set |
-| Debian's MPICH hung in 5 of 6 runs | First guess: our barrier. Its own `mpirun` hung in 4 of 6 over TCP | None. The test program pauses before `MPI_Finalize`, and then passed 25 of 25 |
+| Debian's MPICH hung in 5 of 6 runs | First guess: our barrier. Its own `mpirun` hung in 4 of 6 over TCP | A pause before `MPI_Finalize` passed 25 of 25, but probably hung once under load. Using every connection first passed 24 of 24, and then hung in three tests. The tests now use PyPI's MPICH 5 |
 | mpi4py's suite hung in `testCreateFromGroup` on Open MPI 5 | With no `group` callback, one rank of each node got the error and the other waited | A callback that rejects the operation for all |
 | The suite hung in `testDistgraphcomm` on PyPI's MPICH | The same under its own `mpiexec` | None |
 | `--once --ranks-per-node 2` never ended | The server waited for two exits of a script that runs once | It counts one |
 | One line typed into `--pty` was lost, once, under load | Input that came in one read with `StartStep` was handled before the rank existed | The ranks start first |
+
+mpi4py 4.1.2's own suite ran with 4 ranks on 2 local nodes, without its modules for spawning, dynamic processes and pools. On PyPI's Open MPI,
+1 of 2,039 tests fails: `Intercomm.Create_from_groups`, which needs PMIx groups. On PyPI's MPICH, also without the module that hangs, 1 of 2,007
+fails, and that one fails in a single process too. `torchrun` and Dask were run by hand, with conda-forge's builds.
 
 ## The first cause
 

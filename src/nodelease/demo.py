@@ -68,6 +68,7 @@ def run_demo(
 
         show_step("Completing all tasks and checking the evidence that they left")
         verdict = workload.finish()
+        world_size = len(read_world_ranks(evidence_directory, call.owner)) if program else None
         return DemoResult(
             node_count=node_count,
             pilot_count=pilot_count,
@@ -76,7 +77,9 @@ def run_demo(
             reason=call.reason,
             start_latency_s=measure_start_latency(workload.evidence, call),
             regrowth_s=measure_regrowth(workload.evidence, call),
-            world_size=len(read_world_ranks(evidence_directory, call.owner)) if program else None,
-            is_passed=verdict.is_passed and call.final_state == "succeeded",
+            world_size=world_size,
+            is_passed=verdict.is_passed
+            and call.status == "granted"
+            and world_size in (None, call.node_count),
             gate=verdict,
         )

@@ -3,7 +3,6 @@
 import importlib.util
 import os
 import pwd
-import shutil
 import signal
 import subprocess
 import sys
@@ -30,11 +29,10 @@ def run_block(text, *replacements):
 
 
 @pytest.mark.skipif(
-    not shutil.which("mpirun.openmpi") or not importlib.util.find_spec("etspy"),
-    reason="needs Open MPI, and `pip install --no-deps etspy`",
+    not importlib.util.find_spec("etspy"),
+    reason="needs `pip install --no-deps etspy`",
 )
-def test_tomogram_from_a_reservation_on_busy_nodes(start_default_cluster, monkeypatch):
-    monkeypatch.setenv("MPI4PY_LIBMPI", "libmpi.so.40")
+def test_tomogram_from_a_reservation_on_busy_nodes(start_default_cluster):
     start_default_cluster(4, 1)
     Path("examples").symlink_to(ROOT / "examples")
     with Client() as client:

@@ -1,7 +1,7 @@
 """The MPI installations under test, and what the tests of worlds and steps share.
 
-Debian's MPICH and Open MPI are found by their compilers. NODELEASE_TEST_MPI_PREFIXES adds the installations
-in a list of directories, such as conda environments or a virtual environment with Intel's `impi-rt`.
+MPICH is that of the tests' environment, and Open MPI is Debian's. NODELEASE_TEST_MPI_PREFIXES adds those in a
+list of directories, such as conda environments or a virtual environment with Intel's `impi-rt`.
 """
 
 import os
@@ -58,7 +58,7 @@ def describe_prefix(prefix):
     return Installation(prefix.name, compiler, f"{prefix}/bin/{launcher_name}", environment)
 
 
-MPICH = Installation("debian-mpich", ("mpicc.mpich",), "mpirun.mpich")
+MPICH = Installation("pypi-mpich", (f"{sys.prefix}/bin/mpicc",), f"{sys.prefix}/bin/mpirun")
 OPEN_MPI = Installation("debian-openmpi", ("mpicc.openmpi",), "mpirun.openmpi")
 _PREFIXES = filter(None, os.environ.get("NODELEASE_TEST_MPI_PREFIXES", "").split(os.pathsep))
 INSTALLATIONS = [MPICH, OPEN_MPI, *(describe_prefix(Path(prefix)) for prefix in _PREFIXES)]

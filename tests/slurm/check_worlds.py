@@ -11,8 +11,8 @@ def test_world_on_the_pool(start_site, mpi, tmp_path):
     program = mpi.build_program(tmp_path)
     site = start_site(max_nodes=3)
     fill_pool(site, 3)
-    # The private Slurm's machines have only the loopback interface.
-    environment = mpi.environment | {"OMPI_MCA_btl_tcp_if_include": "lo"}
+    # The private Slurm's machines have only the loopback interface, on which UCX finds no transport.
+    environment = mpi.environment | {"OMPI_MCA_btl_tcp_if_include": "lo", "MPIR_CVAR_CH4_NETMOD": "ofi"}
     options = {"ranks_per_node": 2, "grace_s": 0, "environment": environment}
     request, output = run_request(site.client, [program], 3, **options)
     assert (request.state, select_world_lines(output)) == ("succeeded", list_expected_lines(3, 2)), output

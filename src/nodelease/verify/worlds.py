@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sysconfig
 from collections.abc import Sequence
 from importlib import resources
 from pathlib import Path
@@ -12,11 +13,12 @@ _SCRIPT = 'program=$0 path=$1; shift; "$@" & "$program" >> "$path" && wait $!'
 
 
 def build_mpi_program(directory: Path) -> Path | None:
-    """Return world.c compiled by `mpicc`, or None if there is no `mpicc` or no C compiler."""
-    if shutil.which("mpicc") is None or shutil.which("cc") is None:
+    """Return world.c compiled by the `mpicc` of this environment or of PATH, or None without a compiler."""
+    compiler = shutil.which("mpicc", path=sysconfig.get_path("scripts")) or shutil.which("mpicc")
+    if compiler is None or shutil.which("cc") is None:
         return None
     with resources.as_file(resources.files(__package__) / "world.c") as source_path:
-        argv = ["mpicc", str(source_path), "-o", str(directory / "world")]
+        argv = [compiler, str(source_path), "-o", str(directory / "world")]
         process = subprocess.run(argv, capture_output=True, text=True)
     if process.returncode != 0:
         raise NodeleaseError(f"mpicc cannot compile an MPI program: {process.stderr}")
