@@ -1,0 +1,58 @@
+"""A run's processes on one real agent, with the test as its scheduler."""
+
+import asyncio
+import signal
+
+import pytest
+
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import NodeReport, RankCommand
+from nodelease.verify.worlds import write_pmi_program
+from tests.agent.harness import AGENT_SCRIPT, open_site, wait_until
+
+PATCH = "import types, nodelease.agent.ranks as r; r.sys = types.SimpleNamespace(executable={})\n"
+
+
+async def run_ranks(site, argv, **fields):
+    """Return the node's last report."""
+    command = Command(argv, str(site.work_directory))
+    log_path = str(site.directory / "output/0.log")
+    rank_command = RankCommand(command, read_clock_s() + 60, log_path, **({"node_list": "node1"} | fields))
+    site.send_grant(1, queue_id="", rank_command=rank_command)
+    reports = site.scheduler.messages
+    return await wait_until(
+        lambda: next((m for m in reports if isinstance(m, NodeReport) and m.exit_code is not None), None)
+    )
+
+
+@pytest.mark.parametrize("expected_devices", [["0,1"], ["0", "1"], ["0", "0", "1", "1"]])
+def test_ranks_share_the_gpus(expected_devices):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon()
+            argv = ("sh", "-c", "printf %s $CUDA_VISIBLE_DEVICES > $NODELEASE_RANK")
+            assert (await run_ranks(site, argv, ranks_per_node=len(expected_devices))).exit_code == 0
+            assert [path.read_text() for path in sorted(site.work_directory.iterdir())] == expected_devices
+
+    asyncio.run(run_test())
+
+
+CASES = {  # Test ID: (interpreter, expected_failure)
+    "no_interpreter": ("'/missing'", "the step server on node1: exit code 127"),
+    "old_scheduler": ("sys.executable", "cannot reach node2: it has no launch port"),
+}
+
+
+@pytest.mark.parametrize(("interpreter", "expected_failure"), CASES.values(), ids=CASES)
+def test_world_that_cannot_form_is_an_error(interpreter, expected_failure):
+    async def run_test():
+        async with open_site() as site:
+            script = AGENT_SCRIPT.replace("run_agent(config", PATCH.format(interpreter) + "run_agent(config")
+            await site.start_daemon("-c", script, site.directory, site.agent_user)
+            argv = (str(write_pmi_program(site.work_directory)),)
+            report = await run_ranks(site, argv, node_count=2, node_list="node[1-2]")
+            assert report.failure.startswith(expected_failure)
+            assert report.exit_code == -signal.SIGKILL
+
+    asyncio.run(run_test())
