@@ -18,6 +18,7 @@ MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unle
 DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
 WITHDRAWAL_TIMEOUT_S = 1.0
 SAME_ROUND_S = 0.2  # A node that is revoked later than this after another's kill is a substitute.
+DRY_RUN_MARGIN_S = 2.0
 DRY_RUN_TOLERANCE_S = 3.5
 DRY_RUN_TOLERANCE_FACTOR = 1.25
 # After one of these, an emptied node may rightly stay unused.
@@ -175,13 +176,24 @@ class KillCheck(Check):
             ):
                 state.change_times_s["decline"] = now_s + 1e-6
         for request in state.pending_requests:
+            deadline_s = self._get_latest_start(request)
             for node in request.matching_nodes:
                 agent = node.agent
                 # "Slow is not dead": a substitute is right only if the node needs half of the remaining time.
-                risk_time_s = min((agent.kill_time_s + request.deadline_s) / 2, request.deadline_s - 5)
+                risk_time_s = min((agent.kill_time_s + deadline_s) / 2, deadline_s - 5)
                 risk_time_s = risk_time_s if node.is_slow else request.deadline_s - COMMIT_MARGIN_S
                 if agent.get_state(now_s) == "draining" and agent.empty_time_s > risk_time_s:
                     state.change_times_s["deadline_risk"] = now_s + 1e-6
+
+    def _get_latest_start(self, request):
+        """A request may have to end before a reservation or an advance notice starts."""
+        state = self.state
+        times_s = [reservation.spec.start_time for reservation in state.reservations]
+        times_s += (other.earliest_start_s for other in state.pending_requests if other is not request)
+        starts_s = (time_s - request.spec.walltime_s for time_s in times_s)
+        return min(
+            [request.deadline_s, *(start_s for start_s in starts_s if start_s > request.submit_time_s)]
+        )
 
     def _is_start_due(self, emptied):
         """Return False while the recipient of `emptied` may wait for other nodes, or is near its deadline."""
@@ -263,7 +275,9 @@ class KillCheck(Check):
     def _find_mismatch(self, request, estimate, emptied_nodes):
         now_s, names, node_count = self.state.now_s, request.resource.nodes, len(request.resource.nodes)
         emptied_nodes = [e for e in emptied_nodes if e.name in names or e.recipients == {request.owner}]
-        if estimate.is_feasible != (node_count > 0):
+        # A dry run states what is certain, which a start in the last moments is not.
+        is_last_moment = node_count > 0 and now_s > request.deadline_s - DRY_RUN_MARGIN_S
+        if estimate.is_feasible != (node_count > 0) and not is_last_moment:
             return f"is {request.resource.status}"
         if not estimate.is_feasible:
             return None
