@@ -32,6 +32,7 @@ test-slow: install
 SEEDS ?= 200
 test-simulator: install
 	$(BIN)/python -m tests.simulation.faults --seeds $(SEEDS)
+	$(BIN)/python -m tests.planner --first-seed 1000 --seeds $$((5 * $(SEEDS)))
 
 # The peers have their own environment, because they need an older pytest.
 .venv/peers/installed: pyproject.toml | install

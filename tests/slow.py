@@ -11,7 +11,7 @@ SLOW_PREFIXES = (
     "tests/cluster/test_gateways.py::test_heartbeats_renew_",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot]",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot scheduler]",
-    "tests/exhaustive/test_searches.py::test_cluster_time_",
+    "tests/exhaustive/test_searches.py",
     "tests/launch/test_accounts.py",
     "tests/launch/test_gate.py::test_worlds_and_steps_on_busy_nodes",
     "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
@@ -19,6 +19,7 @@ SLOW_PREFIXES = (
     "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",
     "tests/store/test_default_upgrade.py",
     "tests/store/test_integrity.py::test_corrupt_member_is_removed_and_copies_the_store_again[first_check]",
+    "tests/planner/test_planted_bugs.py",
     "tests/store/test_start_gate.py::test_acknowledged_commits_survive_faults_under_load",
 )
 EXEMPT_PREFIXES = (

@@ -7,7 +7,7 @@ import pytest
 
 from tests.planner.driver import run_seed
 
-SEED_COUNT = 150  # In each test. `make test-simulator` runs more.
+SEED_COUNT = 100  # In each test. `make test-simulator` runs more.
 
 
 @pytest.mark.parametrize("first_seed", [0, SEED_COUNT])
