@@ -250,13 +250,16 @@ class KillCheck(Check):
         self._check_dry_run(entry)
 
     def _excuse_replaced_nodes(self, entry):
-        """A slow node may be replaced by one for which no more work is lost."""
+        """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot."""
         names = entry.resource.nodes
-        last_time_s = max((e.time_s for e in self._emptied_nodes.values() if e.name in names), default=0.0)
+        granted = [emptied for emptied in self._emptied_nodes.values() if emptied.name in names]
         for node, emptied in self._emptied_nodes.items():
             is_exiting = node.is_slow and node.agent.get_state(self.state.now_s) == "draining"
             if names and is_exiting and entry.owner in emptied.recipients:
-                emptied.is_excused |= last_time_s < node.agent.kill_time_s + SAME_ROUND_S
+                emptied.is_excused |= all(
+                    other.time_s < node.agent.kill_time_s + SAME_ROUND_S or emptied.owner in other.recipients
+                    for other in granted
+                )
 
     def _check_dry_run(self, request):
         state, dry_run = self.state, self._dry_runs.pop(request, None)
