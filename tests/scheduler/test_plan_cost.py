@@ -3,7 +3,7 @@
 import cProfile
 import pstats
 
-from nodelease.protocol.resources import NodeSelection, UrgentSpec
+from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import COMMAND, Cluster
@@ -44,3 +44,15 @@ def test_job_that_exceeds_the_usable_nodes_costs_no_search():
         return count_calls(compute_plan, cluster.scheduler.ledger, Scope.ALL)
 
     assert (count_queue_calls(21) - count_queue_calls(1)) / 20 < 50
+
+
+def test_plan_is_linear_in_the_requests_that_start_together():
+    def count_request_calls(request_count):
+        cluster = Cluster(4 * request_count)
+        cluster.start_pilot("a", 4 * request_count)
+        for index in range(request_count):
+            spec = UrgentSpec(id=f"u{index}", nodes=4, deadline_s=60, walltime_s=60, command=COMMAND)
+            cluster.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
+        return count_calls(compute_plan, cluster.scheduler.ledger, Scope.URGENT)
+
+    assert count_request_calls(200) < 11 * count_request_calls(20)

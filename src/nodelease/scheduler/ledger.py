@@ -346,7 +346,7 @@ class Ledger:
         previous, node.quarantine = node.quarantine, quarantine
         if quarantine == previous:
             return
-        if quarantine is None or quarantine.kind == "lost_command":
+        if quarantine is None:
             node.may_rejoin = False
             self._rejoin_deadlines_s.pop(node, None)
         elif previous is None:

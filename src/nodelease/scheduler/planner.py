@@ -12,7 +12,7 @@ from nodelease.scheduler.reconcile import apply_plan
 
 # Changes within one interval share one plan of the queue and the offers. The maximum stays well below
 # `start_margin_s`. Returns to pilots wait only for the minimum, and urgent requests do not wait.
-PLAN_INTERVAL_PER_OWNER_S = 100e-6
+PLAN_INTERVAL_PER_OWNER_S = 300e-6
 MIN_PLAN_INTERVAL_S = 0.02
 MAX_PLAN_INTERVAL_S = 0.5
 DEFERRAL_S = 0.05

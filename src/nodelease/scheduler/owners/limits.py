@@ -116,9 +116,9 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
 
 def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: float) -> None:
     """Reject an extension of `run` to `end_time_s` if a pending request or a reservation needs its nodes."""
-    _, schedule = create_schedule(ledger, Scope.URGENT)
+    schedule = create_schedule(ledger, Scope.URGENT, end_time_s=end_time_s)
     timeline, start_time_s = schedule.timeline, max(run.record.end_time_s or 0.0, ledger.now_s)
-    with schedule.lift_reservations(run.record.user):
+    with schedule.reservations.lift_reservations(run.record.user):
         for pool, count in schedule.claims.count_by_pool(run.nodes.values()).items():
             if timeline.count_free_nodes(pool, start_time_s, end_time_s, count) < count:
                 for booking in timeline.bookings:
@@ -139,8 +139,7 @@ def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_adm
     added_count = min(min_nodes, held_count) - min(pilot.record.spec.min_nodes, held_count)
     if added_count <= 0:
         return
-    _, schedule = create_schedule(ledger, Scope.URGENT)
-    timeline = schedule.timeline
+    timeline = create_schedule(ledger, Scope.URGENT, end_time_s=pilot.end_time_s).timeline
     free_counts = timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, pilot.end_time_s)
     headroom = ledger.get_headroom() if ledger.config.headroom_limits_jobs else 0
     if is_admin and min_nodes > len(ledger.nodes) - headroom:

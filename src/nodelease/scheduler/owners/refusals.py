@@ -1,6 +1,5 @@
 """The refusal of an urgent request, its dry run, and the explanation of who holds the nodes."""
 
-import math
 from collections import Counter
 
 from nodelease.protocol.resources import UrgentEstimate
@@ -39,8 +38,8 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
     demand = create_urgent_demand(ledger.config, run, run.deadline_time_s, is_dry_run=True)
     assignment = compute_plan(ledger, Scope.URGENT, [demand]).assignments.get(demand.id)
     if assignment is None:
-        _, schedule = create_schedule(ledger, Scope.URGENT, [demand])
-        with schedule.lift_reservations(demand.user):
+        schedule = create_schedule(ledger, Scope.URGENT, [demand])
+        with schedule.lift_reservations(demand):
             count = schedule.count_obtainable_nodes(demand)
         reason = explain_shortage(ledger, demand, count, "are certain by the deadline")
         return UrgentEstimate(False, count, 0.0, 0.0, {}, reason)
@@ -78,14 +77,13 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
     start_time_s = max(demand.start_time_s, ledger.now_s)
     end_time_s = min(demand.cutoff_time_s, start_time_s) + demand.duration_s
     for other in (*ledger.demands["reservation"].values(), *ledger.demands["urgent"].values()):
-        other_end_time_s = other.start_time_s + other.duration_s if other.kind == "reservation" else math.inf
         is_own = other.id == demand.id or (demand.kind, other.kind, other.user) == (
             "urgent",
             "reservation",
             demand.user,
         )
         is_booked = other.kind == "reservation" or other.id in ledger.handoffs
-        if is_booked and not is_own and other.start_time_s < end_time_s and start_time_s < other_end_time_s:
+        if is_booked and not is_own and other.start_time_s < end_time_s and start_time_s < other.end_time_s:
             counts[f"{other.id} has booked {{}}"] = other.node_count
     parts = [template.format(count) for template, count in (+counts).most_common(MAX_NAMED_OWNER_COUNT)]
     if len(+counts) > len(parts):

@@ -40,8 +40,8 @@ def create_reservation(ledger: Ledger, spec: ReservationSpec, start_time_s: floa
     if len(ledger.reservations) >= MAX_RESERVATION_COUNT:
         raise RefusedError(f"the cluster already has {MAX_RESERVATION_COUNT} reservations; delete some")
     demand = create_reservation_demand(record)
-    _, schedule = create_schedule(ledger, Scope.URGENT, [demand])
-    if missing_count := schedule.book_reservation(demand):
+    schedule = create_schedule(ledger, Scope.URGENT, [demand])
+    if missing_count := schedule.reservations.book_reservation(demand):
         if ledger.count_unreported_nodes() >= missing_count:
             raise UnavailableError(
                 f"{ledger.count_unreported_nodes()} nodes have not yet reported to this leader"

@@ -9,10 +9,11 @@ from dataclasses import dataclass
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming, Revoked
+from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan, QueueHead
-from nodelease.scheduler.planning.selection import Claims, NodeSelector, get_max_node_count
+from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_count
 from nodelease.scheduler.planning.timeline import Booking, Shift, Timeline, distribute_nodes
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.

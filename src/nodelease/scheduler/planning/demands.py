@@ -49,6 +49,11 @@ class Demand:
     is_restricted: bool = False  # An entry that must leave the headroom, whatever its size.
 
     @property
+    def end_time_s(self) -> float:
+        """The end of a reservation, or the latest end of an urgent request's command."""
+        return (self.start_time_s if self.kind == "reservation" else self.cutoff_time_s) + self.duration_s
+
+    @property
     def queue_position(self) -> tuple[int, int]:
         return -self.priority, self.sequence
 

@@ -9,10 +9,10 @@ from nodelease.protocol.allocation import OfferKind
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.availability import Group, NodeSet
+from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import OfferTerms, Plan, Scope
-from nodelease.scheduler.planning.selection import Claims
 from nodelease.scheduler.planning.timeline import Timeline
 
 MIN_REMAINING_WALLTIME_S = 1.0

@@ -1,9 +1,10 @@
 """Computes a plan from the ledger and the demands. The ledger's handoffs are the previous plan."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
@@ -11,21 +12,28 @@ from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import get_partition
 from nodelease.scheduler.planning.reclaims import SurplusBalancer, plan_drains, plan_limits
 from nodelease.scheduler.planning.results import Plan, Scope
-from nodelease.scheduler.planning.urgent import UrgentSchedule
+from nodelease.scheduler.planning.urgent import RequestPlanner
 
 
 def create_schedule(
-    ledger: Ledger, scope: Scope, new_demands: Iterable[Demand] = ()
-) -> tuple[Plan, UrgentSchedule]:
-    """Return an empty plan, and the bookings of the reservations and the urgent requests.
+    ledger: Ledger, scope: Scope, new_demands: Collection[Demand] = (), end_time_s: float = -math.inf
+) -> UrgentSchedule:
+    """Book the urgent requests, and the reservations that start before their end or `end_time_s`.
 
-    The plan's partition also covers `new_demands`. Those that are urgent are booked too.
+    The schedule's partition also covers `new_demands`. Those that are urgent are booked too.
     """
     ledger.refresh_indexes()
     demands = ledger.demands
     requests = [*demands["urgent"].values(), *(demand for demand in new_demands if demand.kind == "urgent")]
-    reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
-    first_demands = [*reservations, *sorted(requests, key=lambda demand: demand.queue_position), *new_demands]
+    end_times_s = (demand.end_time_s + demand.grace_s for demand in (*requests, *new_demands))
+    end_time_s = max(end_time_s, ledger.now_s, *end_times_s) + ledger.timeouts.substitution_timeout_s
+    all_reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
+    reservations = [demand for demand in all_reservations if demand.start_time_s <= end_time_s]
+    first_demands = [
+        *all_reservations,
+        *sorted(requests, key=lambda demand: demand.queue_position),
+        *new_demands,
+    ]
     constraints = [demand.constraints for demand in first_demands]
     label_keys = [demand.same_label for demand in first_demands]
     if scope == Scope.ALL:
@@ -36,19 +44,22 @@ def create_schedule(
     elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
         constraints += ledger.plan.partition.constraints
         label_keys += ledger.plan.partition.label_keys
-    plan = Plan(scope, get_partition(constraints, label_keys))
-    return plan, UrgentSchedule(ledger, plan, requests, reservations)
+    return UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations)
 
 
-def compute_plan(ledger: Ledger, scope: Scope, new_demands: Iterable[Demand] = ()) -> Plan:
-    plan, schedule = create_schedule(ledger, scope, new_demands)
-    claims = schedule.claims
-    schedule.assign_imminent_requests()
+def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] = ()) -> Plan:
+    end_time_s = math.inf if scope == Scope.ALL else -math.inf
+    if scope == Scope.RETURNS:
+        end_time_s = max((pilot.end_time_s for pilot in ledger.running_pilots.values()), default=end_time_s)
+    schedule = create_schedule(ledger, scope, new_demands, end_time_s)
+    plan, claims = Plan(scope, schedule.timeline.partition), schedule.claims
+    requests = RequestPlanner(ledger, plan, schedule)
+    requests.assign_imminent_requests()
     if scope < Scope.ALL:
         for demand_id in ledger.handoffs:
             for node in () if demand_id.startswith("urgent:") else claims.list_previous_nodes(demand_id):
                 claims.add_node(node, demand_id)
-        schedule.assign_distant_requests()
+        requests.assign_distant_requests()
         if scope == Scope.RETURNS:
             OfferPlanner(ledger, plan, claims, schedule.timeline).plan_returns()
         return plan
@@ -56,14 +67,14 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Iterable[Demand] = (
     queue.plan_entries(list(ledger.demands["entry"].values()))
     plan_drains(ledger, plan, claims)
     plan_limits(ledger, plan, claims)
-    schedule.assign_distant_requests()
+    requests.assign_distant_requests()
     _plan_offers(OfferPlanner(ledger, plan, claims, schedule.timeline), queue)
     return plan
 
 
 def count_urgent_available_nodes(ledger: Ledger) -> int:
     """Return how many nodes an urgent request without a reservation could get now."""
-    timeline = create_schedule(ledger, Scope.URGENT)[1].timeline
+    timeline = create_schedule(ledger, Scope.URGENT).timeline
     return sum(timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, ledger.now_s).values())
 
 

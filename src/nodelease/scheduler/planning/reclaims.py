@@ -8,13 +8,13 @@ from collections.abc import Iterator
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
+from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.offers import OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import Assignment, OfferTerms, Plan
-from nodelease.scheduler.planning.selection import Claims
 from nodelease.scheduler.planning.timeline import Timeline
-from nodelease.scheduler.planning.victims import Source, VictimSearch
+from nodelease.scheduler.planning.victims import VictimSearch
 
 DRAIN = Demand("drain", "drain")
 
@@ -61,9 +61,7 @@ def _assign_victims(
     if count := sum(source.max_count for source in sources):
         quotas = {pool: count for source in sources for pool in source.max_counts}
         times_s = now_s, now_s + min_grace_s, now_s + ledger.policy.reclaim_grace_s
-        search = VictimSearch(
-            ledger.availability, plan.partition, sources, quotas, claims.demand_ids, *times_s
-        )
+        search = VictimSearch(ledger.availability, plan.partition, sources, quotas, claims, *times_s)
         for node, kill_time_s in search.select_victims(count).kill_times_s.items():
             kill_times_s[node] = kill_time_s
             claims.add_node(node, demand.id)

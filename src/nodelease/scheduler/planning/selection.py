@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -10,12 +9,13 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming, Revoked
 from nodelease.scheduler.planning.availability import Status
+from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
-from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+from nodelease.scheduler.planning.pools import PoolCounts
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
-from nodelease.scheduler.planning.victims import Source, VictimSearch, compute_kill_time
+from nodelease.scheduler.planning.victims import VictimSearch, compute_kill_time
 
 # Substitutes fail as often as the nodes that they replace, and each round costs time.
 FAILURES_PER_SPARE_NODE = 3
@@ -25,68 +25,6 @@ EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more wo
 def get_max_node_count(node_count: int) -> int:
     """Return how many nodes a handoff of `node_count` may hold, with its late nodes and their substitutes."""
     return 2 * node_count + EXTRA_SUBSTITUTE_COUNT
-
-
-class Claims:
-    """Each node's demand while a plan is made. A node of an unfinished demand can still go to another."""
-
-    def __init__(self, ledger: Ledger, partition: Partition) -> None:
-        self._ledger, self._partition = ledger, partition
-        self.demand_ids: dict[Node, str] = {}
-        self.unfinished_nodes: dict[Node, None] = {}
-        self._victim_counts: dict[Pilot, Counter[Pool]] = defaultdict(Counter)
-
-    def get_pool(self, node: Node) -> Pool:
-        return self._partition[self._ledger.availability.kinds[node]]
-
-    def count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
-        return Counter(map(self.get_pool, nodes))
-
-    def add_node(self, node: Node, demand_id: str) -> None:
-        self.demand_ids[node] = demand_id
-        if pilot := self._ledger.get_reclaimable_pilot(node):
-            self._victim_counts[pilot][self.get_pool(node)] += 1
-
-    def remove_node(self, node: Node) -> None:
-        del self.demand_ids[node]
-        self.unfinished_nodes.pop(node, None)
-        if pilot := self._ledger.get_reclaimable_pilot(node):
-            self._victim_counts[pilot][self.get_pool(node)] -= 1
-
-    def list_previous_nodes(self, demand_id: str) -> list[Node]:
-        """Return the nodes that the previous plan gave to the demand, unless this one has given them away."""
-        handoff = self._ledger.handoffs.get(demand_id)
-        nodes = handoff.nodes.values() if handoff else ()
-        return [node for node in nodes if self.demand_ids.get(node, demand_id) == demand_id]
-
-    def protect_previous_nodes(self, demand_id: str) -> None:
-        for node in self.list_previous_nodes(demand_id):
-            self.add_node(node, demand_id)
-            self.unfinished_nodes[node] = None
-
-    def release_previous_nodes(self, demand_id: str) -> list[Node]:
-        nodes = self.list_previous_nodes(demand_id)
-        for node in nodes:
-            if node in self.demand_ids:
-                self.remove_node(node)
-        return nodes
-
-    def count_victims(self, pilot: Pilot) -> int:
-        return self._victim_counts[pilot].total()
-
-    def create_source(self, pilot: Pilot, allowance: PoolCounts, quotas: PoolCounts) -> Source | None:
-        """Return what is left of the pilot's `allowance` in the pools of `quotas`."""
-        taken_counts = self._victim_counts[pilot]
-        usable_counts = {pool: count for pool, count in allowance.items() if pool.health == "usable"}
-        max_count = sum(usable_counts.values()) - sum(
-            n for p, n in taken_counts.items() if p.health == "usable"
-        )
-        max_counts = {
-            pool: count - taken_counts[pool]
-            for pool, count in usable_counts.items()
-            if quotas.get(pool, 0) > 0 and count > taken_counts[pool]
-        }
-        return Source(pilot, max_count, max_counts) if max_count > 0 and max_counts else None
 
 
 @dataclass(slots=True)
@@ -338,7 +276,7 @@ class NodeSelector:
             self.plan.partition,
             list(filter(None, map(self._get_source, self.timeline.allowances))),
             self.quotas,
-            self.claims.demand_ids,
+            self.claims,
             ledger.now_s,
             self._get_earliest_kill_time(),
             self.latest_kill_time_s,

@@ -4,11 +4,12 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.planning.availability import Availability, CostEntry
+from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.pools import Partition, PoolCounts
 
 GRACE_FRACTIONS = (0.125, 0.25, 0.5, 1.0)  # Of the remaining grace: the kill times that are compared.
@@ -16,16 +17,6 @@ MIN_WAITING_GAIN = 0.1  # A later kill time must save this fraction of the cost.
 SAMPLE_NODE_COUNT = 400  # Kill times are compared on about this many nodes.
 CANDIDATES_PER_VICTIM = 16  # For a later kill time, which the cost index does not cover, beyond the sample.
 MAX_SPARSE_FRACTION = 0.25  # If less of a pilot's nodes suit a demand, they are sorted without the index.
-
-
-@dataclass(slots=True, eq=False)
-class Source:
-    """What one pilot can lose to a demand."""
-
-    pilot: Pilot
-    max_count: int
-    max_counts: PoolCounts
-    candidate_count: int = 0  # Its nodes in the pools of `max_counts`.
 
 
 @dataclass(slots=True)
@@ -57,7 +48,7 @@ class VictimSearch:
     partition: Partition
     sources: list[Source]
     quotas: PoolCounts  # Over all sources.
-    excluded_nodes: Container[Node]
+    claims: Claims
     now_s: float
     earliest_time_s: float
     latest_time_s: float
@@ -134,8 +125,8 @@ class VictimSearch:
             busy_time_s = self._get_kill_time(source.pilot, self.earliest_time_s)
             for busy_slots, entries in self.availability.cost_lists[source.pilot.owner].items():
                 time_s = busy_time_s if busy_slots else self.earliest_time_s
-                if entries:
-                    streams.append(_Stream(source, iter(entries), busy_slots * time_s, busy_time_s))
+                candidates = self.claims.skip_claimed_entries(entries)
+                streams.append(_Stream(source, candidates, busy_slots * time_s, busy_time_s))
         return streams
 
     def _open_streams(self, candidates: dict[Source, list[Node]], time_s: float) -> list[_Stream]:
@@ -191,7 +182,7 @@ class VictimSearch:
                 if (
                     taken_counts[pool] * scale < self.quotas.get(pool, 0)
                     and taken_counts[source, pool] * scale < source.max_counts.get(pool, 0)
-                    and node not in self.excluded_nodes
+                    and node not in self.claims.demand_ids
                 ):
                     for key in (source, pool, (source, pool)):
                         taken_counts[key] += 1

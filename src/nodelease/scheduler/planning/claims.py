@@ -1,0 +1,92 @@
+"""Which nodes the plan that is being made has given away, and what each pilot can still lose."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.availability import CostEntry
+from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+
+
+@dataclass(slots=True, eq=False)
+class Source:
+    """What one pilot can lose to a demand."""
+
+    pilot: Pilot
+    max_count: int
+    max_counts: PoolCounts
+    candidate_count: int = 0  # Its nodes in the pools of `max_counts`.
+
+
+class Claims:
+    """Each node's demand while a plan is made. A node of an unfinished demand can still go to another."""
+
+    def __init__(self, ledger: Ledger, partition: Partition) -> None:
+        self._ledger, self._partition = ledger, partition
+        self.demand_ids: dict[Node, str] = {}
+        self.unfinished_nodes: dict[Node, None] = {}
+        self._victim_counts: dict[Pilot, Counter[Pool]] = defaultdict(Counter)
+        self._claimed_prefix_lengths: dict[int, int] = {}  # By the id of a cost list.
+
+    def get_pool(self, node: Node) -> Pool:
+        return self._partition[self._ledger.availability.kinds[node]]
+
+    def count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
+        return Counter(map(self.get_pool, nodes))
+
+    def add_node(self, node: Node, demand_id: str) -> None:
+        self.demand_ids[node] = demand_id
+        if pilot := self._ledger.get_reclaimable_pilot(node):
+            self._victim_counts[pilot][self.get_pool(node)] += 1
+
+    def remove_node(self, node: Node) -> None:
+        del self.demand_ids[node]
+        self.unfinished_nodes.pop(node, None)
+        if pilot := self._ledger.get_reclaimable_pilot(node):
+            self._victim_counts[pilot][self.get_pool(node)] -= 1
+            self._claimed_prefix_lengths.clear()
+
+    def skip_claimed_entries(self, entries: list[CostEntry]) -> Iterator[CostEntry]:
+        """Start at the first unclaimed node, so that a demand does not scan the victims of all before it."""
+        index = self._claimed_prefix_lengths.get(id(entries), 0)
+        while index < len(entries) and entries[index][2] in self.demand_ids:
+            index += 1
+        self._claimed_prefix_lengths[id(entries)] = index
+        return map(entries.__getitem__, range(index, len(entries)))
+
+    def list_previous_nodes(self, demand_id: str) -> list[Node]:
+        """Return the nodes that the previous plan gave to the demand, unless this one has given them away."""
+        handoff = self._ledger.handoffs.get(demand_id)
+        nodes = handoff.nodes.values() if handoff else ()
+        return [node for node in nodes if self.demand_ids.get(node, demand_id) == demand_id]
+
+    def protect_previous_nodes(self, demand_id: str) -> None:
+        for node in self.list_previous_nodes(demand_id):
+            self.add_node(node, demand_id)
+            self.unfinished_nodes[node] = None
+
+    def release_previous_nodes(self, demand_id: str) -> list[Node]:
+        nodes = self.list_previous_nodes(demand_id)
+        for node in nodes:
+            if node in self.demand_ids:
+                self.remove_node(node)
+        return nodes
+
+    def count_victims(self, pilot: Pilot) -> int:
+        return self._victim_counts[pilot].total()
+
+    def create_source(self, pilot: Pilot, allowance: PoolCounts, quotas: PoolCounts) -> Source | None:
+        """Return what is left of the pilot's `allowance` in the pools of `quotas`."""
+        taken_counts = self._victim_counts[pilot]
+        usable_counts = {pool: count for pool, count in allowance.items() if pool.health == "usable"}
+        max_count = sum(usable_counts.values()) - sum(
+            n for p, n in taken_counts.items() if p.health == "usable"
+        )
+        max_counts = {
+            pool: count - taken_counts[pool]
+            for pool, count in usable_counts.items()
+            if quotas.get(pool, 0) > 0 and count > taken_counts[pool]
+        }
+        return Source(pilot, max_count, max_counts) if max_count > 0 and max_counts else None

@@ -1,0 +1,78 @@
+"""Books what the requests of a reservation's user leave of that reservation."""
+
+import contextlib
+import functools
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
+
+
+class ReservationBookings:
+    def __init__(
+        self, ledger: Ledger, timeline: Timeline, request_bookings: Mapping[Demand, Booking]
+    ) -> None:
+        """The caller changes `request_bookings` only within `lift_reservations`."""
+        self._ledger, self._timeline, self._request_bookings = ledger, timeline, request_bookings
+        self._bookings: dict[str, dict[Demand, list[Booking]]] = defaultdict(dict)  # By user.
+
+    def book_reservation(self, reservation: Demand) -> int:
+        """Return the most nodes that `reservation` lacks at any time."""
+        timeline = self._timeline
+        start_time_s, end_time_s = max(reservation.start_time_s, self._ledger.now_s), reservation.end_time_s
+        pools = timeline.list_pools(reservation, start_time_s)
+        uses = list(self._iterate_uses(reservation, pools))
+        times_s = {t for start_s, end_s, _ in uses for t in (start_s, end_s) if start_time_s < t < end_time_s}
+        bookings = self._bookings[reservation.user][reservation] = []
+        missing_count = 0
+        for start_s, end_s in itertools.pairwise([start_time_s, *sorted(times_s), end_time_s]):
+            used_count = max(0, sum(count for s, e, count in uses if s <= start_s < e))
+            count = max(0, reservation.node_count - used_count)
+            counts = distribute_nodes(timeline.count_by_pool(pools, start_s, end_s, count), count)
+            bookings.append(timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts)))
+            missing_count = max(missing_count, count - bookings[-1].node_count)
+        return missing_count
+
+    def _iterate_uses(self, reservation: Demand, pools: list[Pool]) -> Iterator[tuple[float, float, int]]:
+        """Yield the start, the end and the node count of each use of `pools` by the reservation's user.
+
+        A use counts against one reservation only, so what the others have absorbed has a negative count.
+        """
+        user, start_time_s = reservation.user, reservation.start_time_s
+        pending = (booking for booking in self._request_bookings.values() if booking.demand.user == user)
+        uses = self._running_uses.get(user, []) + [(b.start_time_s, b.end_time_s, b.counts) for b in pending]
+        uses = [use for use in uses if use[0] < reservation.end_time_s and start_time_s < use[1]]
+        for start_s, end_s, counts in uses:
+            yield start_s, end_s, sum(counts.get(pool, 0) for pool in pools)
+        for other, bookings in self._bookings[user].items() if uses else ():
+            is_concurrent = other.start_time_s < reservation.end_time_s and start_time_s < other.end_time_s
+            if is_concurrent and not set(pools).isdisjoint(self._timeline.list_pools(other, start_time_s)):
+                for booking in bookings:
+                    yield booking.start_time_s, booking.end_time_s, booking.node_count - other.node_count
+
+    @functools.cached_property
+    def _running_uses(self) -> dict[str, list[tuple[float, float, PoolCounts]]]:
+        ledger = self._ledger
+        uses: dict[str, list[tuple[float, float, PoolCounts]]] = {}
+        for group, nodes in ledger.availability.groups["firm"].items():
+            if group.owner and group.owner.startswith("urgent:"):
+                use = (ledger.now_s, group.end_time_s, nodes.count_by_pool(self._timeline.partition))
+                uses.setdefault(ledger.owners[group.owner].record.user, []).append(use)
+        return uses
+
+    @contextlib.contextmanager
+    def lift_reservations(self, user: str, end_time_s: float = math.inf) -> Iterator[None]:
+        """Meanwhile, free the nodes of those reservations of `user` that start before `end_time_s`."""
+        bookings = self._bookings.get(user, {})
+        reservations = [reservation for reservation in bookings if reservation.start_time_s < end_time_s]
+        for reservation in reservations:
+            for booking in bookings.pop(reservation):
+                self._timeline.remove_booking(booking)
+        yield
+        for reservation in reservations:
+            self.book_reservation(reservation)
