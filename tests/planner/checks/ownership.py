@@ -23,6 +23,7 @@ class OwnershipCheck(Check):
         super().__init__(state)
         self._released_grants = set()
         self._headroom_users = []
+        self._exempt_start_s = None
 
     def _is_message_delayed(self, node):
         return self.is_after_failover() or node.repair_time_s > self.state.now_s - FAILOVER_DELAY_S
@@ -46,11 +47,9 @@ class OwnershipCheck(Check):
                 state.report_violation("wrong_node", f"{entry.owner} gets {node.name} after {silence_s=:.1f}")
         is_oversized = spec.nodes > len(state.nodes) - state.get_headroom()
         is_firm = entry.kind == "job" or (entry.kind == "pilot" and spec.min_nodes > 0)
-        if (
-            is_firm
-            and state.config.policy.headroom_limits_jobs
-            and not (entry.user == "root" and is_oversized)
-        ):
+        if entry.user == "root" and is_oversized:
+            self._exempt_start_s = state.now_s  # Others may have started before it, in the same commit.
+        elif is_firm and state.config.policy.headroom_limits_jobs:
             self._headroom_users.append(entry.owner)
 
     def handle_grant(self, node, grant):
@@ -93,7 +92,7 @@ class OwnershipCheck(Check):
 
     def check_state(self):
         state = self.state
-        if self._headroom_users and not self.is_after_failover():
+        if self._headroom_users and self._exempt_start_s != state.now_s and not self.is_after_failover():
             available_count = count_most_nodes(state, state.nodes.values(), state.now_s + 0.2)
             if available_count < state.get_headroom():
                 state.report_violation(
