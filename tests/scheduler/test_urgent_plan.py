@@ -184,6 +184,13 @@ def test_request_for_one_rack_leaves_a_pilot_its_minimum_in_another():
     assert cluster.get_run(cluster.request_urgent(3, same_label="rack")).nodes == ["n02", "n03", "n04"]
 
 
+def test_refusal_counts_only_the_nodes_that_have_the_shared_label():
+    cluster = Cluster(5)
+    describe_nodes(cluster, ["n00"], labels={"rack": "a"})
+    reason = cluster.get_run(cluster.request_urgent(2, same_label="rack")).reason
+    assert reason.endswith("the cluster has 1 that have that label, with any value")
+
+
 def test_higher_priority_wins_among_pending_requests():
     cluster = Cluster(2)
     cluster.submit_job(2, 20)

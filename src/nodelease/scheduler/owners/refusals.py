@@ -55,7 +55,11 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
     groups = ledger.availability.groups
 
     def is_suitable(kind: NodeKind) -> bool:
-        return demand.constraints.matches_kind(kind) and kind.leave_time_s >= demand.min_leave_time_s
+        return (
+            demand.constraints.matches_kind(kind)
+            and kind.leave_time_s >= demand.min_leave_time_s
+            and (not demand.same_label or demand.same_label in dict(kind.labels))
+        )
 
     def count_nodes(nodes: NodeSet, *, is_usable: bool = True) -> int:
         subsets = nodes.by_kind.items()
@@ -98,6 +102,8 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
     qualifier = demand.constraints.describe()
     if ledger.config.pool and not demand.constraints.needs_holder:
         qualifier += " that stay for the walltime"
+    if demand.same_label:
+        qualifier += " that have that label, with any value"
     same_label = f" with one value of the label {demand.same_label}" if demand.same_label else ""
     return (
         f"only {secured_count} of the required {demand.min_node_count or demand.node_count} nodes"
