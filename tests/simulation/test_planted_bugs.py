@@ -186,6 +186,18 @@ def restart_after_any_failure(monkeypatch):
     monkeypatch.setattr(RunRecord, "needs_restart", property(needs_restart))
 
 
+def declare_reporting_node_lost(monkeypatch):
+    def get_silence_start(ledger, name):
+        return (
+            ledger.nodes[name].last_report_time_s - ledger.timeouts.node_timeout_s
+            if name in ledger.nodes
+            else 0.0
+        )
+
+    monkeypatch.setattr(supervision, "_get_silence_start", get_silence_start)
+    monkeypatch.setattr(supervision, "_is_outage", lambda ledger: False)
+
+
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
@@ -208,6 +220,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (report_kill_without_proof, "none", {"proven_kill"}),
     (ignore_failed_rank, "none", {"coupled_ranks"}),
     (hold_finished_nodes, "none", {"finished_node"}),
+    (declare_reporting_node_lost, "mixed", {"firm_command"}),
     (restart_after_any_failure, "none", {"restart", "firm_command"}),
 ]
 

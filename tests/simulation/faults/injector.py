@@ -1,6 +1,6 @@
 """Draws the faults of one seed. Each seed enables its own subset of the kinds, at its own rates."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Literal
 
@@ -50,7 +50,7 @@ class Injector:
             site.slow_exit_probability = site.hook_failure_probability = choose((0.0, 0.1, 0.5))
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._step_fault_probability = choose((0.0, 0.01, 0.04))
-        site.on_step = self._hit_step
+        site.on_step, site.network.on_fault = self._hit_step, site.checker.runs.record_fault
         self._schedule_fault()
 
     def heal(self) -> None:
@@ -71,11 +71,13 @@ class Injector:
 
         self._loop.call_later(self._random.expovariate(1 / self._mean_interval_s), inject_fault)
 
-    def _schedule_repair(self, kind: str, repair: Callable[[], None]) -> None:
+    def _schedule_repair(self, kind: str, repair: Callable[[], None], machines: Iterable[str] = ()) -> None:
         self._site.checker.counts[kind] += 1
         repair = partial(repair)  # Distinct from an equal bound method.
         self._repairs[repair] = None
         duration_s = self._random.uniform(0, self._random.choice(DURATIONS_S))
+        for machine in machines:
+            self._site.checker.runs.record_fault(machine, self._loop.now_s + duration_s)
         self._loop.call_later(duration_s, lambda: self._run_repair(repair))
 
     def _run_repair(self, repair: Callable[[], None]) -> None:
@@ -104,7 +106,7 @@ class Injector:
 
     def _pause(self, process: Process) -> None:
         process.pause()
-        self._schedule_repair("pauses", process.resume)
+        self._schedule_repair("pauses", process.resume, [process.machine.name])
 
     def _crash(self, process: Process) -> None:
         process.kill()
@@ -114,7 +116,9 @@ class Injector:
             self._site.checker.counts["lost_run_directories"] += 1
             self._cluster.nodes[name].spool.clear()
         is_daemon = self._cluster.daemons[name] is process
-        self._schedule_repair("crashes", lambda: self._cluster.start_daemon(name) if is_daemon else None)
+        self._schedule_repair(
+            "crashes", lambda: self._cluster.start_daemon(name) if is_daemon else None, [name]
+        )
 
     def _crash_replicas(self) -> None:
         for replica in self._cluster.list_replicas():
@@ -176,4 +180,7 @@ class Injector:
         direction = "->" if routes is outgoing else "<-" if routes is incoming else "<->"
         self._loop.log("faults", "blocked", side, direction, other_side)
         blocked_routes.update(routes)
-        self._schedule_repair("partitions", unblock_routes)
+        replica_routes = [route for route in routes if set(route) & set(self._site.replica_names)]
+        self._schedule_repair(
+            "partitions", unblock_routes, [name for route in replica_routes for name in route]
+        )

@@ -17,6 +17,8 @@ class LedgerChecker:
         self, loop: EventLoop, counts: Counter[str], occupants: Mapping[str, list[Execution]]
     ) -> None:
         self.owners: dict[GrantKey, str] = {}  # Every committed grant.
+        self.grant_times_s: dict[GrantKey, float] = {}
+        self.boot_ids: dict[GrantKey, str] = {}
         self.return_times_s: dict[GrantKey, float] = {}  # Of loans, in true time.
         # The earliest times that a committed revocation of the grant has stated, in true time.
         self.signal_times_s: dict[GrantKey, float] = defaultdict(lambda: math.inf)
@@ -81,6 +83,8 @@ class LedgerChecker:
                 self._check_firm_ownership(previous, record)
         if record.owner is not None:
             self.owners[key], self._latest_grants[record.name] = record.owner, key
+            self.boot_ids[key] = record.boot_id
+            self.grant_times_s.setdefault(key, self._loop.now_s)
         elif (revoked := self._latest_grants.get(record.name)) is not None:
             signal_times_s, kill_times_s = self.signal_times_s, self.kill_times_s
             signal_times_s[revoked] = min(signal_times_s[revoked], record.signal_time_s - cluster_offset_s)

@@ -16,6 +16,7 @@ from nodelease.transport.tls import Identity
 from tests.simulation.faults.event_loop import EventLoop, Process
 
 RETRANSMISSION_INTERVAL_S = 0.2
+MAX_NORMAL_LATENCY_S = 0.5
 UNACKNOWLEDGED_TIMEOUT_RANGE_S = (2.0, 15.0)
 
 Segment = bytes | Literal["open", "reset"]
@@ -32,6 +33,7 @@ class Network:
         self.loop = loop
         self.listeners: dict[Identity, tuple[Process, HandlerSelector]] = {}
         self.blocked_routes: Counter[tuple[str, str]] = Counter()  # By (source, destination) machine.
+        self.on_fault: Callable[[str, float], None] = lambda machine, end_time_s: None
         self.delay_probability = self.reset_probability = self.duplicate_probability = 0.0
 
     def is_blocked(self, source: str, destination: str) -> bool:
@@ -69,6 +71,7 @@ class Socket:
         loop = self._loop
         if loop.is_drawn(self._network.reset_probability):
             loop.log(self.process.name, "lost the connection to", self.peer.name)
+            self._report_fault(0.0)
             self.close()
             return
         data = msgspec.msgpack.encode(message)
@@ -93,9 +96,15 @@ class Socket:
         if self.is_closed:
             return
         latency_s = self._network.draw_latency_s()
+        if latency_s > MAX_NORMAL_LATENCY_S:
+            self._report_fault(latency_s)
         if not self._in_flight:
             self._loop.call_later(latency_s, self._deliver_segment)
         self._in_flight.append((self._loop.now_s + latency_s, segment))
+
+    def _report_fault(self, duration_s: float) -> None:
+        for socket in (self, self.remote):
+            self._network.on_fault(socket.process.machine.name, self._loop.now_s + duration_s)
 
     def _deliver_segment(self) -> None:
         loop, remote = self._loop, self.remote

@@ -57,7 +57,7 @@ class PilotUser:
         elif draw > 0.92:
             resize = PilotResize(max_nodes=random.randint(1, self._spec.node_limit))
             await client.call_scheduler(
-                lambda s, now_s: s.resize_pilot(s.get_pilot(self._name), resize, now_s)
+                lambda s, now_s: s.resize_pilot(s.get_pilot(self._name), resize, now_s, is_admin=True)
             )
         elif draw > 0.91:
             await client.call_scheduler(partial(stop_pilot, client, self._name))

@@ -11,6 +11,7 @@ from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
 
 MAX_WALLTIME_LOSS_S = 2.5  # A start delay that counts, the orderly end, and a failover's clock jump.
 MAX_STOP_DELAY_S = 2.0  # From a rank's end until its coupled ranks are dead, or until its node is fenced.
+RECONNECTION_S = 5.0  # After its fault, a node may be unheard for this long.
 
 StartKey = tuple[str, int]  # (owner, restart count)
 
@@ -26,7 +27,11 @@ class RunChecker:
         self._executions: dict[StartKey, list[Execution]] = defaultdict(list)
         self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
         self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
+        self._fault_end_times_s: dict[str, float] = defaultdict(lambda: -math.inf)  # By machine.
         ledger.may_stop_command = self._may_stop_command
+
+    def record_fault(self, machine: str, end_time_s: float) -> None:
+        self._fault_end_times_s[machine] = max(self._fault_end_times_s[machine], end_time_s)
 
     def record_grant(self, node: str, grant: Grant, start_by_s: float) -> None:
         """`start_by_s` is that of `grant.rank_command`, in true time."""
@@ -66,14 +71,24 @@ class RunChecker:
                 raise ViolationError("restart", f"{execution} started beside {earlier}, which is not lost")
 
     def _may_stop_command(self, execution: Execution) -> bool:
-        """Return whether supervision has a cause to end the running `execution`."""
+        """Return whether supervision has a cause, on the run's own nodes, to end the running `execution`."""
         if (spec := self.specs.get(execution.owner)) is None:
             return False
-        if self._has_node_faults and (spec.kill_on_failure or spec.restarts):
-            return True
-        return spec.kill_on_failure and (
-            any(other.exit_code for other in self._executions[self._get_start_key(execution)])
-            or any(self._ledger.owners.get(key) == execution.owner for key in self._ledger.abandoned_grants)
+        ledger = self._ledger
+        grants = [
+            key
+            for key, owner in ledger.owners.items()
+            if (owner, key[1]) == (execution.owner, execution.epoch)
+        ]
+        is_node_lost = any(
+            self._fault_end_times_s[node] + RECONNECTION_S > ledger.grant_times_s[node, epoch]
+            or ledger.boot_ids[node, epoch] in ledger.dead_boot_ids
+            or (node, epoch) in ledger.abandoned_grants
+            for node, epoch in grants
+        )
+        has_failed_rank = any(other.exit_code for other in self._executions[self._get_start_key(execution)])
+        return (is_node_lost and (spec.kill_on_failure or spec.restarts > 0)) or (
+            has_failed_rank and spec.kill_on_failure
         )
 
     def record_extension(self, owner: str, run: Run) -> None:
