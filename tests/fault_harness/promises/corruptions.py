@@ -103,7 +103,8 @@ def _refuse_without_clock_step(record):
 
 def _start_late_in_stopped_init(record):
     """The init was stopped before the request was sent, so its own check must have refused the start."""
-    execution = next(e for e in record.executions if e.owner.startswith("urgent:"))
+    owners = {f"urgent:{call.id}" for call in record.urgent_calls}
+    execution = next(e for e in record.executions if e.owner in owners)
     execution.times["spawn"] += 60
     record.faults.append(Fault("inits", "stop", [execution.node], 0.0, 0.0, math.inf))
 
