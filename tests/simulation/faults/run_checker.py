@@ -28,6 +28,7 @@ class RunChecker:
         self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
         self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
         self._fault_end_times_s: dict[str, float] = defaultdict(lambda: -math.inf)  # By machine.
+        self._sent_walltimes_s: dict[GrantKey, float] = defaultdict(float)  # That agents have received.
         ledger.may_stop_command = self._may_stop_command
 
     def record_fault(self, machine: str, end_time_s: float) -> None:
@@ -38,6 +39,8 @@ class RunChecker:
         if grant.rank_command is None:
             return
         self._restart_counts[node, grant.epoch] = restart_count = grant.rank_command.restart_count
+        grant_key, walltime_s = (node, grant.epoch), grant.rank_command.walltime_s
+        self._sent_walltimes_s[grant_key] = max(self._sent_walltimes_s[grant_key], walltime_s)
         if start_by_s > (deadline_s := self._get_deadline((grant.owner, restart_count))):
             raise ViolationError("start_deadline", f"{grant.owner} has {start_by_s=} after {deadline_s=}")
 
@@ -96,6 +99,11 @@ class RunChecker:
         self._counts["extensions"] += 1
         key = (owner, run.restart_count)
         self._walltimes_s[key] = max(run.walltime_s, self._walltimes_s.get(key, 0.0))
+        running_nodes = [rank.node for rank in run.ranks if rank.state == "running"]
+        for execution in self._executions[key]:
+            walltime_s = self._sent_walltimes_s[execution.node, execution.epoch]
+            if execution.node in running_nodes and walltime_s < run.walltime_s:
+                raise ViolationError("true_extension", f"{execution} has only {walltime_s=} after {run}")
 
     def record_answer(self, owner: str, run: Run, min_node_count: int) -> None:
         """A client has read `run`."""
