@@ -82,3 +82,14 @@ A queued pilot cost 34 MiB, and now costs none (the reproduction measures 0.0 Mi
 client's call, or when at most eight entries are queued, which keeps the usual start as fast as before. Deletion has two phases,
 because a process that still writes could leave keys behind a deleted record. A default retention for results was rejected,
 since "results stay readable" is a promise; only pilots without any task expire by default.
+
+## What the checks taught
+
+- The simulator's first rule let any coupled run be stopped in a seed with node faults, which turned `firm_command` off for half
+  of the runs. It now needs a fault of one of the run's own nodes, or a failed rank.
+- A planted bug that acknowledges every extension was caught only if the node then timed out, which some sequences of seeds never
+  reached. Comparing the answer with the Grants that the agents have received catches it in the first seed.
+- Storing the client's send time in the request, to recognize a replay, would have made a leader of 0.3.1 reject a retry as other
+  content. The record now has a separate field, which that release ignores.
+- In two runs of the promise check, 26 restarts and 22 acknowledged extensions broke no promise. Only 4 coupled failures could be
+  timed there, because nearly every other one overlapped a fault of a scheduler or of the store.
