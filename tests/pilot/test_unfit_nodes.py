@@ -116,3 +116,12 @@ def test_loan_that_is_longer_than_every_holder_runs_the_tasks_that_fit_it():
     harness.grant(loan_s=100)
     harness.run_for(5)
     assert harness.list_started_ids() == [2]
+
+
+def test_task_deep_in_the_queue_says_that_it_does_not_fit_a_loan():
+    harness = Harness(node_count=1)
+    harness.submit(*(create_task(1, estimate_s=120) for _ in range(500)))
+    harness.grant(loan_s=50)
+    harness.run_for(5)
+    assert 500 not in harness.queue.tasks
+    assert "stays for the predicted 120 s" in explain_task(harness.dispatcher, 500).reason

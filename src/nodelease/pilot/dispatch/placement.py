@@ -116,7 +116,7 @@ class Placement:
         end_margin_s = self._return_margin_s + (self.loan_notice_s if grant.is_loan else 0.0)
         if has_near_end and end_s + clock_offset_s > grant.end_time_s - end_margin_s:
             # Only an attempt corrects a learned prediction, so the longest stay admits any.
-            is_learned = duration_s > (self._queue.tasks[task_id].entry.spec.estimate_s or 0.0)
+            is_learned = duration_s > (self._queue.get_entry(task_id).spec.estimate_s or 0.0)
             return is_learned and self.holder_stays.is_longest_stay(grant, now_s + clock_offset_s)
         if grant.reclaim_time_s is None:
             return True
