@@ -81,20 +81,23 @@ class ModelAgent(TimerNode):
         self._config, self._name, self._writer = config, name, writer
         self._loop = asyncio.get_running_loop()
         self._link = LeaderLink(self._hello, SchedulerToAgent, self.handle_scheduler_message)
-        identity = Identity("agent", name)
-        self._server_context = create_context(config.tls_directory, identity, is_server=True)
-        self._client_context = create_context(config.tls_directory, identity, is_server=False)
+        self._identity = Identity("agent", name)
+        self._client_context = create_context(config.tls_directory, self._identity, is_server=False)
 
-    async def run(self) -> None:
+    async def run(self, *, accepts_pilots: bool) -> None:
+        if accepts_pilots:
+            await self._listen_for_pilots()
+        await self._link.run(self._config.scheduler, self._client_context)
+
+    async def _listen_for_pilots(self) -> None:
         handler = Handler(
             PilotCommand, lambda _: None, self.handle_pilot_message, self.fence.handle_disconnect
         )
         await start_listener(
             self._hello.description.address,
-            self._server_context,
+            create_context(self._config.tls_directory, self._identity, is_server=True),
             lambda peer: handler if peer.role == "service" else None,
         )
-        await self._link.run(self._config.scheduler, self._client_context)
 
     def finish_processes(self) -> None:
         self.end_processes(self.epoch, list(self.processes), "exited")
@@ -138,7 +141,12 @@ class ModelAgent(TimerNode):
 
 
 def run_model_agents(
-    site_config_path: Path, addresses: Mapping[str, str], slots: int, evidence_directory: Path
+    site_config_path: Path,
+    addresses: Mapping[str, str],
+    slots: int,
+    evidence_directory: Path,
+    *,
+    accepts_pilots: bool = True,
 ) -> None:
     """Serve the nodes in `addresses` until SIGTERM. An unhandled exception ends the process."""
     config, writer = load_site_config(site_config_path), RecordWriter(evidence_directory)
@@ -156,6 +164,7 @@ def run_model_agents(
     async def serve_agents() -> None:
         asyncio.get_running_loop().set_exception_handler(exit_on_exception)
         agents = [ModelAgent(config, name, address, slots, writer) for name, address in addresses.items()]
-        await asyncio.gather(finish_tasks(agents), run_collections(), *map(ModelAgent.run, agents))
+        runs = (agent.run(accepts_pilots=accepts_pilots) for agent in agents)
+        await asyncio.gather(finish_tasks(agents), run_collections(), *runs)
 
     run_daemon(serve_agents)

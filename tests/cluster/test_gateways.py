@@ -177,3 +177,28 @@ def test_refused_and_excess_connections_do_not_use_up_a_gateway(start_cluster, p
     wait_until(lambda: open_connection(agent), TIMEOUT_S, "a connection after a close").close()
     with Client(cluster.client_config_path) as client:
         assert client.get_status().node_counts.get("free") == 1
+
+
+SLOW_LOAD_PATCH = """
+import time
+from nodelease.scheduler.service.driver import LeaderDriver
+
+def load_slowly(self, term, values, load_ledger=LeaderDriver._load_ledger):
+    end_s = time.monotonic() + self._config.timeouts.authority_timeout_s + 1
+    load_ledger(self, term, values)
+    while values and time.monotonic() < end_s:  # It holds the GIL, as a load does.
+        pass
+
+LeaderDriver._load_ledger = load_slowly
+"""
+
+
+def test_failover_survives_a_load_that_outlasts_the_timeouts(start_cluster, start_workload, patch_daemons):
+    patch_daemons(SLOW_LOAD_PATCH)
+    cluster = start_cluster(NODE_COUNT, 2, replicas=3, gateway=GATEWAY)
+    workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S)
+    workload.fill_cluster(2)
+    with inject_fault(cluster, [find_leader(cluster)], signal.SIGKILL):
+        run_request(workload)
+    assert [pilot.incarnation for pilot in workload.client.list_pilots()] == [1, 1]
+    assert_gate_passes(workload)

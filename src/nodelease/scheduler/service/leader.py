@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from nodelease.config import SiteConfig
@@ -21,6 +23,11 @@ from nodelease.scheduler.views import LedgerView
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedWriter
 
+# The event loop waits this long for the GIL after each system call. Python's default is 5 ms.
+LOAD_SWITCH_INTERVAL_S = 0.0002
+
+ResultT = TypeVar("ResultT")
+
 _logger = logging.getLogger(__name__)
 
 
@@ -35,14 +42,30 @@ class Leader(LeaderDriver):
 
     async def recover(self, client: StoreClient) -> None:
         """Read the whole ledger before anything is allocated."""
-        loading = asyncio.ensure_future(client.get_prefix(LOADED_PREFIX))
+        values = await self._commit_until_done(asyncio.ensure_future(client.get_prefix(LOADED_PREFIX)))
+        if not self._config.gateway.process_count:
+            self._load_ledger(self._writer.term, values)
+            return
+        # The load takes 3 s for 100,000 nodes, so on the event loop it would end the term. Nothing else uses
+        # the ledger or `codec` before this method returns.
+        switch_interval_s = sys.getswitchinterval()
+        sys.setswitchinterval(LOAD_SWITCH_INTERVAL_S)
+        try:
+            await self._commit_until_done(
+                asyncio.ensure_future(asyncio.to_thread(self._load_ledger, self._writer.term, values))
+            )
+        finally:
+            sys.setswitchinterval(switch_interval_s)
+
+    async def _commit_until_done(self, work: asyncio.Future[ResultT]) -> ResultT:
+        """Write the leader's heartbeats until `work` has a result."""
         try:
             await self._commit({}, [])
-            while not (await asyncio.wait([loading], timeout=self._heartbeat_interval_s))[0]:
+            while not (await asyncio.wait([work], timeout=self._heartbeat_interval_s))[0]:
                 await self._commit({}, [])
         finally:
-            loading.cancel()
-        self._load_ledger(self._writer.term, loading.result())
+            work.cancel()
+        return work.result()
 
     async def run(self, deliver: Callable[[Output], None]) -> None:
         """Lead until a commit fails, which raises `UnavailableError`."""

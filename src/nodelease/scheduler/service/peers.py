@@ -25,6 +25,7 @@ from nodelease.transport.tls import Identity
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
+ALLOCATED_NODES_PER_ANNOUNCEMENT = 10  # A pilot is sent its whole allocation, at about this relative cost.
 # In this time a peer's estimate of cluster time drifts by at most 0.12 s.
 ANNOUNCEMENT_INTERVAL_S = 600.0
 REPEATED_ANNOUNCEMENT_BATCH_SIZE = 10
@@ -33,15 +34,14 @@ PeerKey = tuple[str, str]  # (role, name)
 
 
 class Peers:
-    def __init__(self, clock: ClusterClock) -> None:
-        self._clock = clock
+    def __init__(self, clock: ClusterClock, *, paces_pilots: bool = False) -> None:
+        """With `paces_pilots`, a new leader greets pilots in batches too, before any agent."""
+        self._clock, self._paces_pilots = clock, paces_pilots
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         self._leader: LeaderDriver | None = None
         self._hellos: dict[PeerConnection, Hello] = {}
-        self._unannounced: dict[
-            PeerConnection, AgentHello
-        ] = {}  # The leader gets these next, the last first.
+        self._unannounced: dict[PeerConnection, Hello] = {}  # The leader gets these next, the last first.
         self._connections: dict[PeerKey | PilotProcess, PeerConnection] = {}
         self._unsent_grants: list[tuple[PeerConnection, Grant, int]] = []  # With the size of the command.
         callbacks = (lambda _: None, self.handle_message, self.handle_close)
@@ -66,9 +66,12 @@ class Peers:
     def set_leader(self, leader: LeaderDriver | None) -> None:
         self._leader, self._unannounced, self._unsent_grants = leader, {}, []
         self._announced_times_s.clear()
+        pilot_hellos: dict[PeerConnection, Hello] = {}
         for connection, hello in self._hellos.items():
             if leader is not None and isinstance(hello, AgentHello):
                 self._unannounced[connection] = hello
+            elif leader is not None and self._paces_pilots and isinstance(hello, PilotHello):
+                pilot_hellos[connection] = hello
             else:
                 self._dispatch_message(connection, hello, hello)
         if leader is not None:  # Handoffs that are in progress need their nodes first.
@@ -80,11 +83,18 @@ class Peers:
             for name in itertools.chain(*groups, *(handoff.nodes for handoff in ledger.handoffs.values())):
                 if (agent := self._connections.get(("agent", name))) in self._unannounced:
                     self._unannounced[agent] = self._unannounced.pop(agent)
+        self._unannounced |= pilot_hellos
         self._announce_leader()
 
     def _announce_leader(self) -> None:
-        for _ in range(min(ANNOUNCEMENT_BATCH_SIZE, len(self._unannounced))):
+        remaining_count = ANNOUNCEMENT_BATCH_SIZE
+        while self._leader is not None and self._unannounced and remaining_count > 0:
             connection, hello = self._unannounced.popitem()
+            remaining_count -= 1
+            if isinstance(hello, PilotHello) and (
+                pilot := self._leader.scheduler.ledger.pilots.get(hello.name)
+            ):
+                remaining_count -= len(pilot.nodes) // ALLOCATED_NODES_PER_ANNOUNCEMENT
             self._dispatch_message(connection, hello, hello)
 
     def deliver(self, output: Output) -> None:
@@ -150,7 +160,7 @@ class Peers:
         elif isinstance(message, ProgramAnswer):
             if handle_answer := self.program_answer_handlers.get(message.query_id):
                 handle_answer(connection.peer.name, message)
-        elif connection not in self._unannounced:  # Otherwise the agent reports again after the announcement.
+        elif connection not in self._unannounced:  # Otherwise the peer reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 
     def handle_heartbeats(self, heartbeats: list[tuple[PeerConnection, NodeReport]]) -> None:
