@@ -124,4 +124,4 @@ def test_task_deep_in_the_queue_says_that_it_does_not_fit_a_loan():
     harness.grant(loan_s=50)
     harness.run_for(5)
     assert 500 not in harness.queue.tasks
-    assert "stays for the predicted 120 s" in explain_task(harness.dispatcher, 500).reason
+    assert "stays for the predicted 120 s" in explain_task(harness.dispatcher, 500).explanation
