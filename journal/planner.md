@@ -46,6 +46,9 @@ stricter in between:
   It was the only failure that would have stopped a leader, and no scripted test had two requests with slow nodes.
 - **The nodes of one run end microseconds apart.** A waiting request became feasible at the first report, with the help of a victim that
   the second report made needless. Ends within 0.25 s now count as present.
+- **A pilot moved its own minimum onto reserved nodes,** by releasing its idle plain nodes and keeping those with GPUs. Letting the
+  reservation override the minimum would break one promise for another, and a release cannot be refused. Such a pilot is now not asked to
+  release. A third-party pilot that releases unasked can still do it.
 - **Many later failures were the oracle's.** For instance, it called a node idle that a starting job
   held while its other nodes emptied.
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from nodelease.protocol.allocation import Release, Renew
 from nodelease.protocol.errors import ConflictError
-from nodelease.protocol.resources import NodeSelection
+from nodelease.protocol.resources import NodeSelection, ReservationSpec
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 
@@ -236,3 +236,27 @@ def test_pilot_gets_the_nodes_that_it_could_not_reach_back_before_a_waiting_job(
     cluster.advance_time(1)
     assert (cluster.list_nodes_of("pilot:a"), cluster.get_run(job_id).state) == (["n00", "n01"], "queued")
     assert cluster.view.list_events(None, 1, None)[0].kind == "regrow_confirmed"
+
+
+@pytest.mark.parametrize(("reserved_count", "is_contended"), [(1, True), (2, False)])
+def test_pilot_keeps_its_idle_nodes_if_its_minimum_would_break_a_reservation(reserved_count, is_contended):
+    cluster = Cluster(4)
+    describe_nodes(cluster, ["n00", "n01"], gpus=1)
+    cluster.start_pilot("p", 4, min_nodes=1)
+    spec = ReservationSpec(
+        name="r", user="user", nodes=reserved_count, start_time=cluster.now_s, duration_s=1000, gpus=1
+    )
+    cluster.scheduler.create_reservation(spec, 0.0, cluster.now_s)
+    cluster.submit_job(2, 100)
+    assert cluster.allocations["p"].is_contended == is_contended
+
+
+def test_victims_of_a_long_grace_are_not_the_nodes_of_a_later_request():
+    cluster = Cluster(4)
+    describe_nodes(cluster, ["n00"], gpus=1)
+    cluster.start_pilot("p", 4)
+    ages_s = {"n00": 1, "n01": 100, "n02": 100, "n03": 100}
+    cluster.publish_costs("p", ages_s, dict.fromkeys(ages_s, 10))
+    cluster.request_urgent(1, gpus=1, start_after_s=50, deadline_s=55)
+    request_id = cluster.request_urgent(2, grace_s=15, deadline_s=40, walltime_s=45)
+    assert "n00" not in cluster.scheduler.ledger.handoffs[f"urgent:{request_id}"].nodes

@@ -42,8 +42,10 @@ def apply_plan(ledger: Ledger, plan: Plan) -> None:
     _apply_offers(ledger, plan)
     if plan.scope == Scope.ALL:
         _update_queue(ledger, plan)
-        if plan.is_contended != (ledger.plan is not None and ledger.plan.is_contended):
-            ledger.outbox.pilots.update(dict.fromkeys(ledger.running_pilots.values()))
+        changed_pilots = plan.releasing_pilots ^ (ledger.plan.releasing_pilots if ledger.plan else set())
+        for pilot in ledger.running_pilots.values() if changed_pilots else ():
+            if pilot in changed_pilots:
+                ledger.outbox.pilots[pilot] = None
         ledger.plan = plan
 
 

@@ -350,7 +350,7 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         record.spec,
         grants,
         offers,
-        ledger.plan is not None and ledger.plan.is_contended,
+        ledger.plan is not None and pilot in ledger.plan.releasing_pilots,
         not record.predecessors,
         record.lease_timeouts,
     )

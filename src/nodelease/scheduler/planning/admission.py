@@ -107,7 +107,7 @@ class UrgentSchedule:
         for start_time_s in self._iterate_start_times(demand, node_count, pools):
             end_time_s = start_time_s + self._margin_s + demand.duration_s
             free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, node_count)
-            quotas = timeline.choose_quotas(demand, free_counts, node_count, present_counts)
+            quotas = timeline.choose_quotas(demand, start_time_s, free_counts, node_count, present_counts)
             if sum(quotas.values()) >= node_count:
                 counts = distribute_nodes(quotas, node_count, present_counts)
                 return Booking(demand, start_time_s, end_time_s, counts)

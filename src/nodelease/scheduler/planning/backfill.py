@@ -15,6 +15,7 @@ from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan, QueueHead
 from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_count
 from nodelease.scheduler.planning.timeline import Booking, Shift, Timeline, distribute_nodes
+from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
 GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # An entry with little time before the head's start gives less grace.
@@ -69,7 +70,7 @@ class QueueTimelines:
             quotas = {
                 pool: min(count, firm_counts.get(pool, 0) + other_count) for pool, count in quotas.items()
             }
-        quotas = self.supply.choose_quotas(demand, quotas, demand.node_count, present_counts)
+        quotas = self.supply.choose_quotas(demand, interval[0], quotas, demand.node_count, present_counts)
         firm_count = sum(min(count, firm_counts.get(pool, 0)) for pool, count in quotas.items())
         return (
             quotas
@@ -274,11 +275,24 @@ class QueuePlanner:
         self.timelines.add_bookings(demand, start_time_s, assignment.ready_time_s, dict(counts))
         return True
 
+    def _is_overtaken(self, head: QueueHead) -> bool:
+        """Return whether a distant request will start to hold free nodes before the head has them."""
+        hold_end_s = head.due_time_s + self._ledger.timeouts.start_margin_s + MAX_IDLE_HOLD_S
+        return any(
+            booking.demand.kind == "urgent"
+            and self._now_s + MAX_IDLE_HOLD_S < booking.start_time_s < hold_end_s
+            and head.due_time_s < booking.end_time_s
+            and not booking.counts.keys().isdisjoint(head.counts)
+            for booking in self.timelines.urgent.bookings
+        )
+
     def _reclaim_for_head(self, head: QueueHead) -> None:
         """Pilots get their whole grace before the planned start, not after it."""
         demand, due_time_s = head.demand, head.due_time_s
         self._plan.limit_validity(demand, self._now_s, due_time_s - demand.grace_s, due_time_s)
         if not due_time_s - demand.grace_s <= self._now_s < due_time_s:
+            return
+        if self._is_overtaken(head):
             return
         quotas = {pool: count for pool, count in head.counts.items() if pool.health == "usable"}
         assignment, other_nodes = self._create_selector(

@@ -101,7 +101,9 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     if ledger.policy.lends_nodes:
         loans.lend_reserved_nodes(clean_nodes)
         loans.extend_loans()
-    plan.is_contended = bool(ledger.waiting) or any(offers.count_backlog_nodes(p) > 0 for p in offers.pilots)
+    if ledger.waiting or any(offers.count_backlog_nodes(pilot) > 0 for pilot in offers.pilots):
+        pinned_pilots = queue.timelines.urgent.list_pinned_pilots()
+        plan.releasing_pilots = set(ledger.running_pilots.values()) - pinned_pilots
     # No surplus is reclaimed for a backlog that other nodes will serve about as soon.
     soon_s = ledger.now_s + ledger.policy.reclaim_grace_s
     offers.plan_growth(IdleNodes(plan, offers.claims, groups["emptying"] | groups["firm"], soon_s))

@@ -60,7 +60,7 @@ class Plan:
     unneeded_nodes: list[Node] = field(default_factory=list)  # Their preferred pilot has no use for them.
     head: QueueHead | None = None
     reserved_pools: set[Pool] = field(default_factory=set)  # The head needs all of their idle nodes.
-    is_contended: bool = False
+    releasing_pilots: set[Pilot] = field(default_factory=set)  # They are asked to release their idle nodes.
     # When time alone outdates the part for urgent requests, and the rest.
     urgent_expiry_time_s: float = math.inf
     expiry_time_s: float = math.inf

@@ -13,7 +13,7 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group
-from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
@@ -217,6 +217,26 @@ class Timeline:
                     self._move_booking(booking, counts)
         return shift
 
+    def list_pinned_pilots(self) -> set[Pilot]:
+        """Return the pilots that must keep their idle nodes, or their floors could break a reservation."""
+        pilots = {pilot for entries in self._divided_pilots.values() for pilot, _ in entries}
+        pinned_pilots: set[Pilot] = set()
+        for booking in self.bookings if pilots else ():
+            if booking.demand.kind != "reservation" or booking.demand.constraints == ANY_NODE:
+                continue
+            pools = self.list_pools(booking.demand, booking.start_time_s)
+            held_counts: Counter[Pilot] = Counter()
+            for pool in pools:
+                held_counts.update(dict(self._divided_pilots.get(pool, ())))
+            losses: Counter[Pilot] = Counter()  # Of the allowance in `pools`, if it released all other nodes.
+            for pilot, count in held_counts.items():
+                allowed_count = sum(self.allowances[pilot].get(pool, 0) for pool in pools)
+                losses[pilot] = allowed_count - max(0, count - pilot.record.spec.min_nodes)
+            interval = booking.start_time_s, booking.end_time_s
+            if losses.total() > sum(self.count_by_pool(pools, *interval, losses.total()).values()):
+                pinned_pilots.update(+losses)
+        return pinned_pilots
+
     def keep_label_value(self, demand: Demand, present_counts: Mapping[Pool, int]) -> None:
         """Make room where a demand for one value of a label already has nodes, so that it need not move."""
         if demand.same_label and present_counts:
@@ -243,6 +263,7 @@ class Timeline:
     def choose_quotas(
         self,
         demand: Demand,
+        start_time_s: float,
         free_counts: PoolCounts,
         node_count: int,
         present_counts: Mapping[Pool, int] = {},
@@ -263,6 +284,8 @@ class Timeline:
                     node for node in handoff.nodes.values() if not node.owner
                 )
         prompt_counts = unowned_counts - slow_counts
+        for pool, released in self._released_counts.items():
+            unowned_counts[pool] += released.get_value(start_time_s + ENDING_TOLERANCE_S)
 
         def rank_alternative(counts: PoolCounts) -> tuple[int, ...]:
             def count_nodes(limits: Mapping[Pool, int]) -> int:

@@ -54,8 +54,8 @@ class RequestPlanner:
         counted_nodes: list[Node] = []
         with self._schedule.lift_reservations(demand):
             self._timeline.remove_booking(booking)
-            quotas = self._count_quotas(booking, count, 0.0)
-            selector = self._create_selector(booking, count, dict(quotas))
+            selector = self._create_selector(booking, count)
+            quotas = dict(selector.quotas)
             if is_distant:
                 assignment, counted_nodes = selector.select_victims_only()
             else:
@@ -78,22 +78,30 @@ class RequestPlanner:
         return self._now_s < demand.last_reclaim_time_s
 
     def _count_quotas(self, booking: Booking, node_count: int, delay_s: float) -> PoolCounts:
-        """Return the nodes that the request may take if its start is delayed by up to `delay_s`."""
+        """Return the nodes that the request may take if its victims delay its start by up to `delay_s`."""
         timeline, start_time_s = self._timeline, booking.start_time_s
         pools, limit = timeline.list_pools(booking.demand, start_time_s), get_max_node_count(node_count)
         free_counts = timeline.count_by_pool(pools, start_time_s, booking.end_time_s + delay_s, limit)
-        return timeline.choose_quotas(booking.demand, free_counts, node_count, booking.counts)
+        if delay_s:  # If these suffice, there is no victim and no delay.
+            counts = timeline.count_by_pool(pools, start_time_s, booking.end_time_s, limit)
+            free_counts = {
+                pool: max(free_counts.get(pool, 0), min(count, timeline.unowned_counts[pool]))
+                for pool, count in counts.items()
+            }
+        return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
-    def _create_selector(self, booking: Booking, node_count: int, quotas: PoolCounts) -> NodeSelector:
+    def _create_selector(self, booking: Booking, node_count: int) -> NodeSelector:
         demand, start_time_s = booking.demand, booking.start_time_s
         handoff = self._ledger.handoffs.get(demand.id)
         previous = handoff.assignment if handoff else None
         if start_time_s <= self._now_s and previous and previous.commit_node_count:
             start_time_s = previous.start_time_s
         kill_time_s = start_time_s + demand.grace_s
-        delay_s = kill_time_s - booking.start_time_s
-        if delay_s > 0 and sum(self._count_quotas(booking, node_count, delay_s).values()) < node_count:
-            kill_time_s = start_time_s  # The next request on these nodes leaves no time for a grace.
+        delay_s = max(0.0, min(kill_time_s, demand.last_kill_time_s) - booking.start_time_s)
+        quotas = self._count_quotas(booking, node_count, delay_s)
+        if delay_s and sum(quotas.values()) < node_count:
+            # The next request on these nodes leaves no time for a grace.
+            kill_time_s, quotas = start_time_s, self._count_quotas(booking, node_count, 0.0)
         kill_time_s = max(self._now_s, min(kill_time_s, demand.last_kill_time_s))
         context = self._ledger, self._plan, self._claims, self._timeline
         return NodeSelector(*context, demand, start_time_s, kill_time_s, node_count, quotas)
