@@ -202,3 +202,12 @@ def test_failover_survives_a_load_that_outlasts_the_timeouts(start_cluster, star
         run_request(workload)
     assert [pilot.incarnation for pilot in workload.client.list_pilots()] == [1, 1]
     assert_gate_passes(workload)
+
+
+def test_paced_list_of_a_large_cluster_has_every_node(start_cluster, patch_daemons):
+    patch_daemons("import nodelease.scheduler.api.routes as routes; routes.MAX_UNPACED_NODE_COUNT = 1")
+    cluster = start_cluster(2, 1, replicas=1, gateway=GATEWAY)
+    with Client(cluster.client_config_path) as client:
+        client.drain_nodes(["node0002"])
+        states = [(node.name, node.state) for node in client.list_nodes()]
+    assert states == [("node0001", "free"), ("node0002", "drained")]

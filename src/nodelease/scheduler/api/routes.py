@@ -57,6 +57,7 @@ DELETION_WAIT_S = 10.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
+MAX_UNPACED_NODE_COUNT = 20_000  # A list of 100,000 nodes in one slice can outlast `leader_timeout_s`.
 
 
 Operation = Callable[..., Awaitable[object]]
@@ -179,10 +180,10 @@ async def _get_node(call: Call, name: str) -> resources.Node:
 
 async def _list_nodes(call: Call, state: resources.NodeState | None = None) -> list[resources.Node]:
     view = call.view
-    if state is None:
+    if state is None and len(call.scheduler.ledger.nodes) <= MAX_UNPACED_NODE_COUNT:
         return view.list_nodes()
     rows = iterate_paced(view.iterate_node_rows())
-    return [node async for row in rows if row[1] == state and (node := view.find_node(row[0]))]
+    return [node async for row in rows if state in (None, row[1]) and (node := view.find_node(row[0]))]
 
 
 async def _drain_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:
