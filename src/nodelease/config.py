@@ -131,7 +131,7 @@ class Policy(Section, frozen=True, kw_only=True):
     refuses_oversized_tasks: bool = True  # Those that fit no registered node.
     lends_nodes: bool = True
     min_loan_s: Seconds = 3.0
-    max_loan_s: Seconds = 900.0  # A loan is extended while its job still waits.
+    max_loan_s: Seconds = 300.0  # A loan is extended while its job waits; see journal/planner-checker.md.
     urgent_estimate_s: Seconds = 60.0  # Loans assume this run time of a young urgent command.
     history_record_count: Annotated[int, Meta(ge=1)] = 2_000  # Ended requests and jobs that are kept.
     run_log_retention_s: Duration = 90 * 86_400.0  # After a run's end. With 0, no log is deleted.
