@@ -105,3 +105,10 @@ is booked with a margin of `substitution_timeout_s`, so a commit within that tim
 Still linear in the nodes: the load of the ledger, `node list`, the counts of `status` over idle nodes, and the first plan after a new
 set of constraints on a cluster where every node has its own labels. A request with a grace compares kill times on at most 16 nodes
 for each victim and 400 more, so beyond about 5,000 nodes it can miss a cheaper late choice; the pilots' proposals remain.
+
+## A leader that is cut from its nodes
+
+Of 1,000 requests with a deadline of 5 s under overlapping faults, 7 were refused, and 6 of those went to a leader that reached the
+store but no node. It resigned only after `node_timeout_s`. A shorter timeout would need more heartbeats from every node, so the handoff
+is the detector instead: when it stalls and no agent at all has reported since its question, the leader probes 16 nodes and resigns if
+none answers. That takes 1.5 s. Resigning at the first stall would save half of that, but a dead rack in a small cluster looks the same.

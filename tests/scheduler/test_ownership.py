@@ -87,3 +87,14 @@ def test_leader_resigns_when_silence_leaves_it_a_minority(
     for name in names[:disconnected_count]:
         cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
     assert cluster.scheduler.ledger.is_partitioned == is_partitioned
+
+
+@pytest.mark.parametrize(("silent_count", "is_partitioned"), [(9, True), (8, False)])
+def test_leader_resigns_early_if_a_request_finds_every_node_silent(silent_count, is_partitioned):
+    cluster = Cluster(9)
+    cluster.advance_time(1)
+    for agent in list(cluster.agents.values())[:silent_count]:
+        agent.is_muted = True
+    cluster.request_urgent(2, deadline_s=5)
+    cluster.advance_time(2)
+    assert cluster.scheduler.ledger.is_partitioned == is_partitioned

@@ -11,6 +11,7 @@ from nodelease.protocol.host_lists import get_sort_key
 from nodelease.protocol.node import NodeReport, Probe
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
+from nodelease.scheduler.isolation import suspect_isolation
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request
@@ -134,6 +135,7 @@ def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
     for node in nodes:
         ledger.set_quarantine(node, node.quarantine or SILENT)
     handoff.awaited.clear()
+    suspect_isolation(ledger, handoff.report_request_time_s)
     ledger.request_plan(due_scope=Scope.URGENT)
     ledger.record_event("quarantined", handoff.demand_id, nodes, detail=SILENT.reason)
 

@@ -25,7 +25,7 @@ class ReservationBookings:
         """Return the most nodes that `reservation` lacks at any time."""
         timeline = self._timeline
         start_time_s, end_time_s = max(reservation.start_time_s, self._ledger.now_s), reservation.end_time_s
-        pools = timeline.list_pools(reservation, start_time_s)
+        pools = self._list_pools(reservation, start_time_s)
         uses = list(self._iterate_uses(reservation, pools))
         times_s = {t for start_s, end_s, _ in uses for t in (start_s, end_s) if start_time_s < t < end_time_s}
         bookings = self._bookings[reservation.user][reservation] = []
@@ -37,6 +37,14 @@ class ReservationBookings:
             bookings.append(timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts)))
             missing_count = max(missing_count, count - bookings[-1].node_count)
         return missing_count
+
+    def _list_pools(self, reservation: Demand, start_time_s: float) -> list[Pool]:
+        """A new leader books first the nodes that are yet to report, so that no open handoff is displaced."""
+        ledger = self._ledger
+        is_recovering = ledger.now_s < ledger.elected_time_s + ledger.timeouts.substitution_timeout_s
+        with_lost = is_recovering and ledger.count_unreported_nodes() > 0
+        pools = self._timeline.list_pools(reservation, start_time_s, with_lost=with_lost)
+        return sorted(pools, key=lambda pool: pool.health == "usable") if with_lost else pools
 
     def _iterate_uses(self, reservation: Demand, pools: list[Pool]) -> Iterator[tuple[float, float, int]]:
         """Yield the start, the end and the node count of each use of `pools` by the reservation's user.

@@ -94,6 +94,10 @@ class NodeSelector:
             ):
                 del assignment.kill_times_s[node]
                 other_nodes.append(node)
+        # Victims that were named by different plans end together: an earlier one would only idle.
+        victims = [node for node in assignment.kill_times_s if node.owner]
+        latest_time_s = max(map(assignment.kill_times_s.__getitem__, victims), default=NO_KILL)
+        assignment.kill_times_s.update(dict.fromkeys(victims, latest_time_s))
         return assignment, other_nodes
 
     def _finish_assignment(self, assignment: Assignment) -> None:

@@ -183,10 +183,11 @@ class Timeline:
         alternatives = self.partition.split_by_label(demand, {pool: self.totals[pool] for pool in pools})
         return [list(totals) for totals in alternatives if sum(totals.values()) >= node_count]
 
-    def make_room(self, pools: list[Pool]) -> Shift:
+    def make_room(self, pools: list[Pool], *, moves_requests: bool = False) -> Shift:
         """Free as many nodes of `pools` as possible, at the cost of unbooked nodes of other pools.
 
         A pilot can keep its floor on any of its nodes, and a reservation can use any node that suits it.
+        With `moves_requests`, so can an urgent request that starts later.
         """
         shift: Shift = []
         for pool in (pool for pool in pools if pool.health == "usable"):
@@ -201,8 +202,10 @@ class Timeline:
                     ):
                         self._move_allowance(pilot, other, pool, count)
                         shift.append(functools.partial(self._move_allowance, pilot, pool, other, count))
-        for booking in [booking for booking in self.bookings if booking.demand.kind == "reservation"]:
-            if count := sum(booking.counts.get(pool, 0) for pool in pools):
+        for booking in list(self.bookings):
+            is_later = booking.start_time_s > self._ledger.now_s and booking.demand.same_label is None
+            is_movable = booking.demand.kind == "reservation" or (moves_requests and is_later)
+            if is_movable and (count := sum(booking.counts.get(pool, 0) for pool in pools)):
                 others = [
                     pool
                     for pool in self.list_pools(booking.demand, booking.start_time_s)
@@ -242,7 +245,7 @@ class Timeline:
         if demand.same_label and present_counts:
             for pools in self.list_alternatives(demand, self.list_pools(demand, self._ledger.now_s), 1):
                 if any(pool in present_counts for pool in pools):
-                    self.make_room(pools)
+                    self.make_room(pools, moves_requests=demand.kind == "urgent")
 
     def undo_shift(self, shift: Shift) -> None:
         for undo_move in reversed(shift):
