@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import signal
 import tempfile
 import uuid
 from pathlib import Path
@@ -26,6 +27,8 @@ collect_ignore = ["fault_harness", "operations"]  # `make test-faults` and `make
 def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         os.environ[RUN_VARIABLE] = uuid.uuid4().hex
+        # A shell starts a background job with SIGINT ignored, which the tested commands would inherit.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.hookimpl(trylast=True)
