@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
 import pytest
@@ -7,7 +8,11 @@ from nodelease.protocol.allocation import PilotHello
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.peers import ALLOCATED_NODES_PER_ANNOUNCEMENT, ANNOUNCEMENT_BATCH_SIZE, Peers
+from nodelease.scheduler.service.peers import (
+    ALLOCATED_NODES_PER_ANNOUNCEMENT,
+    GATEWAY_ANNOUNCEMENT_BATCH_SIZE,
+    Peers,
+)
 from nodelease.transport.connection import Connection
 from nodelease.transport.tls import Identity
 
@@ -28,10 +33,13 @@ def test_later_connection_of_an_agent_stays_whichever_hello_arrives_first(hello_
     assert [connection.close.called for connection in connections] == [True, False]
 
 
-@pytest.mark.parametrize(("paces_pilots", "expected_counts"), [(False, [3, 3, 3]), (True, [1, 2, 3])])
-def test_new_leader_greets_large_pilots_in_separate_steps_before_agents(paces_pilots, expected_counts):
-    peers, leader = Peers(ClusterClock(), paces_pilots=paces_pilots), MagicMock()
-    scheduler, node_count = leader.scheduler, ANNOUNCEMENT_BATCH_SIZE * ALLOCATED_NODES_PER_ANNOUNCEMENT
+@pytest.mark.parametrize(("has_gateways", "expected_counts"), [(False, [3, 3, 3]), (True, [1, 2, 3])])
+def test_new_leader_greets_large_pilots_in_separate_steps_before_agents(has_gateways, expected_counts):
+    peers, leader = Peers(ClusterClock(), has_gateways=has_gateways), MagicMock()
+    scheduler, node_count = (
+        leader.scheduler,
+        GATEWAY_ANNOUNCEMENT_BATCH_SIZE * ALLOCATED_NODES_PER_ANNOUNCEMENT,
+    )
     scheduler.ledger.pilots = {name: Mock(nodes=range(node_count)) for name in "abc"}
     for name in scheduler.ledger.pilots:
         peers.handle_message(Mock(peer=Identity("service", "host")), PilotHello(name, 1, "host:1"))
@@ -39,6 +47,17 @@ def test_new_leader_greets_large_pilots_in_separate_steps_before_agents(paces_pi
     peers.set_leader(leader)
     for expected_count in expected_counts:
         assert scheduler.handle_pilot_message.call_count == expected_count
-        assert scheduler.handle_agent_message.called != paces_pilots
+        assert scheduler.handle_agent_message.called != has_gateways
         peers.deliver(Output([], [], [], [], []))
     assert scheduler.handle_agent_message.call_count == 1
+
+
+def test_new_leader_with_gateways_greets_the_nodes_of_runs_before_free_and_pilots_nodes():
+    peers, leader = Peers(ClusterClock(), has_gateways=True), MagicMock()
+    ledger, names = leader.scheduler.ledger, ["job_node", "free_node", "pilot_node"]
+    ledger.open_runs = {"job:a": Mock(nodes=["job_node"], starting_rank_count=0)}
+    ledger.iterate_unowned_nodes.return_value = [SimpleNamespace(name="free_node")]
+    for name in names:
+        peers.handle_message(Mock(peer=Identity("agent", name)), AgentHello("boot", NodeDescription("", 1)))
+    peers.set_leader(leader)
+    assert [call.args[0] for call in leader.scheduler.handle_agent_message.call_args_list] == names

@@ -25,7 +25,8 @@ from nodelease.transport.tls import Identity
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
-ALLOCATED_NODES_PER_ANNOUNCEMENT = 10  # A pilot is sent its whole allocation, at about this relative cost.
+GATEWAY_ANNOUNCEMENT_BATCH_SIZE = 2000  # A step with 300 pilots has a fixed cost of about 50 ms.
+ALLOCATED_NODES_PER_ANNOUNCEMENT = 5  # A pilot is sent its whole allocation, at about this relative cost.
 # In this time a peer's estimate of cluster time drifts by at most 0.12 s.
 ANNOUNCEMENT_INTERVAL_S = 600.0
 REPEATED_ANNOUNCEMENT_BATCH_SIZE = 10
@@ -34,9 +35,9 @@ PeerKey = tuple[str, str]  # (role, name)
 
 
 class Peers:
-    def __init__(self, clock: ClusterClock, *, paces_pilots: bool = False) -> None:
-        """With `paces_pilots`, a new leader greets pilots in batches too, before any agent."""
-        self._clock, self._paces_pilots = clock, paces_pilots
+    def __init__(self, clock: ClusterClock, *, has_gateways: bool = False) -> None:
+        """With `has_gateways`, a new leader greets its peers as a very large cluster needs it."""
+        self._clock, self._has_gateways = clock, has_gateways
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         self._leader: LeaderDriver | None = None
@@ -70,7 +71,7 @@ class Peers:
         for connection, hello in self._hellos.items():
             if leader is not None and isinstance(hello, AgentHello):
                 self._unannounced[connection] = hello
-            elif leader is not None and self._paces_pilots and isinstance(hello, PilotHello):
+            elif leader is not None and self._has_gateways and isinstance(hello, PilotHello):
                 pilot_hellos[connection] = hello
             else:
                 self._dispatch_message(connection, hello, hello)
@@ -78,6 +79,8 @@ class Peers:
             ledger = leader.scheduler.ledger
             groups = [
                 (node.name for node in ledger.iterate_unowned_nodes()),
+                # Greeting all nodes can take `node_timeout_s`, after which a run's silent node is lost.
+                *(run.nodes for run in ledger.open_runs.values() if self._has_gateways),
                 *(run.nodes for run in ledger.open_runs.values() if run.starting_rank_count),
             ]
             for name in itertools.chain(*groups, *(handoff.nodes for handoff in ledger.handoffs.values())):
@@ -87,7 +90,7 @@ class Peers:
         self._announce_leader()
 
     def _announce_leader(self) -> None:
-        remaining_count = ANNOUNCEMENT_BATCH_SIZE
+        remaining_count = GATEWAY_ANNOUNCEMENT_BATCH_SIZE if self._has_gateways else ANNOUNCEMENT_BATCH_SIZE
         while self._leader is not None and self._unannounced and remaining_count > 0:
             connection, hello = self._unannounced.popitem()
             remaining_count -= 1

@@ -31,7 +31,7 @@ class Replica:
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
         self._clock = ClusterClock()
-        self.peers = Peers(self._clock, paces_pilots=bool(config.gateway.process_count))
+        self.peers = Peers(self._clock, has_gateways=bool(config.gateway.process_count))
         self.handshakes = HandshakePool()
         self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self.election = Election(
