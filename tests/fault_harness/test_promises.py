@@ -26,6 +26,8 @@ from tests.fault_harness.promises import (
     supervision_checks,
     supervision_users,
     time_checks,
+    world_checks,
+    world_users,
 )
 from tests.fault_harness.promises.interfaces import INTERFACES
 from tests.fault_harness.promises.record import HOOK_OWNER, Record, retry_call
@@ -48,6 +50,7 @@ NODE_COUNT = (
     + cluster_users.BIG_JOB_NODE_COUNT
     + stale_reads.CLAIMED_NODE_COUNT
     + supervision_users.NODE_COUNT
+    + world_users.NODE_COUNT
     + 2 * FAULTY_NODE_COUNT
     + 2
 )
@@ -99,6 +102,7 @@ def start_users(cluster, record, task_users, is_finished, is_healed):
         start(stale_reads.query_replaced_pilots, config_path, record, is_finished),
         start_seeded(cluster_users.run_expiring_pilots, config_path, record),
         start_seeded(supervision_users.supervise_requests, cluster, record),
+        start_seeded(world_users.run_worlds, cluster, record),
         start_seeded(delayed_calls.send_delayed_calls, config_path, record),
         start_seeded(cluster_users.run_worker_pool, config_path, record, WORKER_PILOT),
         start_seeded(cluster_users.call_functions, config_path, record, FUNCTION_PILOT),
@@ -157,7 +161,15 @@ def count_coverage(cluster, record):
         ),
         **{
             f"judged_{s}s": len(supervision_checks.list_judged_failures(record, s))
-            for s in ("failure", "return")
+            for s in ("failure", "return", "world_failure")
+        },
+        "judged_world_losses": len(world_checks.list_judged_losses(record)),
+        "steps": len(world_checks.list_steps(record)),
+        **{
+            f"rejected_{label}s": sum(
+                label in call.rejected_labels for call, _ in supervision_checks.iterate_calls(record, "steps")
+            )
+            for label in (world_users.LATE_STEP_LABEL, world_users.FOREIGN_STEP_LABEL)
         },
         "function_calls": len(record.function_attempts),
         "workers": len(record.worker_exit_times),

@@ -6,7 +6,7 @@ from collections import Counter
 from itertools import pairwise, zip_longest
 
 from nodelease.result_directories import STAGING_VARIABLE
-from tests.fault_harness.promises import command_checks, supervision_checks, time_checks
+from tests.fault_harness.promises import command_checks, supervision_checks, time_checks, world_checks
 from tests.fault_harness.promises.queries import (
     CLOCK_TOLERANCE_S,
     FAILOVER_TOLERANCE_S,
@@ -281,7 +281,7 @@ def check_client_answers(record):
 CHECKS = {
     name: function
     for name, function in (
-        globals() | vars(time_checks) | vars(command_checks) | vars(supervision_checks)
+        globals() | vars(time_checks) | vars(command_checks) | vars(supervision_checks) | vars(world_checks)
     ).items()
     if name.startswith("check_")
 }

@@ -28,7 +28,8 @@ def _group_commands(record):
 def check_command_starts(record):
     commands = _group_commands(record)
     for executions in commands.values():
-        if len({(e.node, e.label.startswith("restart") and e.epoch) for e in executions}) != len(executions):
+        starts = {(e.node, e.label, e.label.startswith("restart") and e.epoch) for e in executions}
+        if len(starts) != len(executions):
             yield f"a command has started twice on a node: {executions}"
     for call in record.urgent_calls:
         is_granted = call.final_answer is not None and call.final_answer.status == "granted"

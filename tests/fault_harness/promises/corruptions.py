@@ -14,6 +14,8 @@ from tests.fault_harness.promises.record import Fault
 from tests.fault_harness.promises.supervision_checks import iterate_calls, list_judged_failures
 from tests.fault_harness.promises.supervision_users import FIRST_WALLTIME_S
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
+from tests.fault_harness.promises.world_checks import iterate_worlds, list_judged_losses, list_steps
+from tests.fault_harness.promises.world_users import FOREIGN_STEP_LABEL
 
 WORKER_COUNT = 5
 
@@ -185,6 +187,40 @@ def _hide_restarts(record):
         call.ended_answer.restart_count = 0
 
 
+def _split_world(record):
+    next(iterate_worlds(record))[0].world_ranks = [(0, 1, 0), (0, 1, 0)]
+
+
+def _drop_world_rank(record):
+    next(c for c, _ in iterate_worlds(record) if c.ended_answer.state == "succeeded").world_ranks.pop()
+
+
+def _prolong_failed_world(record):
+    _, executions, failed = list_judged_failures(record, "world_failure")[-1]
+    next(execution for execution in executions if execution is not failed).last_time += 5
+
+
+def _prolong_lost_world(record):
+    list_judged_losses(record)[-1][1][0].last_time += 5
+
+
+def _hide_lost_node(record):
+    list_judged_losses(record)[-1][0].ended_answer.reason = "the walltime has ended"
+
+
+def _accept_foreign_step(record):
+    list_steps(record)[-1][1].label = FOREIGN_STEP_LABEL
+
+
+def _move_step_to_next_epoch(record):
+    list_steps(record)[-1][1].epoch += 1
+
+
+def _prolong_step(record):
+    call, step = list_steps(record)[-1]
+    step.last_time = call.ended_time + 0.01
+
+
 CORRUPTIONS = {
     "check_one_owner": [_prolong_executions],
     "check_hooks": [_drop_hook_runs],
@@ -206,6 +242,10 @@ CORRUPTIONS = {
     "check_coupled_ranks": [_prolong_coupled_ranks, _name_another_cause],
     "check_finished_nodes": [_hold_finished_node],
     "check_restarts": [_hide_restarts, _forget_faults],
+    "check_world_sizes": [_split_world, _drop_world_rank],
+    "check_world_ends": [_prolong_failed_world, _prolong_lost_world, _hide_lost_node],
+    "check_step_users": [_accept_foreign_step],
+    "check_step_epochs": [_move_step_to_next_epoch, _prolong_step],
     "check_loans": [_prolong_loan],
     "check_end_times": [_shorten_loan, _end_pilots_early],
     "check_end_notices": [partial(_drop_signal, "walltime"), partial(_drop_signal, "loan")],

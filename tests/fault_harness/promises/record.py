@@ -85,6 +85,12 @@ class SupervisedCall:
 
 
 @dataclass
+class WorldCall(SupervisedCall):
+    world_ranks: list = field(default_factory=list)  # The (rank, size, sum) that each rank has seen.
+    rejected_labels: list[str] = field(default_factory=list)  # Of steps.
+
+
+@dataclass
 class DelayedCopy:
     verb: str
     delivered_time: float

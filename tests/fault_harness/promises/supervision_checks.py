@@ -41,21 +41,23 @@ def _list_faults(record, start_time, end_time):
     return [fault for fault in record.faults if fault.start_time <= end_time and start_time <= fault.end_time]
 
 
+def list_run_faults(record, call, start_time, end_time):
+    """Return the faults of control machines and of the run's nodes that could affect it in that period."""
+    return [
+        fault
+        for fault in _list_faults(record, start_time - PROOF_AGE_S - FAILOVER_TOLERANCE_S, end_time)
+        if fault.target != "pilot"
+        if set(fault.names) & set(call.ended_answer.nodes)
+        or not all(n.startswith("node") for n in fault.names)
+    ]
+
+
 def list_judged_failures(record, scenario):
     """Return (call, executions, failed execution) where no control machine or node of the run had a fault."""
     judged = []
     for call, executions in iterate_calls(record, scenario):
         for failed in (execution for execution in executions if "failure" in execution.times):
-            period = (
-                failed.start_time - PROOF_AGE_S - FAILOVER_TOLERANCE_S,
-                failed.last_time + MAX_STOP_DELAY_S,
-            )
-            if not any(
-                set(fault.names) & set(call.ended_answer.nodes)
-                or not all(n.startswith("node") for n in fault.names)
-                for fault in _list_faults(record, *period)
-                if fault.target != "pilot"
-            ):
+            if not list_run_faults(record, call, failed.start_time, failed.last_time + MAX_STOP_DELAY_S):
                 judged.append((call, executions, failed))
     return judged
 
@@ -84,7 +86,8 @@ def check_restarts(record):
     """Only a fault restarts a request, at most `restarts` times, and only a whole start is its success."""
     for call, executions in iterate_calls(record, None):
         run, starts = call.ended_answer, group_by(executions, lambda e: e.epoch)
-        if not len(starts) - 1 <= run.restart_count <= SCENARIOS[call.scenario][2].get("restarts", 0):
+        max_count = SCENARIOS[call.scenario][2].get("restarts", 0) if call.scenario in SCENARIOS else 0
+        if not len(starts) - 1 <= run.restart_count <= max_count:
             yield f"{call} has started in the epochs {list(starts)}"
         if run.restart_count and not _list_faults(record, run.submit_time, call.ended_time):
             yield f"{call} has restarted without a fault"
