@@ -1,5 +1,6 @@
 """Unmodified MPI programs as the command of a run, on a real cluster."""
 
+import fcntl
 import json
 import os
 import sys
@@ -25,6 +26,14 @@ hosts = open(os.environ["NODELEASE_HOSTFILE"]).read().split()
 report = dict(os.environ, cpus=sorted(os.sched_getaffinity(0)), hosts=hosts)
 with open(f"rank{os.environ['NODELEASE_RANK']}.json", "w") as file:
     json.dump(report, file)
+"""
+END_TIMEOUT_S = 2.0
+# Every process holds a shared lock on "alive", and rank 1 kills its program once it gets the lock on "crash".
+CRASH_SCRIPT = """
+trap '' TERM; exec 9< alive; flock -s 9
+"$0" wait &
+if [ $NODELEASE_RANK = 1 ]; then flock crash true; kill -9 $!; fi
+wait $!
 """
 
 
@@ -52,6 +61,30 @@ def test_failed_rank_ends_the_world_and_is_named_first(client, mpi, program, act
     assert request.state == "failed"
     assert request.reason.startswith(f"rank 1 on {request.nodes[1]}: {cause}")
     assert "timed_out" not in [rank.state for rank in request.ranks]
+
+
+def measure_world_end_s(client, mpi, program):
+    """Return the time from the crash of one rank until no process of any rank is alive."""
+    with open("alive", "w") as alive_file, open("crash", "w") as crash_file:
+        fcntl.flock(crash_file, fcntl.LOCK_EX)
+        request = start_request(client, ["sh", "-c", CRASH_SCRIPT, program], 4, environment=mpi.environment)
+        wait_until(lambda: all("world" in log for log in read_logs(client, request)), TIMEOUT_S, "the world")
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(alive_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        start_s = time.monotonic()
+        fcntl.flock(crash_file, fcntl.LOCK_UN)
+        fcntl.flock(alive_file, fcntl.LOCK_EX)
+        duration_s = time.monotonic() - start_s
+    assert client.wait_for_urgent(request.id).reason.startswith(f"rank 1 on {request.nodes[1]}: ")
+    return duration_s
+
+
+def test_world_ends_within_2_s_of_a_crash(client, mpi, program):
+    """Load can only delay a sample, while a longer timeout in the product would delay each of them."""
+    durations_s = []
+    while len(durations_s) < 3 and min(durations_s, default=END_TIMEOUT_S) >= END_TIMEOUT_S:
+        durations_s.append(measure_world_end_s(client, mpi, program))
+    assert min(durations_s) < END_TIMEOUT_S, durations_s
 
 
 @pytest.mark.parametrize("absent_rank", [0, 1])

@@ -23,6 +23,7 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         "feasible_requests",
         "workers",
         *("extensions", "restarted_ranks", "supervised_kills"),
+        *("world_ranks", "failed_worlds", "lost_worlds", "steps", "forbidden_steps", "refused_steps"),
         *("snapshots", "deleted_files"),
     }
     counts = Counter()

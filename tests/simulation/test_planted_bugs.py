@@ -7,13 +7,18 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.agent.fence import Fence
+from nodelease.agent.launcher import Launcher
 from nodelease.agent.ownership import Ownership
+from nodelease.agent.ranks import RankGroup
 from nodelease.allocation.negotiator import Negotiator
+from nodelease.launch.world import World
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.driver import PilotDriver
 from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.node import RenewNode
+from nodelease.protocol.resources import Principal
 from nodelease.scheduler import nodes
+from nodelease.scheduler.api import step_routes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners import runs, supervision
 from nodelease.scheduler.ownership import transitions
@@ -23,6 +28,7 @@ from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
 from tests.simulation.faults import runner
 from tests.simulation.faults.agent import AgentProcess
+from tests.simulation.faults.containment import Containment
 from tests.simulation.faults.store import Writer
 
 MAX_SEED_COUNT = 300
@@ -198,6 +204,55 @@ def declare_reporting_node_lost(monkeypatch):
     monkeypatch.setattr(supervision, "_is_outage", lambda ledger: False)
 
 
+def give_access_to_administrators(monkeypatch):
+    def get_run_access(original, call):
+        call.principal = Principal(call.get_run().record.user, "admin")
+        return original(call)
+
+    wrap_function(monkeypatch, step_routes, "get_run_access", get_run_access)
+
+
+def share_secret_between_runs(monkeypatch):
+    for module in (runs, step_routes):
+        monkeypatch.setattr(module, "derive_run_secret", lambda run: b"secret")
+
+
+def accept_steps_after_revoke(monkeypatch):
+    def get_open_group(launcher):
+        return launcher._group if launcher._group and not launcher._group.is_ended else None
+
+    monkeypatch.setattr(Launcher, "_get_open_group", get_open_group)
+
+
+def start_steps_outside_containment(monkeypatch):
+    def start_step(original, containment, command, on_exit):
+        step = original(containment, replace(command, argv=(command.argv[0], "inf", "0", "0")), on_exit)
+        return containment._executions.pop(step.attempt_id)
+
+    wrap_function(monkeypatch, Containment, "start_step", start_step)
+
+
+def gather_without_last_child(monkeypatch):
+    def create_world(original, world, step):
+        original(world, step)
+        if world.child_indices:
+            world._parts[world.child_indices[-1]].append([])
+
+    wrap_function(monkeypatch, World, "__init__", create_world)
+
+
+def ignore_step_server_messages(monkeypatch):
+    monkeypatch.setattr(RankGroup, "handle_server_message", lambda group, message: None)
+
+
+def hide_world_from_scheduler(monkeypatch):
+    def complete_report(original, launcher, report):
+        original(launcher, report)
+        report.is_world = False
+
+    wrap_function(monkeypatch, Launcher, "complete_report", complete_report)
+
+
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
@@ -222,6 +277,13 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (hold_finished_nodes, "none", {"finished_node"}),
     (declare_reporting_node_lost, "mixed", {"firm_command"}),
     (restart_after_any_failure, "none", {"restart", "firm_command"}),
+    (give_access_to_administrators, "none", {"step_user"}),
+    (share_secret_between_runs, "none", {"step_epoch"}),
+    (accept_steps_after_revoke, "none", {"step_epoch"}),
+    (start_steps_outside_containment, "none", {"one_owner"}),
+    (gather_without_last_child, "none", {"world_size"}),
+    (ignore_step_server_messages, "none", {"world_end"}),
+    (hide_world_from_scheduler, "node", {"world_end"}),
 ]
 
 

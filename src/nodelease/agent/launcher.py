@@ -75,7 +75,6 @@ class Launcher:
     ) -> None:
         self._node_name, self._gpu_count, self._listeners = node_name, gpu_count, listeners
         self._get_grant, self._send_to_init, self._request_report = get_grant, send_to_init, request_report
-        self._loop = asyncio.get_running_loop()
         self._read_cores = functools.cache(read_cores)
         self._group: RankGroup | None = None  # Of the latest Grant with a command.
         self._tags: deque[bytes] = deque(maxlen=_ENDED_TAG_COUNT)  # The last one is that of `_group`.
@@ -85,6 +84,10 @@ class Launcher:
         self._packets_sent = asyncio.Event()
         self._sent_exit_count = 0
         self._reported_state = (False, "")
+
+    @functools.cached_property
+    def _loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
 
     async def serve(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -223,18 +226,27 @@ class Launcher:
                     b"" if kind == "pmi" else await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
                 )
             group = self._get_open_group()
-            if kind == "peer" and (group is None or header != self._tags[-1]):
-                connection.send(control.ENDED_RUN if header in self._tags else control.UNKNOWN_RUN)
+            if kind == "peer" and (refusal := self._find_refusal(header)):
+                connection.send(refusal)
             elif self._token and hmac.compare_digest(header, self._token.encode()):
                 self._attach_server(connection.dup())
             elif group is not None and (kind != "local" or len(self._packets) < MAX_QUEUED_PACKET_COUNT):
-                self._start_server(group)
-                self._packets.append((NewConnection(kind), os.dup(connection.fileno())))
-                self._apply_changes(group)
+                self._pass_connection(group, kind, os.dup(connection.fileno()))
                 connection.close()
                 while self._packets and kind != "local":  # The server itself needs a local connection.
                     self._packets_sent.clear()
                     await self._packets_sent.wait()
+
+    def _find_refusal(self, tag: bytes) -> bytes | None:
+        """Return the answer to a peer that has sent `tag`, unless its run may start further processes."""
+        if self._get_open_group() is not None and tag == self._tags[-1]:
+            return None
+        return control.ENDED_RUN if tag in self._tags else control.UNKNOWN_RUN
+
+    def _pass_connection(self, group: RankGroup, kind: ConnectionKind, descriptor: int) -> None:
+        self._start_server(group)
+        self._packets.append((NewConnection(kind), descriptor))
+        self._apply_changes(group)
 
     def _start_server(self, group: RankGroup) -> None:
         if group.server_id is None:

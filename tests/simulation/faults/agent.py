@@ -1,10 +1,12 @@
-"""An agent: the production `Fence`, with a model of its containment and its run directory."""
+"""An agent: the production `Fence` and `Launcher`, with a model of its containment and its run directory."""
 
 import math
 from dataclasses import dataclass, field
 from typing import cast
 
+from nodelease.agent.containment.channel import RankStarted
 from nodelease.agent.effects import (
+    CloseContainment,
     DeleteOutcome,
     Effect,
     OpenContainment,
@@ -12,15 +14,18 @@ from nodelease.agent.effects import (
     SendReport,
     SendToPilot,
     SetKillTimer,
+    SignalProcesses,
     SpoolOutcome,
+    StartProcess,
 )
 from nodelease.agent.fence import Fence, PilotCommand
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, SchedulerToAgent
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 from tests.simulation.faults.containment import Containment, Spool
 from tests.simulation.faults.event_loop import Machine, Process
 from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.launcher import ControlSocket, LaunchConnection, SimulatedLauncher
 from tests.simulation.faults.network import SimulatedLeaderLink
 from tests.simulation.faults.site import Site
 
@@ -43,6 +48,13 @@ class AgentProcess(Process):
         self._site, self._node = site, node
         self._boot_id = f"{self.loop.random.getrandbits(32):08x}"
         self._timer_at_s = math.inf
+        self._is_handoff_started = False  # The processes of the latest containment were signalled or killed.
+        self._launcher = SimulatedLauncher(
+            self,
+            lambda: self._fence.active_grant,
+            lambda command: node.containment.send(command) if node.containment else None,
+            lambda: self._handle_scheduler(Probe()),
+        )
         self.exit_callbacks[self._handle_exit] = None
         self.start_task(self._start())
 
@@ -65,6 +77,7 @@ class AgentProcess(Process):
         )
         handler = Handler(PilotCommand, lambda _: None, self._handle_pilot, fence.handle_disconnect)
         site.network.listeners[identity] = (self, lambda _: handler)
+        site.launch_ports[self.name] = lambda c: self.call_later(0, lambda: self._route_connection(c))
         hello = AgentHello(self._boot_id, description)
         self._link = SimulatedLeaderLink(hello, SchedulerToAgent, self._handle_scheduler)
         self._link.connect(site.network, self, identity, site.replica_names)
@@ -74,6 +87,7 @@ class AgentProcess(Process):
         return NodeDescription(f"{self.name}:1", SLOT_COUNT)
 
     def _send_report(self, report: NodeReport) -> None:
+        self._launcher.complete_report(report)
         self._site.checker.record_report(self.name, report)
         self._link.send(report)
 
@@ -81,6 +95,15 @@ class AgentProcess(Process):
         self._site.checker.ledger.dead_boot_ids.add(self._boot_id)
         if self._node.containment is not None:
             self._node.containment.destroy()
+        self._site.launch_ports.pop(self.name, None)
+        self._launcher.handle_containment_end()
+
+    def _route_connection(self, connection: LaunchConnection) -> None:
+        if self._launcher.route_connection(connection) and self._is_handoff_started:
+            raise ViolationError("step_epoch", f"{self.name} accepted a connection during a handoff")
+
+    def _attach_server(self, control: ControlSocket, token: str) -> None:
+        self.call_later(0, lambda: self._launcher.attach_server(control, token))
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
         self._receive_messages()
@@ -102,16 +125,17 @@ class AgentProcess(Process):
         containment, now_s = self._node.containment, self.machine.read_clock_s()
         if containment is not None and containment.messages:
             messages, containment.messages = containment.messages, []
-            for message in messages:
-                if isinstance(message, bool):
-                    self._apply_effects(self._fence.handle_rank_start(message, now_s))
+            for message in self._launcher.fold_messages(messages):
+                if isinstance(message, RankStarted):
+                    self._apply_effects(self._fence.handle_rank_start(message.is_started, now_s))
                 else:
-                    self._apply_effects(self._fence.handle_outcomes([message], now_s))
+                    self._apply_effects(self._fence.handle_outcomes([message.outcome], now_s))
 
     def _poll_containment(self) -> None:
         self._receive_messages()
         if self._node.containment is not None and self._node.containment.is_empty:
             self._node.containment = None
+            self._launcher.handle_containment_end()
             self._apply_effects(self._fence.handle_containment_end(self.machine.read_clock_s()))
 
     async def _run_hooks(self) -> None:
@@ -148,14 +172,20 @@ class AgentProcess(Process):
                         effect,
                         node.spool,
                         lambda: self.call_later(0, self._poll_containment),
+                        self._attach_server,
                     )
+                    self._is_handoff_started = False
                 case RunHooks():
                     self.start_task(self._run_hooks())
                 case _ if node.containment is None:
                     pass  # It has already ended.
                 case SetKillTimer():
                     node.containment.set_kill_timer(effect.kill_at_s)
+                case StartProcess() if not node.containment.grant.queue_id:
+                    self._launcher.start_command(effect)
+                    self._site.on_step(self)
                 case _:
+                    self._is_handoff_started |= isinstance(effect, SignalProcesses | CloseContainment)
                     node.containment.send(effect)
                     self._site.on_step(self)
         if (timer_at_s := self._fence.get_timer()) < self._timer_at_s:

@@ -52,7 +52,7 @@ class Checker:
             raise ViolationError("committed_grant", f"{execution} started without a committed grant")
         if execution.is_task:
             self._check_attempt_start(execution)
-        else:
+        elif not execution.is_auxiliary:
             self.runs.record_start(execution)
         self.occupants[execution.node].append(execution)
         self._executions[execution.key].append(execution)

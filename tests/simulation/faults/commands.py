@@ -11,13 +11,15 @@ class Program(NamedTuple):
     duration_s: float
     exit_code: int = 0
     exits_on_signal: bool = True  # With exit code 0. Otherwise it ignores every signal but SIGKILL.
+    is_world: bool = False  # It calls MPI_Init, and its duration counts from the end of that.
 
     def format_argv(self) -> tuple[str, ...]:
-        return self.key, f"{self.duration_s:.3f}", str(self.exit_code), str(int(self.exits_on_signal))
+        numbers = (self.exit_code, int(self.exits_on_signal), int(self.is_world))
+        return self.key, f"{self.duration_s:.3f}", *map(str, numbers)
 
 
 def parse_argv(argv: tuple[str, ...]) -> Program:
-    return Program(argv[0], float(argv[1]), int(argv[2]), bool(int(argv[3])))
+    return Program(argv[0], float(argv[1]), int(argv[2]), *(bool(int(flag)) for flag in argv[3:5]))
 
 
 def vary_by_rank(program: Program, rank: int) -> Program:

@@ -19,7 +19,7 @@ class ViolationError(Exception):
 
 @dataclass(slots=True, eq=False)
 class Execution:
-    """One model process: an attempt of a task, or a rank of an urgent request or a batch job."""
+    """One model process: an attempt of a task, or a rank, a step server or a step of a run."""
 
     node: str
     epoch: int
@@ -30,6 +30,7 @@ class Execution:
     stop_time_s: float = math.inf
     signal_kind: OutcomeKind | None = None  # Why it was first signalled.
     kill_kind: OutcomeKind | None = None  # Why it got SIGKILL.
+    is_auxiliary: bool = False  # A step server or a step.
 
     @property
     def is_running(self) -> bool:

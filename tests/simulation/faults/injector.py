@@ -10,8 +10,8 @@ from tests.simulation.faults.pilot import PilotProcess
 from tests.simulation.faults.scheduler import ReplicaProcess
 from tests.simulation.faults.store import STORE_MACHINE
 
-# Only "mixed" has faults that may cost a running attempt.
-Profile = Literal["none", "pilot", "scheduler", "mixed"]
+# Only "node" and "mixed" have faults that may cost a running attempt.
+Profile = Literal["none", "pilot", "scheduler", "node", "mixed"]
 Role = Literal["scheduler", "pilot", "service", "agent"]
 
 DURATIONS_S = (0.1, 1.0, 3.0, 8.0, 30.0)  # Upper bounds of a fault's duration.
@@ -31,6 +31,10 @@ class Injector:
     def start(self) -> None:
         site, profile, choose = self._site, self._profile, self._random.choice
         if profile == "none":
+            return
+        if profile == "node":
+            self._faults = [self._crash_one_node]
+            self._schedule_fault()
             return
         roles: Sequence[Role] = (
             ("scheduler", "pilot", "service", "agent") if profile == "mixed" else (profile,)
@@ -119,6 +123,13 @@ class Injector:
         self._schedule_repair(
             "crashes", lambda: self._cluster.start_daemon(name) if is_daemon else None, [name]
         )
+
+    def _crash_one_node(self) -> None:
+        """Crash a node with a step server. The scheduler would take several silent nodes for an outage."""
+        occupants = self._site.checker.occupants
+        names = [name for name in self._cluster.nodes if any(e.is_auxiliary for e in occupants[name])]
+        if names and not self._repairs:
+            self._crash(self._cluster.daemons[self._random.choice(names)])
 
     def _crash_replicas(self) -> None:
         for replica in self._cluster.list_replicas():

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from nodelease.protocol.node import Grant
 from nodelease.protocol.resources import Run, RunSpec
+from tests.simulation.faults.commands import parse_argv
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
 from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
@@ -25,6 +26,7 @@ class RunChecker:
         self._loop, self._counts, self._ledger, self._has_node_faults = loop, counts, ledger, has_node_faults
         self._restart_counts: dict[GrantKey, int] = {}
         self._executions: dict[StartKey, list[Execution]] = defaultdict(list)
+        self._steps: dict[GrantKey, list[Execution]] = defaultdict(list)
         self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
         self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
         self._fault_end_times_s: dict[str, float] = defaultdict(lambda: -math.inf)  # By machine.
@@ -73,6 +75,32 @@ class RunChecker:
             if earlier.is_running and earlier.node not in lost_nodes:
                 raise ViolationError("restart", f"{execution} started beside {earlier}, which is not lost")
 
+    def record_step(self, step: Execution, expected_key: StartKey, *, is_foreign: bool) -> None:
+        """`step` was sent with the access to the start `expected_key`."""
+        self._counts["steps"] += 1
+        if is_foreign:
+            raise ViolationError("step_user", f"another user has started {step}")
+        if self._get_start_key(step) != expected_key:
+            raise ViolationError("step_epoch", f"{step} was sent to {expected_key}")
+        self._steps[step.node, step.epoch].append(step)
+
+    def record_world(self, execution: Execution, ranks: list[int]) -> None:
+        """The MPI_Init of `execution` has returned with the numbers `ranks`."""
+        self._counts["world_ranks"] += 1
+        started_count = len(self._executions[self._get_start_key(execution)])
+        size = sum(
+            (owner, epoch) == (execution.owner, execution.epoch)
+            for (_, epoch), owner in self._ledger.owners.items()
+        )
+        if sorted(ranks) != list(range(size)) or started_count != size:
+            raise ViolationError("world_size", f"{execution} has {ranks=} with {size=} and {started_count=}")
+
+    def _is_world(self, owner: str) -> bool:
+        return parse_argv(self.specs[owner].command.argv).is_world
+
+    def _is_killed_with_world(self, execution: Execution) -> bool:
+        return execution.signal_kind == "cancelled" and self._is_world(execution.owner)
+
     def _may_stop_command(self, execution: Execution) -> bool:
         """Return whether supervision has a cause, on the run's own nodes, to end the running `execution`."""
         if (spec := self.specs.get(execution.owner)) is None:
@@ -90,9 +118,8 @@ class RunChecker:
             for node, epoch in grants
         )
         has_failed_rank = any(other.exit_code for other in self._executions[self._get_start_key(execution)])
-        return (is_node_lost and (spec.kill_on_failure or spec.restarts > 0)) or (
-            has_failed_rank and spec.kill_on_failure
-        )
+        is_coupled = spec.kill_on_failure or self._is_world(execution.owner)
+        return (is_node_lost and (is_coupled or spec.restarts > 0)) or (has_failed_rank and is_coupled)
 
     def record_extension(self, owner: str, run: Run) -> None:
         """An extension was acknowledged with `run`."""
@@ -131,7 +158,9 @@ class RunChecker:
         executions = {execution.node: execution for execution in self._executions[key]}
         for rank in run.ranks:
             execution = executions.get(rank.node)
-            exit_code = execution.exit_code if execution and execution.is_completed else None
+            # The agent itself kills the rank of a failed world, and reports that signal as its exit.
+            has_exit = execution and (execution.is_completed or self._is_killed_with_world(execution))
+            exit_code = execution.exit_code if has_exit else None
             if rank.state == "exited" and exit_code != rank.exit_code:
                 raise ViolationError("true_result", f"{key} has {rank}, and its process {exit_code=}")
             if rank.state == "killed" and execution and execution.is_running:
@@ -150,8 +179,21 @@ class RunChecker:
         for (owner, _), executions in self._executions.items():
             for ended in (execution for execution in executions if execution.is_completed):
                 due_time_s = ended.stop_time_s + MAX_STOP_DELAY_S
-                if self._ledger.signal_times_s[ended.node, ended.epoch] > due_time_s:
-                    raise ViolationError("finished_node", f"{ended} was not fenced by {due_time_s=}")
+                grant_key = ended.node, ended.epoch
+                idle_time_s = max(execution.stop_time_s for execution in (ended, *self._steps[grant_key]))
+                if self._ledger.signal_times_s[grant_key] > idle_time_s + MAX_STOP_DELAY_S:
+                    raise ViolationError("finished_node", f"{ended} was not fenced after {idle_time_s=}")
                 late = [str(other) for other in executions if other.stop_time_s > due_time_s]
                 if late and ended.exit_code and self.specs[owner].kill_on_failure:
                     raise ViolationError("coupled_ranks", f"{late} ran after {ended} had failed")
+
+    def check_world_ends(self, node_timeout_s: float) -> None:
+        """Call it at the end, if the schedulers and most nodes were healthy."""
+        for (owner, _), executions in self._executions.items():
+            for ended in executions if self._is_world(owner) else ():
+                is_lost = ended.kill_kind == "lost"
+                if len(executions) > 1 and (is_lost or (ended.is_completed and ended.exit_code)):
+                    self._counts["lost_worlds" if is_lost else "failed_worlds"] += 1
+                    due_time_s = ended.stop_time_s + MAX_STOP_DELAY_S + node_timeout_s * is_lost
+                    if late := [str(other) for other in executions if other.stop_time_s > due_time_s]:
+                        raise ViolationError("world_end", f"{late} ran after {due_time_s=} of {ended}")

@@ -14,9 +14,11 @@ from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.owners import runs
 from nodelease.scheduler.views import LedgerView
 from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
+from tests.simulation.faults.step_user import send_steps
 
-CANCEL_PROBABILITY = 0.01  # For each poll, as is the next.
+CANCEL_PROBABILITY = 0.01  # For each poll, as are the next two.
 EXTEND_PROBABILITY = 0.1
+STEP_PROBABILITY = 0.3
 EXTENSION_S = 5.0
 
 
@@ -28,7 +30,7 @@ class RunUser:
         self.min_node_count = (spec.min_nodes if isinstance(spec, UrgentSpec) else None) or spec.nodes
         self.response: Run | None = None  # The latest.
         self.sent_time_s = self.ended_time_s = math.inf
-        self._clock_id = 0
+        self._clock_id, self._secret = 0, client.loop.random.randbytes(16)
         self._client, self._end_time_s = client, end_time_s
         self._loop, self._checker = client.loop, client.site.checker
         self._extension_s: float | None = None  # The walltime that it asks for until it has an answer.
@@ -49,6 +51,8 @@ class RunUser:
             self.spec = replace(self.spec, sent_cluster_time_s=cluster_time_s - elapsed_s)
         await self.resubmit_run()
         while self.response is None or not has_ended(self.response):
+            if self._loop.now_s < self._end_time_s and self._loop.is_drawn(STEP_PROBABILITY):
+                self._client.start_task(send_steps(self._client, self.owner))
             await self._client.sleep(POLL_INTERVAL_S)
             await self.resubmit_run()
         self.ended_time_s = self._loop.now_s
@@ -81,10 +85,12 @@ class RunUser:
 
     def _serve_request(self, draw: float, scheduler: Scheduler, now_s: float) -> Run:
         if isinstance(self.spec, UrgentSpec):
-            run = scheduler.request_urgent(self.spec, Principal(USER, "urgent"), now_s, self._clock_id)
+            run = scheduler.request_urgent(
+                self.spec, Principal(USER, "urgent"), now_s, self._clock_id, self._secret
+            )
         else:  # An extended job has another specification.
             run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(
-                self.spec, USER, now_s, is_admin=True
+                self.spec, USER, now_s, is_admin=True, secret=self._secret
             )
         if draw < CANCEL_PROBABILITY:
             self._checker.ledger.cancelled_owners.add(self.owner)

@@ -20,7 +20,7 @@ STARTUP_S = 1.0
 HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
 LIVENESS_TIMEOUT_S = 600.0
-PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "mixed": 8}
+PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "node": 1, "mixed": 8}
 WALL_CLOCK_ERRORS_S = (-3600.0, -100.0, 0.0, 100.0, 3600.0)
 FEASIBILITY_PROFILES = ("none", "pilot")  # Their schedulers and nodes are healthy.
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
@@ -80,7 +80,7 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     checker = Checker(
         loop,
         config.timeouts,
-        allows_lost_attempts=profile == "mixed",
+        allows_lost_attempts=profile in ("node", "mixed"),
         are_pilots_healthy=profile in ("none", "scheduler"),
     )
     site = Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S)
@@ -110,6 +110,8 @@ def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> Non
     if profile in FEASIBILITY_PROFILES:
         workload.check_feasible_requests()
         cluster.site.checker.runs.check_supervision_delays()
+    if profile in (*FEASIBILITY_PROFILES, "node"):
+        cluster.site.checker.runs.check_world_ends(cluster.site.config.timeouts.node_timeout_s)
     if cluster.site.config.pool:  # A dismissed holder leaves only after its loan, and is then replaced.
         loop.run_until(loop.now_s + SETTLING_S)
     workload.start_final_check()

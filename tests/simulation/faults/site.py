@@ -1,7 +1,7 @@
 """What the simulated processes of one seed share."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from nodelease.config import SiteConfig
 from tests.simulation.faults.checker import Checker
@@ -23,6 +23,7 @@ class Site:
     hook_failure_probability: float = 0.0
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.
+    launch_ports: dict[str, Callable[..., None]] = field(default_factory=dict)  # Of the live agents.
 
     @property
     def replica_names(self) -> list[str]:

@@ -21,6 +21,7 @@ UserFunction = Callable[[], Coroutine[Any, None, None]]
 
 LATE_REQUEST_TIMEOUT_S = 10.0  # After healing, every request that was sent before has arrived by then.
 MIN_FEASIBLE_DEADLINE_S = 2.0
+WORLD_EXTRA_DURATION_S = 6.0  # So that a world which ignores a failure runs beyond the promised end.
 
 
 class Workload:
@@ -138,10 +139,13 @@ class Workload:
         spec = replace(
             spec, kill_on_failure=self._loop.is_drawn(0.3), restarts=self._random.choice((0, 0, 2))
         )
-        if spec.kill_on_failure and self._loop.is_drawn(0.4):
-            spec = replace(
-                spec, command=Command(parse_argv(spec.command.argv)._replace(exit_code=1).format_argv())
-            )
+        program = parse_argv(spec.command.argv)._replace(is_world=self._loop.is_drawn(0.3))
+        if (spec.kill_on_failure or program.is_world) and self._loop.is_drawn(0.4):
+            program = program._replace(exit_code=1)
+        if program.is_world:
+            program = program._replace(duration_s=program.duration_s + WORLD_EXTRA_DURATION_S)
+            spec = replace(spec, walltime_s=spec.walltime_s + WORLD_EXTRA_DURATION_S)
+        spec = replace(spec, command=Command(program.format_argv()))
         user = RunUser(self._client, spec, self._end_time_s)
         self._run_users.append(user)
         self._start_user(user, delay_s, user.run)
