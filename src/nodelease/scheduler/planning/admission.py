@@ -129,6 +129,13 @@ class UrgentSchedule:
 
         timeline.keep_label_value(demand, present_counts)
         booking = self.find_booking(demand, node_count, present_counts)
+        if booking and (displaced_counts := _count_displaced_nodes(booking, present_counts)):
+            shift = timeline.make_room(list(displaced_counts), displaced_counts.total())
+            other = self.find_booking(demand, node_count, present_counts) if shift else None
+            if other and rank_booking(other) <= rank_booking(booking):
+                booking = other
+            else:
+                timeline.undo_shift(shift)
         if rank_booking(booking) > (False, first_time_s) and self._search_budget > 0:
             all_pools = timeline.list_pools(demand, first_time_s)
             for pools in timeline.list_alternatives(demand, all_pools, node_count):
@@ -160,8 +167,12 @@ class UrgentSchedule:
 
     def _replace_bookings(self, bookings: dict[Demand, Booking]) -> None:
         with contextlib.ExitStack() as stack:
-            for demand in self.bookings | bookings:
+            for demand in self.bookings:
                 stack.enter_context(self.lift_reservations(demand))
+            if bookings:  # Any user's reservation may have moved to their nodes meanwhile.
+                end_time_s = max(demand.end_time_s for demand in bookings) + self._margin_s
+                for user in reversed(self.reservations.list_users()):
+                    stack.enter_context(self.reservations.lift_reservations(user, end_time_s))
             while self.bookings:
                 self.timeline.remove_booking(self.bookings.popitem()[1])
             for demand, booking in bookings.items():
@@ -222,6 +233,13 @@ class UrgentSchedule:
             if earliest is not None and earliest.start_time_s < booking.start_time_s:
                 booking = earliest
             self.bookings[demand] = self.timeline.add_booking(booking)
+
+
+def _count_displaced_nodes(booking: Booking, present_counts: Mapping[Pool, int]) -> Counter[Pool]:
+    """Count the usable nodes that the request would give up for others."""
+    counts = Counter({pool: count for pool, count in present_counts.items() if pool.health == "usable"})
+    booked_counts = Counter(booking.counts)
+    return counts - booked_counts if booked_counts - counts else Counter()
 
 
 def _list_orders(demand: Demand, admitted: list[Demand]) -> list[list[Demand]]:

@@ -21,6 +21,9 @@ class ReservationBookings:
         self._ledger, self._timeline, self._request_bookings = ledger, timeline, request_bookings
         self._bookings: dict[str, dict[Demand, list[Booking]]] = defaultdict(dict)  # By user.
 
+    def list_users(self) -> list[str]:
+        return list(self._bookings)
+
     def book_reservation(self, reservation: Demand) -> int:
         """Return the most nodes that `reservation` lacks at any time."""
         timeline = self._timeline

@@ -183,11 +183,13 @@ class Timeline:
         alternatives = self.partition.split_by_label(demand, {pool: self.totals[pool] for pool in pools})
         return [list(totals) for totals in alternatives if sum(totals.values()) >= node_count]
 
-    def make_room(self, pools: list[Pool], *, moves_requests: bool = False) -> Shift:
+    def make_room(
+        self, pools: list[Pool], limit: int = sys.maxsize, *, moves_requests: bool = False
+    ) -> Shift:
         """Free as many nodes of `pools` as possible, at the cost of unbooked nodes of other pools.
 
         A pilot can keep its floor on any of its nodes, and a reservation can use any node that suits it.
-        With `moves_requests`, so can an urgent request that starts later.
+        With `moves_requests`, so can an urgent request that starts later. Each moves at most `limit` nodes.
         """
         shift: Shift = []
         for pool in (pool for pool in pools if pool.health == "usable"):
@@ -196,7 +198,7 @@ class Timeline:
                 for other in [
                     other for other in allowance if other not in pools and other.health == "usable"
                 ]:
-                    count = min(held_count - allowance.get(pool, 0), allowance[other])
+                    count = min(held_count - allowance.get(pool, 0), allowance[other], limit)
                     if count := count and self.count_free_nodes(
                         other, self._ledger.now_s, pilot.end_time_s, count
                     ):
@@ -212,10 +214,9 @@ class Timeline:
                     if pool not in pools
                 ]
                 if free_counts := self.count_by_pool(others, booking.start_time_s, booking.end_time_s, count):
-                    quotas = dict(Counter(free_counts) + Counter(booking.counts))
-                    counts = distribute_nodes(
-                        quotas, booking.node_count, {p: n for p, n in quotas.items() if p in others}
-                    )
+                    other_counts = Counter({p: n for p, n in booking.counts.items() if p not in pools})
+                    other_counts.update(distribute_nodes(free_counts, min(count, limit)))
+                    counts = distribute_nodes(booking.counts | other_counts, booking.node_count, other_counts)
                     shift.append(functools.partial(self._move_booking, booking, booking.counts))
                     self._move_booking(booking, counts)
         return shift
