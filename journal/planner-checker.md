@@ -1,0 +1,129 @@
+# Checking the planner's decisions, and the two planners on the same traffic
+
+All figures are from simulation. [planner.md](planner.md) has the design of the new planner.
+
+## The problem
+
+The fault simulator proved that the scheduler is safe, and nothing checked that it is right. It was safe to refuse a feasible
+request, or to empty seven nodes for three. Every review found more such faults, and each got its own test. The new planner
+needed a check of the whole kind, written from the promises and before the planner existed.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| More checks in the fault simulator | A seed costs about 0.5 s and covers 40 s, because it runs real pilots, the store and the network. Grace periods, walltimes and loans need minutes |
+| A reference planner, whose decisions are compared | Many plans are right. The comparison would fix one of them, and share its author's mistakes |
+| Invariants over the ledger | They would have been rewritten with the ledger, and cannot compare two planners |
+| A black box with bounds | Chosen. It sees messages and what clients see. The same seeds run on both planners, at about 35 ms and 100 ms of CPU |
+
+The hard part is to state "feasible" without demanding foresight. The oracle counts a slow node only if every node that the
+request could take empties in time. It leaves a second for each node that may turn out to be slow or silent, and it forgets a finding
+at each change that the scheduler cannot predict. The scheduler's own decisions, such as a loan, do not end it. Competing requests and
+reservations are assigned together, by Rado's condition over their subsets, which a test compares with brute force.
+
+## The two planners on the same 2,000 seeds
+
+The old planner is that of 0.3.1, run at `69d26bb`, where the new fields of requests exist and are ignored. The new one is at
+`8ad2875`. "Common" leaves out what the old one lacks: `--without sizes same_label priorities immediate reservations`.
+
+| Seeds that fail | Old, common | Old, all features | New, common | New, all features |
+| --- | --- | --- | --- | --- |
+| Any check | 1,098 | 1,479 | 1 | 0 |
+| `early_refusal` | 580 | 493 | 0 | 0 |
+| `unstated_delay` (it had no such event) | 467 | 462 | 0 | 0 |
+| `feasible_refused` | 195 | 197 | 0 | 0 |
+| `kill_for_nobody` | 66 | 62 | 1 | 0 |
+| `starvation` (an administrator's job beside the headroom) | 49 | 33 | 0 | 0 |
+| `idle_node`, `idle_job` | 48, 10 | 47, 7 | 0 | 0 |
+| `early_kill` | 34 | 42 | 0 | 0 |
+| `too_few_nodes` | 12 | 18 | 0 | 0 |
+| `false_plan`, `needless_delay` | 9, 2 | 9, 2 | 0 | 0 |
+| `unfair_growth` | 4 | 4 | 0 | 0 |
+| `no_demand` | 3 | 226 | 0 | 0 |
+| `dry_run`, `below_minimum` | 1, 1 | 6, 2 | 0 | 0 |
+| `wrong_node` | 1 | 802 | 0 | 0 |
+| `unusable_offer`, `reservation_refused`, `late_refusal` | 0 | 155, 148, 63 | 0 | 0 |
+
+The new planner had been corrected on these seeds, so its columns are no estimate of its rate of faults; see the next section. Its one
+failure was the oracle's. The totals on the common traffic are:
+
+| | Old | New |
+| --- | --- | --- |
+| Requests granted, refused | 6,570; 2,635 | 7,319; 1,723 |
+| Refused although the oracle had found them feasible | 297 | 0 |
+| Busy nodes emptied | 13,866 | 12,783 |
+| of which for nobody | 3,020 | 1,436 |
+| of which with no cancellation, fault or other change to explain it | 1,209 | 1 |
+| Lost slot-seconds, killed and idle | 786,245 | 665,908 |
+| Idle node-seconds, and their share | 1,126,142; 25.3% | 1,017,691; 23.7% |
+
+The 1,436 are mostly spares for a deadline at risk, and demands that were cancelled or displaced after the kill. Without faults, slow nodes,
+cancellations, drains, resizes and extensions, 35 of 7,973 emptied nodes went to nobody, and 30 of those followed a newer request.
+
+## Unseen seeds
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| `64b84af`, the first version | 3,000 | 94, some of them the oracle's |
+| `0f77b72` | 12,000 | 303, likewise |
+| `c3e20f2` | 12,000 new ones | 30 |
+LASTRUN
+
+The goal of 100,000 seeds without a failure is not met. The remaining faults are mostly a node that is emptied and then given back when two
+demands compete or a leader fails, and a planned start that is stated while an earlier entry is about to start.
+
+Traffic without faults found other things than the mixed traffic did, among them the only broken reservation: a pilot released its idle
+plain nodes, so its `min_nodes` came to rest on the reserved GPU nodes. Each fault excuses what follows it, so run both.
+
+## The Theta trace
+
+`benchmarks/trace_replay.py`, the whole year, means of 4 seeds with their range. The new planner is at `64b84af`.
+
+| Planner and settings | Refused, % | Mean wait without loans, h | With loans, h | Change, % | Utilization without; with, % |
+| --- | --- | --- | --- | --- | --- |
+| Old, defaults | 31.5 (29.9 to 32.7) | 20.7 | 20.6 | -0.6 (-3.2 to 1.5) | 98.7; 98.9 |
+| Old, `headroom_limits_jobs` | 1.2 (1.1 to 1.3) | 20.8 | 22.1 | 6.4 (3.9 to 7.6) | 98.5; 98.6 |
+| New, loans of 15 minutes | 1.5 (1.0 to 1.9) | 23.8 | 24.1 | 1.6 (-2.2 to 6.1) | 99.3; 99.5 |
+THETA300
+| New, 15 minutes, `--reservation 300` | 0.03, none inside it | 35.4 | 36.9 | 4.1 (-0.5 to 8.7) | 99.7; 99.7 |
+
+With `--used-percent 56`, which gives every job a walltime of which it uses 56%:
+
+| Planner and settings | Refused, % | Mean wait without loans, h | With loans, h | Change, % | Utilization without; with, % |
+| --- | --- | --- | --- | --- | --- |
+| Old, `headroom_limits_jobs` | 1.6 | 17.0 | 19.1 | 12.5 (10.6 to 15.0) | 98.7; 98.3 |
+| New, loans of 15 minutes | 1.4 | 18.2 | 19.3 | 6.1 (2.3 to 7.6) | 99.4; 99.5 |
+| New, loans of 5 minutes | 1.5 | 18.2 | 19.0 | 4.3 (3.1 to 5.6) | 99.4; 99.6 |
+
+- **The refusals fell because of a default, not because of the planner.** With the headroom, the old one refused as few.
+- **`max_loan_s` is 300**, because 900 missed the target of 5%. The gain is only about two standard errors. The price is that only tasks of up to
+  200 s always fit a loan, and the replay's tasks take 120 s. A site with longer tasks should raise it.
+- **A reservation adds to the headroom.** One of 300 nodes for the whole year leaves jobs 736 nodes less, and raises their wait by half.
+- **Batch jobs wait 14% longer than under the old planner with the same headroom**, and utilization is 0.8 points higher.
+
+The longer wait needs pilots. Over 60 days without them it was 12.0 h against 11.5 h. It falls on small jobs, as the first 30 days show (3 seeds,
+no urgent requests, pilots that do not grow):
+
+| Mean wait, h | All jobs | Up to 128 nodes | 1,025 to 2,048 nodes |
+| --- | --- | --- | --- |
+| Old | 18.0 | 10.1 | 70.5 |
+| New | 24.1 | 15.9 | 70.8 |
+| New, with the head planned for its nodes plus the headroom | 19.5 | 11.0 | 74.7 |
+
+The old planner did not count pilots' nodes as headroom when it planned the head of the queue. Its planned starts were therefore later than
+necessary, which left longer windows for backfill. The first guess, that pilots were backfilled into the head's headroom, was wrong: booking
+that headroom without moving the start gave 20.5 and 24.1 h on two seeds of 40 days, against 25.5 and 21.8 h. The new planner keeps the earliest true
+start, because it is a promise to the user and bounds the loans. The experiment was a patch of `find_head` that added the headroom to `node_count`, and is not in the history.
+
+## Where the oracle was wrong
+
+- **One check silenced another.** The check of planned starts marked each pending request as a change, and the check of kills took that mark as an
+  excuse for every kill. It showed only in rereading: the old planner had 3 early kills in 2,000 seeds, and has 34.
+- **Two events shared a time**, so "cancelled after the kill" could not be told from "before". Each event now takes a microsecond.
+- **It read a pilot's nodes from the pilot**, which learns of a commit after the agents do.
+- **It demanded foresight**: a scheduler cannot know that it gives a fast node to one request and keeps a slow one for another.
+- **It had too few causes**: spares for a deadline at risk, a minimum that must leave the headroom, a reservation's only GPU node, and a slow node that
+  pushes a request's walltime into a reservation.
+
+A planted bug for each check guards against the opposite error. The bugs wrap public methods, so they will fit the next planner too.
