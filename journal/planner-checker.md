@@ -68,7 +68,7 @@ cancellations, drains, resizes and extensions, 35 of 7,973 emptied nodes went to
 | `64b84af`, the first version | 3,000 | 94, some of them the oracle's |
 | `0f77b72` | 12,000 | 303, likewise |
 | `c3e20f2` | 12,000 new ones | 30 |
-LASTRUN
+| `c8d4269` | 30,000 new ones | 56: 23 `kill_for_nobody`, 10 `feasible_refused`, 8 `early_kill`, 6 `dry_run` and 9 others |
 
 The goal of 100,000 seeds without a failure is not met. The remaining faults are mostly a node that is emptied and then given back when two
 demands compete or a leader fails, and a planned start that is stated while an earlier entry is about to start.
@@ -85,7 +85,7 @@ plain nodes, so its `min_nodes` came to rest on the reserved GPU nodes. Each fau
 | Old, defaults | 31.5 (29.9 to 32.7) | 20.7 | 20.6 | -0.6 (-3.2 to 1.5) | 98.7; 98.9 |
 | Old, `headroom_limits_jobs` | 1.2 (1.1 to 1.3) | 20.8 | 22.1 | 6.4 (3.9 to 7.6) | 98.5; 98.6 |
 | New, loans of 15 minutes | 1.5 (1.0 to 1.9) | 23.8 | 24.1 | 1.6 (-2.2 to 6.1) | 99.3; 99.5 |
-THETA300
+| New, loans of 5 minutes | 1.3 (1.2 to 1.6) | 23.8 | 23.7 | -0.1 (-4.5 to 5.3) | 99.3; 99.5 |
 | New, 15 minutes, `--reservation 300` | 0.03, none inside it | 35.4 | 36.9 | 4.1 (-0.5 to 8.7) | 99.7; 99.7 |
 
 With `--used-percent 56`, which gives every job a walltime of which it uses 56%:
