@@ -211,3 +211,15 @@ def test_paced_list_of_a_large_cluster_has_every_node(start_cluster, patch_daemo
         client.drain_nodes(["node0002"])
         states = [(node.name, node.state) for node in client.list_nodes()]
     assert states == [("node0001", "free"), ("node0002", "drained")]
+
+
+def test_socket_without_a_client_hello_moves_to_a_gateway_in_a_storm(start_cluster, patch_daemons):
+    patch_daemons("import nodelease.transport.paced_listener as listener; listener.MAX_SILENT_SOCKETS = 0")
+    cluster = start_cluster(1, 1, replicas=1, gateway={"process_count": 1}, external_agent_names=["extra"])
+    config = load_site_config(cluster.site_config_path)
+    address, (gateway,) = config.scheduler[0].address, list_gateways(find_leader(cluster))
+    context = create_context(config.tls_directory, Identity("agent", "extra"), is_server=False)
+    with socket.create_connection(split_address(address), TIMEOUT_S) as tcp_socket:
+        wait_until(lambda: count_connections(gateway, address) == 2, TIMEOUT_S, "the passed socket")
+        with context.wrap_socket(tcp_socket) as connection:
+            assert connection.recv(2) == b"NL"

@@ -4,6 +4,7 @@ It accepts every connection at once, and orders the handshakes by the server nam
 """
 
 import asyncio
+import contextlib
 import logging
 import socket
 import ssl
@@ -16,6 +17,10 @@ from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, MAX_RECORD_BYTES,
 # In one iteration of the event loop. The kernel's queue has no priorities and overflows, so this is several
 # times the handshakes of an iteration.
 ACCEPT_BATCH_SIZE = 256
+# With `pass_socket`: beyond this many sockets that wait for a ClientHello, a further one is passed without it
+# after the delay. Otherwise a storm of slow agents uses up the descriptors. A passed pilot dials again.
+MAX_SILENT_SOCKETS = 4096
+CLIENT_HELLO_DELAY_S = 0.25
 # A pilot's lease is short, and pilots are few. A request needs its client, and then only some of the agents.
 SERVICE_PRIORITY, CLIENT_PRIORITY, AGENT_PRIORITY = 0, 10, 20
 
@@ -44,11 +49,21 @@ async def accept_connections(
 
     If given, `pass_socket` takes each socket without that name, and the bytes that were read from it.
     """
-    loop = asyncio.get_running_loop()
+    loop, silent_count = asyncio.get_running_loop(), 0
+
+    async def receive_client_hello(tcp_socket: socket.socket) -> bytes:
+        nonlocal silent_count
+        if pass_socket is not None and silent_count >= MAX_SILENT_SOCKETS:
+            return await _poll_client_hello(tcp_socket)
+        silent_count += 1
+        try:
+            return await _receive_client_hello(tcp_socket)
+        finally:
+            silent_count -= 1
 
     async def open_connection(tcp_socket: socket.socket) -> None:
         try:
-            client_hello = await _receive_client_hello(tcp_socket)
+            client_hello = await receive_client_hello(tcp_socket)
             # The name is not authenticated, so it decides nothing but the order and the process.
             is_service = SERVICE_SERVER_NAME.encode() in client_hello
             if pass_socket is not None and not is_service:
@@ -73,6 +88,15 @@ async def accept_connections(
             except OSError as error:
                 _logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(MIN_BACKOFF_S)
+
+
+async def _poll_client_hello(tcp_socket: socket.socket) -> bytes:
+    """Return the bytes that arrive within `CLIENT_HELLO_DELAY_S`, if any. The next read repeats an end."""
+    for delay_s in (0.0, CLIENT_HELLO_DELAY_S):
+        await asyncio.sleep(delay_s)
+        with contextlib.suppress(OSError):
+            return tcp_socket.recv(MAX_RECORD_BYTES)
+    return b""
 
 
 async def _receive_client_hello(tcp_socket: socket.socket) -> bytes:

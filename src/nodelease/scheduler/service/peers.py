@@ -25,7 +25,7 @@ from nodelease.transport.tls import Identity
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
 ANNOUNCEMENT_BATCH_SIZE = 200
-GATEWAY_ANNOUNCEMENT_BATCH_SIZE = 2000  # A step with 300 pilots has a fixed cost of about 50 ms.
+GATEWAY_ANNOUNCEMENT_BATCH_SIZE = 500  # With 300 pilots, 200 are slow and 2,000 can outlast the timeout.
 ALLOCATED_NODES_PER_ANNOUNCEMENT = 5  # A pilot is sent its whole allocation, at about this relative cost.
 # In this time a peer's estimate of cluster time drifts by at most 0.12 s.
 ANNOUNCEMENT_INTERVAL_S = 600.0
