@@ -147,9 +147,9 @@ class Policy(Section, frozen=True, kw_only=True):
 class Gateway(Section, frozen=True, kw_only=True):
     """The child processes of each scheduler replica that hold its connections to agents."""
 
-    # Gateways take TLS and the agents' descriptors out of the leader, and pass it heartbeats in batches. They
-    # are off because a small site gains nothing from more processes that can fail. Above 10,000 nodes, set
-    # one for every 10,000; each holds at most 19,000. journal/gateways.md has the measurements.
+    # Gateways take the agents' descriptors, TLS and most of a heartbeat's cost out of the leader. They are
+    # off because a small site gains nothing from more processes that can fail. Above 15,000 nodes, set one
+    # for every 17,000 or fewer; each holds at most 19,000. journal/gateways.md has the measurements.
     process_count: Annotated[int, Meta(ge=0, le=64)] = 0
 
 
