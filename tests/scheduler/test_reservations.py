@@ -99,3 +99,12 @@ def test_limits_apply_to_users_and_not_to_administrators(fields, message):
     with pytest.raises(ForbiddenError, match=message):
         cluster.start_pilot("second", 3, is_admin=False, **fields)
     assert cluster.start_pilot("second", 3, **fields).record.state == "running"
+
+
+def test_job_that_is_exempt_from_the_headroom_does_not_delay_the_head():
+    cluster = Cluster(4, urgent_headroom_nodes=2)
+    cluster.submit_job(1, 50)
+    head_id, exempt_id = cluster.submit_job(2, 100), cluster.submit_job(3, 1000)
+    assert cluster.get_run(exempt_id).state == "queued"
+    cluster.advance_time(55)
+    assert cluster.get_run(head_id).state == "running"

@@ -137,6 +137,8 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     )
     for node, pilot, kill_time_s in due_victims:
         fence_pilot_node(ledger, pilot, node, kill_time_s)
+    if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
+        ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
     for node in handoff.unprobed_nodes:
         if not node.needs_terms:  # Otherwise the agent answers those.
             ledger.send("agent", node.name, Probe())

@@ -207,13 +207,24 @@ class QueuePlanner:
         for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
             if demand.id in plan.assignments:
                 continue
-            if demand.node_count <= free_count and self._start_entry(demand):
+            can_start = demand.node_count <= free_count and not self._takes_headroom_of_head(demand)
+            if can_start and self._start_entry(demand):
                 free_count = self._count_free_nodes()
             elif plan.head is None and (head := timelines.find_head(demand)):
                 plan.head = head
                 timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
         if plan.head:
             self._reclaim_for_head(plan.head)
+
+    def _takes_headroom_of_head(self, demand: Demand) -> bool:
+        """An entry that is exempt from the headroom would delay a head that is not."""
+        head, ledger = self._plan.head, self._ledger
+        return (
+            head is not None
+            and demand.firm_node_count > 0
+            and get_required_headroom(ledger, demand) < get_required_headroom(ledger, head.demand)
+            and self.timelines.get_end_time(demand, self._now_s + demand.grace_s) > head.due_time_s
+        )
 
     def _count_free_nodes(self) -> int:
         supply = self.timelines.supply
