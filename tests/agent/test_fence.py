@@ -433,10 +433,23 @@ def test_attempt_with_unsaved_files_runs_for_its_pilot_but_delays_no_handoff():
     assert driver.get_messages() == [AttemptsEnded([EXITED]), OwnershipEnded(5)]
 
 
-@pytest.mark.parametrize(("now_s", "expected_exit_code"), [(99.0, None), (100.0, 3)])
-def test_exit_code_waits_for_the_log_only_until_the_grant_ends(now_s, expected_exit_code):
+@pytest.mark.parametrize("events", [[99.0], [100.0], [100.0, EMPTY]], ids=["active", "ended", "empty"])
+def test_end_of_a_rank_is_reported_with_the_result_of_its_log(events):
     driver = Driver([RANK_GRANT, True])
     driver.fence.begin_log_sync()
-    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), now_s, Probe()):
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), *events, Probe()):
         driver.apply_event(event)
-    assert driver.select_effects(SendReport)[0].report.exit_code == expected_exit_code
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.state, report.exit_code, report.end_reason) == ("owned", None, None)
+    driver.effects = driver.fence.handle_log_sync(5, "no space", events[0])
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.exit_code, report.output_error) == (3, "no space")
+
+
+def test_revoke_does_not_wait_for_the_log_and_reports_that_it_is_pending():
+    driver = Driver([RANK_GRANT, True])
+    driver.fence.begin_log_sync()
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), REVOKE, EMPTY):
+        driver.apply_event(event)
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.state, report.exit_code, "in progress" in report.output_error) == ("clean", 3, True)

@@ -64,10 +64,11 @@ def list_staged_files(site):
     return list((site.directory / "run/staging/files").glob("*"))
 
 
-def start_rank(site, script):
+def start_rank(site, script, **fields):
     output_path = site.directory / "output/urgent/u1/0.log"
     command = Command(("sh", "-c", script), str(site.work_directory))
-    site.send_grant(1, queue_id="", rank_command=RankCommand(command, read_clock_s() + 60, str(output_path)))
+    rank_command = RankCommand(command, read_clock_s() + 60, str(output_path))
+    site.send_grant(1, queue_id="", rank_command=rank_command, **fields)
     return output_path
 
 
@@ -95,6 +96,22 @@ def test_rank_reports_a_write_that_fails_only_at_the_sync():
             start_rank(site, "echo data")
             report = await site.scheduler.receive(NodeReport, exit_code=0)
             assert report.output_error == "cannot write to output_directory: Disk quota exceeded"
+
+    asyncio.run(run_rank())
+
+
+def test_agent_that_resumes_after_the_walltime_reports_the_exit_with_the_error_of_its_log():
+    async def run_rank():
+        async with open_patched_site(FAILED_SYNC_SCRIPT) as site:
+            end_by_s = read_clock_s() + 4
+            start_rank(site, "until test -e stopped; do sleep 0.01; done; echo data", end_by_s=end_by_s)
+            await site.scheduler.receive(NodeReport, is_started=True)
+            site.process.send_signal(signal.SIGSTOP)
+            (site.work_directory / "stopped").touch()
+            await asyncio.sleep(end_by_s - read_clock_s() + 0.1)
+            site.process.send_signal(signal.SIGCONT)
+            report = await site.scheduler.receive(NodeReport, state="ended")
+            assert (report.exit_code, "quota" in report.output_error) == (0, True)
 
     asyncio.run(run_rank())
 

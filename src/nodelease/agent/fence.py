@@ -8,6 +8,7 @@ import math
 from collections.abc import Hashable, Iterable
 
 from nodelease.agent.effects import (
+    PENDING_COPY_ERROR,
     RANK_ATTEMPT_ID,
     CloseContainment,
     DeleteOutcome,
@@ -207,9 +208,9 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.log_sync_count += 1
 
-    def handle_log_sync(self, error: str, now_s: float) -> list[Effect]:
-        """The sync of a `begin_log_sync` in the live grant has ended, or has timed out."""
-        if (ownership := self._get_live_ownership()) is not None:
+    def handle_log_sync(self, epoch: int, error: str, now_s: float) -> list[Effect]:
+        """The sync of a `begin_log_sync` in the grant of `epoch` has ended, or has timed out."""
+        if (ownership := self._ownership) is not None and ownership.grant.epoch == epoch:
             ownership.log_sync_count -= 1
             ownership.output_error = ownership.output_error or error
             self._request_report()
@@ -510,12 +511,14 @@ class Fence:
             # The result of the Grant's command stays in the report until the next Grant.
             report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
             report.output_error, report.start_delay_s = ownership.output_error, ownership.start_delay_s
-            if ownership.log_sync_count and ownership.is_active:
-                report.exit_code = None
             if not ownership.is_empty and now_s <= ownership.expected_empty_at_s:
                 report.exit_estimate_s = ownership.expected_empty_at_s - now_s
             if not ownership.is_revoked:
                 report.version, report.end_reason = ownership.version, ownership.end_reason
+            if ownership.log_sync_count and ownership.is_revoked:
+                report.output_error = report.output_error or PENDING_COPY_ERROR
+            elif ownership.log_sync_count:  # The leader reads no report after the one that ends the rank.
+                report.state, report.exit_code, report.end_reason = "owned", None, None
             if report.state != "clean":
                 report.detail = ownership.detail
                 report.lease_until_s = ownership.lease_until_s if ownership.lease_until_s < math.inf else None

@@ -55,7 +55,7 @@ class Ownership:
         self.is_faulty = False
         self.exit_progress_at_s = -math.inf  # When its killed processes were last seen to make progress.
         self.expected_empty_at_s = -math.inf  # A time in the past means that it is unknown.
-        self.log_sync_count = 0  # While it is positive, an active grant's `exit_code` is not reported.
+        self.log_sync_count = 0  # While it is positive, only a Revoke makes the command's end be reported.
         self._node_name = node_name
         self._node = node
         self._end_margin_s = return_margin_s if grant.is_loan else 0.0

@@ -281,8 +281,7 @@ class AgentService:
         self._saver.save_outcome(outcome, unsaved, offer_outcome)
 
     def _handle_log_sync(self, epoch: int, error: str) -> None:
-        if self._is_live(epoch):
-            self._apply_effects(self._fence.handle_log_sync(error, read_clock_s()))
+        self._apply_effects(self._fence.handle_log_sync(epoch, error, read_clock_s()))
 
     def _handle_rank_error(self, epoch: int, error: str) -> None:
         if self._is_live(epoch):

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from nodelease.agent.account import FileOwner
+from nodelease.agent.effects import PENDING_COPY_ERROR
 from nodelease.agent.output.copier import CopierReply, FollowStream, ReadStream, SyncDirectory, SyncStream
 from nodelease.agent.output.copier_handle import CopierHandle
 from nodelease.agent.output.staging import CopyJob, StagingDirectory, UnsavedFiles
@@ -18,7 +19,6 @@ from nodelease.protocol.attempts import Outcome, Output
 
 # The outcome of a killed attempt, and the exit code of a rank, wait at most this long for their output.
 COPY_TIMEOUT_S = 2.0
-PENDING_COPY_ERROR = "its copy to output_directory was still in progress when the command's end was recorded"
 SYNC_FAILURE_EXIT_CODE = 1
 
 _Result = TypeVar("_Result")
