@@ -76,6 +76,12 @@ def signal_pidfd(pidfd: int, signal_number: int) -> None:
     _call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
 
 
+def open_signalfd(signal_number: int) -> int:
+    """Return a non-blocking descriptor that reads `signal_number`, which every thread must block."""
+    signals = (ctypes.c_ulong * 16)(1 << (signal_number - 1))  # A sigset_t. The number is at most 32.
+    return _check_result("signalfd", _libc.signalfd(-1, signals, os.O_NONBLOCK | os.O_CLOEXEC))
+
+
 def create_memory_file(name: str) -> int:
     return _check_result("memfd_create", _libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 

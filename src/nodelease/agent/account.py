@@ -54,8 +54,13 @@ class Account:
             linux.set_process_option(linux.PR_SET_KEEPCAPS, may_kill_any_process)
             os.setuid(owner.user_id)
             if may_kill_any_process:
-                linux.limit_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN, linux.CAP_DAC_OVERRIDE)
+                self.limit_thread_capabilities()
         except OSError as error:
             self.error = f"cannot become user={self._user!r}: {error}"
         # This process's memory is a copy of the agent's, with its key.
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)
+
+    def limit_thread_capabilities(self) -> None:
+        """Give the calling thread those of an init. It must have had PR_SET_KEEPCAPS at `drop_privileges`."""
+        if self.file_owner is not None and not self.error:
+            linux.limit_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN, linux.CAP_DAC_OVERRIDE)

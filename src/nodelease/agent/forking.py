@@ -33,13 +33,19 @@ def fork_detached_child(process_name: bytes, kept_descriptor: int, function: Cal
 
 
 def run_and_exit(function: Callable[[], None]) -> NoReturn:
+    exit_on_error(function)
+    os._exit(0)
+
+
+def exit_on_error(function: Callable[[], None]) -> None:
+    """Call `function`, and end the process with all of its threads if that raises an exception."""
     try:
         function()
-        os._exit(0)
     except BaseException:
-        _logger.exception("a child process of the agent failed")
-    finally:
-        os._exit(1)
+        try:
+            _logger.exception("a child process of the agent failed")
+        finally:
+            os._exit(1)
 
 
 def _detach_from_agent(process_name: bytes, kept_descriptor: int) -> None:

@@ -1,109 +1,156 @@
-"""Threads for the calls of an init that a file system or a directory service can block."""
+"""The threads of an init, for the calls that a file system or a directory service can block.
 
-import contextlib
+One thread, the leader, runs the event loop and makes such a call itself. If the call is still in progress
+when an interval timer expires, a standby thread becomes the leader, and the former leader becomes a standby
+when its call returns. A call that does not block therefore costs no context switch. Only the leader touches
+the init's state. See journal/task-spawn-threads.md.
+"""
+
 import os
-import queue
 import signal
 import threading
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-# The init waits this long for a call, so that one thread serves all calls that do not block.
-_WAIT_S = 0.01
-_SHORT_WAIT_S = 0.001  # While another call is blocked, the next one probably will be too.
+from nodelease.agent.forking import exit_on_error
+
+_TAKEOVER_DELAY_S = 0.01
+_SHORT_TAKEOVER_DELAY_S = 0.001  # While another call is blocked, the next one probably will be too.
 
 
 @dataclass(slots=True, eq=False)
 class Call:
+    """Only `function` may block. The leader runs the callbacks."""
+
     function: Callable[[], Any]
     on_done: Callable[["Call"], None]
-    thread: "CallThread"
+    prepare: Callable[[], bool] | None = None  # Runs directly before `function`. False cancels the call.
+    on_blocked: Callable[["Call"], None] | None = None  # The first action of a thread that has taken over.
+    thread: threading.Thread | None = None  # The one that calls `function`.
     result: Any = None
     error: Exception | None = None
     is_done: bool = False
-    is_blocked: bool = False  # The init has stopped waiting for it.
-    done_lock: threading.Lock = field(default_factory=threading.Lock)  # Held until `is_done`.
-
-    def wait(self, timeout_s: float) -> bool:
-        return self.is_done or self.done_lock.acquire(timeout=timeout_s)
-
-
-class CallThread(threading.Thread):
-    """It lives until the close, because its exit sends the parent-death signal of the commands it started."""
-
-    def __init__(self, wakeup_descriptor: int) -> None:
-        super().__init__(daemon=True)
-        self.calls: queue.SimpleQueue[Call | None] = queue.SimpleQueue()
-        self.children_descriptor = -1
-        self._wakeup_descriptor = wakeup_descriptor
-        self._is_ready = threading.Event()
-        self.start()
-        self._is_ready.wait()
-
-    def run(self) -> None:
-        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})
-        with contextlib.suppress(OSError):
-            self.children_descriptor = os.open("/proc/thread-self/children", os.O_RDONLY)
-        self._is_ready.set()
-        while self.children_descriptor >= 0 and (call := self.calls.get()) is not None:
-            try:
-                call.result = call.function()
-            except Exception as error:
-                call.error = error
-            call.is_done = True
-            call.done_lock.release()
-            if call.is_blocked:
-                with contextlib.suppress(BlockingIOError):
-                    os.write(self._wakeup_descriptor, b"\0")
+    is_blocked: bool = False  # Another thread has taken over.
+    # Its thread acquires it when `function` returns, and a standby at the timer. The first one leads.
+    leader_lock: threading.Lock = field(default_factory=threading.Lock)
 
 
 class CallThreads:
-    """Each `on_done` runs on the main thread. `wakeup_descriptor` gets a byte when a blocked call ends."""
+    """SIGCHLD and SIGALRM must be blocked. This process gets SIGCHLD when a blocked call ends.
 
-    def __init__(self, wakeup_descriptor: int, on_new_thread: Callable[[CallThread], None]) -> None:
-        self._wakeup_descriptor = wakeup_descriptor
-        self._on_new_thread = on_new_thread
-        self._idle_threads = [self._create_thread()]
+    `on_takeover` runs on each thread that becomes the leader, and on the main thread at the end of the loop.
+    """
+
+    def __init__(self, run_iteration: Callable[[], bool], on_takeover: Callable[[], None]) -> None:
+        self._run_iteration = run_iteration
+        self._on_takeover = on_takeover
+        self._queued_calls: deque[Call] = deque()
+        self._current_call: Call | None = None
         self._blocked_calls: list[Call] = []
+        self._standby_threads: list[threading.Thread] = []
+        self._stopped_threads: set[threading.Thread] = set()
+        self._stop_lock = threading.Lock()
+        self._create_standby_thread()
 
     @property
     def has_blocked_calls(self) -> bool:
         return bool(self._blocked_calls)
 
-    def start_call(self, function: Callable[[], Any], on_done: Callable[[Call], None]) -> Call:
-        """Call `function` on a thread and wait briefly, or raise OSError. `finish_call` must follow."""
-        thread = self._idle_threads.pop() if self._idle_threads else self._create_thread()
-        call = Call(function, on_done, thread)
-        call.done_lock.acquire()
-        thread.calls.put(call)
-        call.wait(_SHORT_WAIT_S if self._blocked_calls else _WAIT_S)
-        return call
+    def submit_call(self, call: Call) -> None:
+        """It starts before the next `run_iteration`."""
+        self._queued_calls.append(call)
 
-    def finish_call(self, call: Call) -> None:
-        """Run its `on_done` now if it has ended, and otherwise in a later `finish_blocked_calls`."""
-        call.is_blocked = True  # Before the check, so that no wakeup is lost.
-        if call.is_done:
-            self._idle_threads.append(call.thread)
-            call.on_done(call)
-        else:
-            self._blocked_calls.append(call)
+    def run_loop(self) -> None:
+        """Return on the main thread after `run_iteration` has returned False, which needs no blocked call."""
+        if self._lead_loop():
+            self._run_standby()
+            self._on_takeover()
 
     def finish_blocked_calls(self) -> None:
         for call in [call for call in self._blocked_calls if call.is_done]:
+            assert call.thread is not None
             self._blocked_calls.remove(call)
-            self.finish_call(call)
+            self._standby_threads.append(call.thread)
+            call.on_done(call)
 
-    def stop_idle_threads(self) -> None:
-        while self._idle_threads:
-            self._idle_threads.pop().calls.put(None)
+    def stop_standby_threads(self) -> None:
+        """The exit of a thread sends the parent-death signal of the commands that it has started."""
+        for thread in [each for each in self._standby_threads if each is not threading.main_thread()]:
+            self._stop_thread(thread)
 
-    def _create_thread(self) -> CallThread:
+    def _stop_thread(self, thread: threading.Thread) -> None:
+        assert thread.ident is not None
+        self._standby_threads.remove(thread)
+        with self._stop_lock:  # The thread must not exit before `pthread_kill` has used its `ident`.
+            self._stopped_threads.add(thread)
+            signal.pthread_kill(thread.ident, signal.SIGALRM)
+
+    def _lead_loop(self) -> bool:
+        """Return True if another thread has taken over, and False at the end of the loop."""
+        while True:
+            if self._queued_calls:
+                if not self._make_call(self._queued_calls.popleft()):
+                    return True
+            elif not self._run_iteration():
+                for thread in list(self._standby_threads):
+                    self._stop_thread(thread)
+                return False
+
+    def _make_call(self, call: Call) -> bool:
+        """Return whether this thread is still the leader."""
         try:
-            thread = CallThread(self._wakeup_descriptor)
+            if not self._standby_threads:
+                self._create_standby_thread()
+            if call.prepare is not None and not call.prepare():
+                return True
+        except OSError as error:
+            call.error = error
+            call.on_done(call)
+            return True
+        delay_s = _SHORT_TAKEOVER_DELAY_S if self._blocked_calls else _TAKEOVER_DELAY_S
+        signal.setitimer(signal.ITIMER_REAL, delay_s, delay_s)  # A stopped thread may consume one signal.
+        call.thread, self._current_call = threading.current_thread(), call
+        try:
+            call.result = call.function()
+        except Exception as error:
+            call.error = error
+        is_leader = call.leader_lock.acquire(blocking=False)
+        call.is_done = True
+        if is_leader:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            call.on_done(call)
+        else:
+            os.kill(os.getpid(), signal.SIGCHLD)
+        return is_leader
+
+    def _run_standby(self) -> None:
+        """Return when this thread is stopped, or has ended the loop."""
+        thread = threading.current_thread()
+        while signal.sigwait({signal.SIGALRM}):
+            call = self._current_call
+            with self._stop_lock:
+                if thread in self._stopped_threads:
+                    return
+            # A former leader is no standby until `finish_blocked_calls` has seen the end of its call.
+            if call is None or thread not in self._standby_threads:
+                continue
+            if call.leader_lock.acquire(blocking=False):
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                self._standby_threads.remove(thread)
+                self._blocked_calls.append(call)
+                call.is_blocked = True
+                self._on_takeover()
+                if call.on_blocked is not None:
+                    call.on_blocked(call)
+                if not self._lead_loop():
+                    return
+
+    def _create_standby_thread(self) -> None:
+        thread = threading.Thread(target=exit_on_error, args=(self._run_standby,), daemon=True)
+        try:
+            thread.start()
         except RuntimeError as error:
             raise OSError(f"{error}: the limit of processes or memory is reached") from None
-        if thread.children_descriptor < 0:
-            raise OSError("cannot open /proc/thread-self/children")
-        self._on_new_thread(thread)
-        return thread
+        self._standby_threads.append(thread)

@@ -7,7 +7,6 @@ handoff. The agent relies on /proc, and not on the init's message. See journal/h
 
 import contextlib
 import os
-import signal
 import time
 
 from nodelease import linux
@@ -26,7 +25,6 @@ def wait_in_strict_mode(channel: Channel) -> None:
     while os.stat("/proc/self/task").st_nlink > _SINGLE_THREAD_LINK_COUNT:  # The others were told to exit.
         time.sleep(_THREAD_POLL_INTERVAL_S)
     reader, _ = os.pipe()
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     channel.socket.setblocking(True)
     data = channel.copy_unsent(StrictModeEntered())
     try:

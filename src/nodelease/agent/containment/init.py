@@ -1,6 +1,6 @@
 """Process 1 of a containment: it starts, reaps and kills the owner's processes, and spools outcomes.
 
-Its main thread touches only /proc and the run directory. spawner.py and ../output/ do what can block.
+Its event loop touches only /proc and the run directory. spawner.py and ../output/ do what can block.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import os
 import select
 import signal
 import socket
+from collections import deque
 from functools import partial
 from typing import assert_never
 
@@ -131,12 +132,13 @@ class _Init:
         self._namespaces = namespaces
         self._cgroups = cgroups
         self._process_table = table = ProcessTable()
-        self._wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
-        signal.signal(signal.SIGCHLD, lambda *_: None)
-        self._threads = CallThreads(
-            wakeup_writer, lambda thread: table.add_thread(thread.children_descriptor)
-        )
+        # Each thread inherits these two settings.
+        signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGCHLD, signal.SIGALRM))
+        linux.set_process_option(linux.PR_SET_KEEPCAPS, True)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # With SIG_IGN the kernel would discard exit codes.
+        self._sigchld_descriptor = linux.open_signalfd(signal.SIGCHLD)
+        self._threads = CallThreads(self._run_iteration, self._prepare_thread)
+        self._commands: deque[AgentToInit] = deque()
         self._spawner = Spawner(self._threads, table, cgroups, self._handle_account)
         self._workers = WorkerPool()
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
@@ -150,7 +152,7 @@ class _Init:
         self._is_closed = False
         self._batch_end_s: float | None = None  # Set for `CLOSE_BATCH_S` after the close.
         self._poller = select.poll()
-        self._poller.register(self._wakeup_reader, select.POLLIN)
+        self._poller.register(self._sigchld_descriptor, select.POLLIN)
         self._channel_events = 0
         self._spool_descriptor: int | None = None
         self._checkpoint_pipe: CheckpointPipe | None = None
@@ -169,22 +171,39 @@ class _Init:
             self._spawner.require_account(grant.user, lambda _: None)
 
     def run(self, commands: list[AgentToInit]) -> None:
-        while not self._channel.is_at_end:
-            for command in commands:
-                self._apply_command(command)
-            timeout_ms = self._apply_deadlines() if self._has_deadlines() else None
-            if self._ending:
-                self._finish_attempts()
-            if self._is_closed and not self._attempts:
-                self._pipes.close()
-                if self._spool_descriptor is not None:
-                    os.close(self._spool_descriptor)
-                if not self._threads.has_blocked_calls:
-                    self._threads.stop_idle_threads()
-                    wait_in_strict_mode(self._channel)
-                self._channel.flush()
-                return  # The agent reads from the spool what the socket did not take.
-            commands = self._handle_events([descriptor for descriptor, _ in self._flush_and_poll(timeout_ms)])
+        self._commands += commands
+        self._threads.run_loop()
+        if not self._channel.is_at_end:
+            wait_in_strict_mode(self._channel)
+        self._channel.flush()  # The agent reads from the spool what the socket did not take.
+
+    def _run_iteration(self) -> bool:
+        """Return False at the end. The calls that one step submits are made before the next step."""
+        if self._commands:
+            self._apply_command(self._commands.popleft())
+            return True
+        timeout_ms = self._apply_deadlines() if self._has_deadlines() else None
+        if self._ending:
+            self._finish_attempts()
+        if self._channel.is_at_end or (self._is_closed and not self._attempts):
+            self._pipes.close()
+            if self._spool_descriptor is not None:
+                os.close(self._spool_descriptor)
+            self._exit_if_blocked()
+            return False
+        self._handle_events([descriptor for descriptor, _ in self._flush_and_poll(timeout_ms)])
+        return True
+
+    def _exit_if_blocked(self) -> None:
+        """Only this ends a blocked thread, whose lock on a directory can keep a process from dying."""
+        if self._threads.has_blocked_calls:
+            self._channel.flush()
+            os._exit(0)
+
+    def _prepare_thread(self) -> None:
+        """Capabilities and the parent-death signal belong to a thread, and setuid resets them."""
+        self._spawner.prepare_thread()
+        bind_to_keeper(self._keeper_socket)
 
     def _flush_and_poll(self, timeout_ms: float | None) -> list[tuple[int, int]]:
         is_held = self._batch_end_s is not None
@@ -194,11 +213,10 @@ class _Init:
             self._poller.register(self._channel.socket, events)
         return self._poller.poll(timeout_ms)
 
-    def _handle_events(self, descriptors: list[int]) -> list[AgentToInit]:
-        """Return the commands that have arrived."""
-        commands, answered_attempts, has_wakeup = [], [], False
+    def _handle_events(self, descriptors: list[int]) -> None:
+        answered_attempts, has_wakeup = [], False
         for descriptor in descriptors:
-            if descriptor == self._wakeup_reader:
+            if descriptor == self._sigchld_descriptor:
                 has_wakeup = bool(os.read(descriptor, 4096))
             elif descriptor in self._pipes:
                 self._pipes.copy_from_pipe(descriptor)
@@ -209,14 +227,13 @@ class _Init:
             elif descriptor in self._awaiting_attempts:
                 self._close_pidfd(descriptor)
             else:
-                commands = self._channel.receive()
+                self._commands += self._channel.receive()
         for attempt in answered_attempts:
             if not self._collect_answer(attempt):
                 self._discard_worker(attempt)  # The attempt ends with the worker's process.
         if has_wakeup:
             self._reap_children()
             self._threads.finish_blocked_calls()
-        return commands
 
     def _apply_command(self, command: AgentToInit) -> None:
         match command:
@@ -231,7 +248,7 @@ class _Init:
                 self._is_closed, self._batch_end_s = True, read_clock_s() + CLOSE_BATCH_S
                 for attempt in list(self._attempts.values()):
                     self._kill_attempt(attempt, command.kind)
-                self._threads.stop_idle_threads()
+                self._threads.stop_standby_threads()
                 self._process_table.kill_all_processes()
             case ReadAttemptOutput():
                 attempt = self._attempts.get(command.attempt_id)
@@ -262,10 +279,7 @@ class _Init:
         if self._batch_end_s is not None and now_s >= self._batch_end_s:
             self._batch_end_s = None
             self._spool_expected_outcomes()
-            if self._threads.has_blocked_calls:
-                # Only this ends a blocked thread, whose lock on a directory can keep a process from dying.
-                self._channel.flush()
-                os._exit(0)
+            self._exit_if_blocked()
         times_s = [self._batch_end_s, *(attempt.start_by_s for attempt in self._timed_starts)]
         times_s.append(self._notice.timeout_at_s if self._notice else None)
         times_s.append(

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import threading
 from collections.abc import Container, Iterator
 from dataclasses import dataclass
 
@@ -92,20 +93,25 @@ class ProcessTable:
     def __init__(self) -> None:
         # The main thread's comes last, because it adopts the children of a thread that exits.
         self._children_descriptors = [os.open("/proc/thread-self/children", os.O_RDONLY)]
+        self._thread_descriptors = {threading.current_thread(): self._children_descriptors[0]}
         self._own_proc_pid = int(os.readlink("/proc/self"))
         self._is_proc_private = self._own_proc_pid == 1
         self._depth = len(_get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
 
-    def add_thread(self, children_descriptor: int) -> None:
-        self._children_descriptors.insert(0, children_descriptor)
+    def add_current_thread(self) -> None:
+        """A thread must call it before it starts a process. It may raise OSError."""
+        if (thread := threading.current_thread()) not in self._thread_descriptors:
+            self._thread_descriptors[thread] = os.open("/proc/thread-self/children", os.O_RDONLY)
+            self._children_descriptors.insert(0, self._thread_descriptors[thread])
 
     def list_unknown_children(self, known_pids: Container[int]) -> list[tuple[int, int]]:
         """Return (pid, proc_pid) of each child besides `known_pids`."""
         return [child for child in self._list_children() if child[0] not in known_pids]
 
-    def find_child(self, children_descriptor: int, tag: int) -> int:
+    def find_child(self, thread: threading.Thread, tag: int) -> int:
         """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
-        for pid, proc_pid in self._read_children(children_descriptor)[-1:]:  # The list is ordered by age.
+        # The list is ordered by age, but the main thread also adopts orphans, which have other tags.
+        for pid, proc_pid in reversed(self._read_children(self._thread_descriptors[thread])):
             if (tags := read_tags(proc_pid)) is not None and tags[0] == tag:
                 return pid
         return 0

@@ -1,13 +1,14 @@
 """Starts an init's commands. A hung file system or account lookup blocks only the starts that need it.
 
-The lookup of the account, the search of PATH and posix_spawn each run on a thread. The child inherits limits
-that the whole init shares, so the main thread waits until the child exists. It never waits for the exec.
+The lookup of the account, the search of PATH and posix_spawn are each a `Call`. The child inherits limits
+that the whole init shares, so the event loop waits until the child exists. It never waits for a blocked exec.
 """
 
 import contextlib
 import errno
 import os
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -105,15 +106,15 @@ class Spawner:
         else:
             self._run_call(partial(_find_program, spawn, environment["PATH"]), continue_start)
 
+    def prepare_thread(self) -> None:
+        """Give the calling thread the capabilities that the account's lookup has given to another."""
+        if self._account is not None:
+            self._account.limit_thread_capabilities()
+
     def _run_call(
         self, function: Callable[[], Any], on_done: Callable[[Any, Exception | None], None]
     ) -> None:
-        try:
-            call = self._threads.start_call(function, lambda call: on_done(call.result, call.error))
-        except OSError as error:
-            on_done(None, error)
-        else:
-            self._threads.finish_call(call)
+        self._threads.submit_call(Call(function, lambda call: on_done(call.result, call.error)))
 
     def _finish_lookup(self, account: Account, error: Exception | None) -> None:
         if error is None and not account.error:
@@ -127,58 +128,61 @@ class Spawner:
             callback(error)
 
     def _create_child(self, spawn: Spawn, path: str, environment: dict[str, str]) -> None:
-        command, pid = spawn.command, 0
-        if spawn.start.start_by_s is not None and read_clock_s() > spawn.start.start_by_s:
-            spawn.on_end(StartMissedError())
-            return
+        command, start, descriptors, pid = spawn.command, spawn.start, spawn.descriptors, 0
+        inherited_state = contextlib.ExitStack()  # Closed as soon as the child exists.
 
-        def call_spawn(descriptors: dict[int, int]) -> int:
-            affinity = os.sched_getaffinity(0) if spawn.start.cpu_indices else None  # Of this thread.
+        def prepare_spawn() -> bool:
+            nonlocal descriptors
+            if spawn.is_abandoned:
+                return False
+            if start.start_by_s is not None and read_clock_s() > start.start_by_s:
+                spawn.on_end(StartMissedError())
+                return False
+            self._process_table.add_current_thread()
+            set_attempt_tag(spawn.tag)
+            if self._cgroups:
+                inherited_state.enter_context(self._cgroups.enter_attempt(spawn.tag, start.limits))
+            descriptors = inherited_state.enter_context(
+                self._descriptor_limit.apply_inherited_limit(descriptors)
+            )
+            if command.inheritance is not None and command.inheritance.umask is not None:
+                inherited_state.callback(os.umask, os.umask(command.inheritance.umask))
+            return True
+
+        def call_spawn() -> int:
+            affinity = os.sched_getaffinity(0) if start.cpu_indices else None  # Of this thread.
             try:
                 if affinity is not None:
                     with contextlib.suppress(OSError):
-                        os.sched_setaffinity(0, spawn.start.cpu_indices)
+                        os.sched_setaffinity(0, start.cpu_indices)
                 return spawn_process(path, command.argv, environment, command.working_directory, descriptors)
             finally:
                 if affinity is not None:
                     os.sched_setaffinity(0, affinity)
 
+        def await_fork(call: Call) -> None:
+            nonlocal pid
+            assert call.thread is not None
+            while not call.is_done and not (pid := self._process_table.find_child(call.thread, spawn.tag)):
+                time.sleep(_FORK_POLL_INTERVAL_S)
+            record_fork(call)
+
+        def record_fork(call: Call) -> None:
+            nonlocal pid
+            inherited_state.close()
+            if pid := pid or call.result:
+                spawn.on_fork(pid)
+
         def finish_spawn(call: Call) -> None:
-            if isinstance(error := call.error, OSError):
+            if not call.is_blocked:
+                record_fork(call)
+            if isinstance(error := call.error, OSError) and call.thread is not None:
                 spawn.on_fork(0)
                 self._run_call(partial(_raise_cause, error, command, path), lambda _, e: spawn.on_end(e))
             else:
                 spawn.on_end(error)
 
-        try:
-            set_attempt_tag(spawn.tag)
-            with (
-                self._cgroups.enter_attempt(spawn.tag, spawn.start.limits)
-                if self._cgroups
-                else contextlib.nullcontext(),
-                self._descriptor_limit.apply_inherited_limit(spawn.descriptors) as descriptors,
-                _apply_umask(None if command.inheritance is None else command.inheritance.umask),
-            ):
-                call = self._threads.start_call(partial(call_spawn, descriptors), finish_spawn)
-                while not call.is_done and not pid:
-                    pid = self._process_table.find_child(call.thread.children_descriptor, spawn.tag)
-                    call.wait(0 if pid else _FORK_POLL_INTERVAL_S)
-        except OSError as error:
-            spawn.on_end(error)
-            return
-        if pid := pid or call.result:
-            spawn.on_fork(pid)
-        self._threads.finish_call(call)
-
-
-@contextlib.contextmanager
-def _apply_umask(umask: int | None) -> Iterator[None]:
-    own_umask = None if umask is None else os.umask(umask)
-    try:
-        yield
-    finally:
-        if own_umask is not None:
-            os.umask(own_umask)
+        self._threads.submit_call(Call(call_spawn, finish_spawn, prepare_spawn, await_fork))
 
 
 def _find_program(spawn: Spawn, search_path: str) -> str:
