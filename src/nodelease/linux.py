@@ -37,9 +37,10 @@ _MS_NOEXEC = 0x8
 _MS_REC_BIND = 0x4000 | 0x1000
 _MS_REC_SLAVE = 0x4000 | 0x80000
 _MNT_DETACH_NOFOLLOW = 0x2 | 0x8
-_AT_EMPTY_PATH_DONT_SYNC = 0x1000 | 0x4000
+_STATX_FLAGS = 0x100 | 0x800 | 0x1000 | 0x4000  # SYMLINK_NOFOLLOW, NO_AUTOMOUNT, EMPTY_PATH and DONT_SYNC.
 _STATX_TYPE_INO = 0x1 | 0x100
 _STATX_FORMAT = struct.Struct("=28xH2xQ96xQ112x")  # stx_mode, stx_ino, and both numbers of the device.
+_StatxBuffer = ctypes.c_char * _STATX_FORMAT.size
 _SIGEV_SIGNAL = 0
 _TIMER_ABSTIME = 1
 _MAX_TIMER_S = 2.0**32
@@ -185,11 +186,15 @@ class FileIdentity(NamedTuple):
     device: int
 
 
-def read_file_identity(descriptor: int) -> FileIdentity:
-    """Unlike `os.fstat`, it does not contact the server of a network or FUSE file system."""
-    buffer = ctypes.create_string_buffer(_STATX_FORMAT.size)
-    _check_result("statx", _libc.statx(descriptor, b"", _AT_EMPTY_PATH_DONT_SYNC, _STATX_TYPE_INO, buffer))
-    mode, inode, device = _STATX_FORMAT.unpack(buffer.raw)
+def read_file_identity(descriptor: int, name: bytes = b"") -> FileIdentity | None:
+    """Return that of the entry `name` of a directory, or else of `descriptor`, or None after an error.
+
+    Unlike `os.lstat`, it does not ask the server of a network or FUSE file system for attributes.
+    """
+    buffer = _StatxBuffer()
+    if _libc.statx(descriptor, name, _STATX_FLAGS, _STATX_TYPE_INO, buffer):
+        return None
+    mode, inode, device = _STATX_FORMAT.unpack(buffer)
     return FileIdentity(stat.S_IFMT(mode), inode, device)
 
 

@@ -3,10 +3,8 @@
 A command gets the agent's value, usually 1,024, because `select` fails on a higher descriptor.
 """
 
-import contextlib
 import os
 import resource
-from collections.abc import Iterator
 
 
 class DescriptorLimit:
@@ -19,19 +17,19 @@ class DescriptorLimit:
         # `posix_spawn` rejects a descriptor above the limit, so such a one is first copied to one of these.
         self._null_descriptor = os.open(os.devnull, os.O_RDONLY)
         self._low_descriptors = [os.dup(self._null_descriptor) for _ in range(3)]
+        self._copies: dict[int, int] = {}  # Those in use, by target.
 
-    @contextlib.contextmanager
-    def apply_inherited_limit(self, descriptors: dict[int, int]) -> Iterator[dict[int, int]]:
-        """Yield `descriptors`, which maps 0, 1 and 2 to their sources, with sources below that limit."""
-        copies = {
-            target: os.dup2(source, self._low_descriptors[target], inheritable=False)
-            for target, source in descriptors.items()
-            if source >= self._inherited_limits[0]
-        }
-        resource.setrlimit(resource.RLIMIT_NOFILE, self._inherited_limits)
-        try:
-            yield descriptors | copies
-        finally:
+    def apply_inherited_limit(self, descriptors: dict[int, int]) -> dict[int, int]:
+        """Return `descriptors`, which maps 0, 1 and 2 to their sources, with sources below that limit."""
+        for target, source in descriptors.items():
+            if source >= self._inherited_limits[0]:
+                self._copies[target] = os.dup2(source, self._low_descriptors[target], inheritable=False)
+        if self._inherited_limits != self._raised_limits:
+            resource.setrlimit(resource.RLIMIT_NOFILE, self._inherited_limits)
+        return descriptors | self._copies
+
+    def restore_raised_limit(self) -> None:
+        if self._inherited_limits != self._raised_limits:
             resource.setrlimit(resource.RLIMIT_NOFILE, self._raised_limits)
-            for copy in copies.values():
-                os.dup2(self._null_descriptor, copy, inheritable=False)
+        while self._copies:
+            os.dup2(self._null_descriptor, self._copies.popitem()[1], inheritable=False)

@@ -21,14 +21,14 @@ class CheckpointPipe:
         directory.chmod(0o711)
         for former_path in directory.iterdir():
             former_path.unlink()
-        self._path = directory / os.urandom(16).hex()
+        self._path = str(directory / os.urandom(16).hex())
         os.mkfifo(self._path)
-        self._path.chmod(0o622)
+        os.chmod(self._path, 0o622)
         # As a writer too, it never reads the end of the file.
         self.descriptor = os.open(self._path, os.O_RDWR | os.O_NONBLOCK)
 
     def add_variable(self, command: Command) -> Command:
-        return replace(command, environment=command.environment | {PIPE_VARIABLE: str(self._path)})
+        return replace(command, environment=command.environment | {PIPE_VARIABLE: self._path})
 
     def read_task_ids(self) -> set[int]:
         words: list[bytes] = []

@@ -189,6 +189,8 @@ class _Init:
             self._pipes.close()
             if self._spool_descriptor is not None:
                 os.close(self._spool_descriptor)
+            if self._checkpoint_pipe is not None:
+                os.close(self._checkpoint_pipe.descriptor)
             self._exit_if_blocked()
             return False
         self._handle_events([descriptor for descriptor, _ in self._flush_and_poll(timeout_ms)])

@@ -4,8 +4,11 @@ It needs glibc 2.29.
 """
 
 import ctypes
+import functools
 import os
-from collections.abc import Iterable, Mapping
+from array import array
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
 
 _SETPGROUP, _SETSIGDEF, _SETSIGMASK = 0x02, 0x04, 0x08
 _OPAQUE_WORD_COUNT = 128  # Above the sizes of sigset_t, posix_spawnattr_t and posix_spawn_file_actions_t.
@@ -31,39 +34,54 @@ def _create_attributes() -> ctypes.Array[ctypes.c_long]:
 _ATTRIBUTES = _create_attributes()
 
 
+class _FileActions:
+    def __init__(self, working_directory: str, descriptors: tuple[tuple[int, int], ...]) -> None:
+        self.buffer = _Opaque()
+        _check_error(_nonblocking_libc.posix_spawn_file_actions_init(self.buffer))
+        for target, source in descriptors:
+            _check_error(_nonblocking_libc.posix_spawn_file_actions_adddup2(self.buffer, source, target))
+        directory = os.fsencode(working_directory)
+        _check_error(_nonblocking_libc.posix_spawn_file_actions_addchdir_np(self.buffer, directory))
+
+    def __del__(self) -> None:
+        _nonblocking_libc.posix_spawn_file_actions_destroy(self.buffer)
+
+
+_get_file_actions = functools.lru_cache(maxsize=64)(_FileActions)  # An init reuses its descriptor numbers.
+
+
 def spawn_process(
     path: str,
-    argv: Iterable[str],
+    argv: Sequence[str],
     environment: Mapping[str, str],
     working_directory: str,
     descriptors: Mapping[int, int],
 ) -> int:
     """Return the pid after the exec, or raise OSError or ValueError. `descriptors` has sources by target."""
-    if any(not name or "=" in name for name in environment):
+    if "" in environment or "=" in "".join(environment):
         raise ValueError("the environment has a variable whose name is empty or contains '='")
-    encoded_path, encoded_directory = _encode_strings((path, working_directory))[:2]
-    arguments = _encode_strings(argv)
-    variables = _encode_strings(f"{name}={value}" for name, value in environment.items())
-    pid, actions = ctypes.c_int(), _Opaque()
-    _check_error(_nonblocking_libc.posix_spawn_file_actions_init(actions))
-    try:
-        for target, source in descriptors.items():
-            _check_error(_nonblocking_libc.posix_spawn_file_actions_adddup2(actions, source, target))
-        _check_error(_nonblocking_libc.posix_spawn_file_actions_addchdir_np(actions, encoded_directory))
-        pid_pointer = ctypes.byref(pid)
-        _check_error(_libc.posix_spawn(pid_pointer, encoded_path, actions, _ATTRIBUTES, arguments, variables))
-    finally:
-        _nonblocking_libc.posix_spawn_file_actions_destroy(actions)
+    texts = [path, *argv, *map("=".join, environment.items())]
+    data = os.fsencode("\0".join(texts))  # `addresses` point into it. Python ends it with a null byte.
+    items = data.split(b"\0")
+    if len(items) != len(texts) or "\0" in working_directory:
+        raise ValueError("embedded null byte")
+    # An array of `c_char_p` is much slower to fill.
+    sizes = [len(item) + 1 for item in items]
+    addresses = array("L", accumulate(sizes, initial=_get_address(data)))
+    addresses[-1] = 0
+    arguments, variables = addresses[1 : len(argv) + 1], addresses[len(argv) + 1 :]
+    arguments.append(0)
+    pid, actions = ctypes.c_int(), _get_file_actions(working_directory, tuple(descriptors.items()))
+    _check_error(
+        _libc.posix_spawn(
+            ctypes.byref(pid), data, actions.buffer, _ATTRIBUTES, arguments.tobytes(), variables.tobytes()
+        )
+    )
     return pid.value
 
 
-def _encode_strings(strings: Iterable[str]) -> ctypes.Array[ctypes.c_char_p]:
-    """Return an array that ends with a null pointer."""
-    texts = list(strings)
-    items = os.fsencode("\0".join(texts)).split(b"\0") if texts else []
-    if len(items) != len(texts):
-        raise ValueError("embedded null byte")
-    return (ctypes.c_char_p * (len(items) + 1))(*items)
+def _get_address(data: bytes) -> int:
+    return ctypes.c_void_p.from_buffer(ctypes.c_char_p(data)).value or 0
 
 
 def _check_error(error_number: int) -> None:

@@ -159,14 +159,18 @@ class PrivateDirectories:
     def _share_entry(self, directory: str, source_name: str, target_name: str) -> None:
         """Mount the machine's current entry, unless the owner has created a private one of that name."""
         target = f"{directory}/{target_name}"
+        previous, directory_descriptor = self._mounted_files.get(target), self._machine_descriptors[directory]
+        try:
+            if linux.read_file_identity(directory_descriptor, os.fsencode(source_name)) == previous:
+                return
+        except UnicodeEncodeError:
+            return
         with contextlib.ExitStack() as stack:
             identity = None
-            with contextlib.suppress(OSError, ValueError):  # Most candidates are no entry.
-                source = os.open(source_name, _PATH_FLAGS, dir_fd=self._machine_descriptors[directory])
+            with contextlib.suppress(OSError):
+                source = os.open(source_name, _PATH_FLAGS, dir_fd=directory_descriptor)
                 stack.callback(os.close, source)
                 identity = linux.read_file_identity(source)
-            if (previous := self._mounted_files.get(target)) == identity:
-                return
             stack.enter_context(linux.raise_capability(linux.CAP_SYS_ADMIN))
             if previous is not None:  # The machine's entry was deleted or replaced.
                 del self._mounted_files[target]

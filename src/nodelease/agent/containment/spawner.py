@@ -9,7 +9,7 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -57,6 +57,8 @@ class Spawn:
     on_fork: Callable[[int], None]  # Gets the pid, possibly before the exec, and 0 if the exec then fails.
     on_end: Callable[[Exception | None], None]  # Gets None after the exec, or if the child was killed.
     is_abandoned: bool = False  # No child is created any more, and `on_end` may not be called.
+    environment: dict[str, str] = field(default_factory=dict)  # With the account's variables.
+    path: str = ""  # Of the program, once it is found.
 
 
 class Spawner:
@@ -74,6 +76,9 @@ class Spawner:
         self._cgroups = cgroups
         self._on_account = on_account
         self._descriptor_limit = DescriptorLimit()
+        self._cgroup_context = contextlib.ExitStack()
+        self._umask = os.umask(0)
+        os.umask(self._umask)
         self._account: Account | None = None
         self._lookup_callbacks: list[Callable[[Exception | None], None]] = []
 
@@ -89,22 +94,13 @@ class Spawner:
     def start_process(self, spawn: Spawn) -> None:
         """It needs a successful `require_account`."""
         assert self._account is not None
-        environment = self._account.base_environment | spawn.command.environment
-
-        def continue_start(path: str, error: Exception | None) -> None:
-            if spawn.is_abandoned:
-                return
-            if error is None:
-                self._create_child(spawn, path, environment)
-            else:
-                spawn.on_end(error)
-
+        spawn.environment = self._account.base_environment | spawn.command.environment
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
         elif "/" in spawn.command.argv[0] and not spawn.start.stale_directories:
-            continue_start(spawn.command.argv[0], None)
+            self._submit_spawn(spawn, spawn.command.argv[0], None)
         else:
-            self._run_call(partial(_find_program, spawn, environment["PATH"]), continue_start)
+            self._run_call(partial(_find_program, spawn), partial(self._submit_spawn, spawn))
 
     def prepare_thread(self) -> None:
         """Give the calling thread the capabilities that the account's lookup has given to another."""
@@ -127,70 +123,77 @@ class Spawner:
         for callback in callbacks:
             callback(error)
 
-    def _create_child(self, spawn: Spawn, path: str, environment: dict[str, str]) -> None:
-        command, start, descriptors, pid = spawn.command, spawn.start, spawn.descriptors, 0
-        inherited_state = contextlib.ExitStack()  # Closed as soon as the child exists.
+    def _submit_spawn(self, spawn: Spawn, path: str, error: Exception | None) -> None:
+        if spawn.is_abandoned:
+            return
+        if error is not None:
+            spawn.on_end(error)
+            return
+        spawn.path = path
+        callbacks = (_call_spawn, self._finish_spawn, self._prepare_spawn, self._await_fork)
+        self._threads.submit_call(Call(*[partial(callback, spawn) for callback in callbacks]))
 
-        def prepare_spawn() -> bool:
-            nonlocal descriptors
-            if spawn.is_abandoned:
-                return False
-            if start.start_by_s is not None and read_clock_s() > start.start_by_s:
-                spawn.on_end(StartMissedError())
-                return False
-            self._process_table.add_current_thread()
-            set_attempt_tag(spawn.tag)
-            if self._cgroups:
-                inherited_state.enter_context(self._cgroups.enter_attempt(spawn.tag, start.limits))
-            descriptors = inherited_state.enter_context(
-                self._descriptor_limit.apply_inherited_limit(descriptors)
-            )
-            if command.inheritance is not None and command.inheritance.umask is not None:
-                inherited_state.callback(os.umask, os.umask(command.inheritance.umask))
-            return True
+    def _prepare_spawn(self, spawn: Spawn) -> bool:
+        """Give this process the state that the child inherits, until `_record_fork`."""
+        if spawn.is_abandoned:
+            return False
+        if spawn.start.start_by_s is not None and read_clock_s() > spawn.start.start_by_s:
+            spawn.on_end(StartMissedError())
+            return False
+        self._process_table.add_current_thread()
+        set_attempt_tag(spawn.tag)
+        if self._cgroups:
+            self._cgroup_context.enter_context(self._cgroups.enter_attempt(spawn.tag, spawn.start.limits))
+        spawn.descriptors = self._descriptor_limit.apply_inherited_limit(spawn.descriptors)
+        if spawn.command.inheritance is not None and spawn.command.inheritance.umask is not None:
+            os.umask(spawn.command.inheritance.umask)
+        return True
 
-        def call_spawn() -> int:
-            affinity = os.sched_getaffinity(0) if start.cpu_indices else None  # Of this thread.
-            try:
-                if affinity is not None:
-                    with contextlib.suppress(OSError):
-                        os.sched_setaffinity(0, start.cpu_indices)
-                return spawn_process(path, command.argv, environment, command.working_directory, descriptors)
-            finally:
-                if affinity is not None:
-                    os.sched_setaffinity(0, affinity)
+    def _await_fork(self, spawn: Spawn, call: Call) -> None:
+        assert call.thread is not None
+        pid = 0
+        while not call.is_done and not (pid := self._process_table.find_child(call.thread, spawn.tag)):
+            time.sleep(_FORK_POLL_INTERVAL_S)
+        self._record_fork(spawn, pid or call.result)
 
-        def await_fork(call: Call) -> None:
-            nonlocal pid
-            assert call.thread is not None
-            while not call.is_done and not (pid := self._process_table.find_child(call.thread, spawn.tag)):
-                time.sleep(_FORK_POLL_INTERVAL_S)
-            record_fork(call)
+    def _record_fork(self, spawn: Spawn, pid: int | None) -> None:
+        os.umask(self._umask)
+        self._descriptor_limit.restore_raised_limit()
+        if self._cgroups:
+            self._cgroup_context.close()
+        if pid:
+            spawn.on_fork(pid)
 
-        def record_fork(call: Call) -> None:
-            nonlocal pid
-            inherited_state.close()
-            if pid := pid or call.result:
-                spawn.on_fork(pid)
-
-        def finish_spawn(call: Call) -> None:
-            if not call.is_blocked:
-                record_fork(call)
-            if isinstance(error := call.error, OSError) and call.thread is not None:
-                spawn.on_fork(0)
-                self._run_call(partial(_raise_cause, error, command, path), lambda _, e: spawn.on_end(e))
-            else:
-                spawn.on_end(error)
-
-        self._threads.submit_call(Call(call_spawn, finish_spawn, prepare_spawn, await_fork))
+    def _finish_spawn(self, spawn: Spawn, call: Call) -> None:
+        if not call.is_blocked:
+            self._record_fork(spawn, call.result)
+        if isinstance(error := call.error, OSError) and call.thread is not None:
+            spawn.on_fork(0)
+            self._run_call(partial(_raise_cause, error, spawn), lambda _, cause: spawn.on_end(cause))
+        else:
+            spawn.on_end(error)
 
 
-def _find_program(spawn: Spawn, search_path: str) -> str:
+def _call_spawn(spawn: Spawn) -> int:
+    argv, working_directory = spawn.command.argv, spawn.command.working_directory
+    affinity = os.sched_getaffinity(0) if spawn.start.cpu_indices else None  # Of this thread.
+    try:
+        if affinity is not None:
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(0, spawn.start.cpu_indices)
+        return spawn_process(spawn.path, argv, spawn.environment, working_directory, spawn.descriptors)
+    finally:
+        if affinity is not None:
+            os.sched_setaffinity(0, affinity)
+
+
+def _find_program(spawn: Spawn) -> str:
     """Return the path of the program. Unlike `shutil.which`, it tells an I/O error from a missing file."""
     revalidate_directories(spawn.start.stale_directories)
     program, working_directory = spawn.command.argv[0], spawn.command.working_directory
     if "/" in program:
         return program
+    search_path = spawn.environment["PATH"]
     paths = [f"{directory or '.'}/{program}" for directory in search_path.split(os.pathsep)]
     absolute_paths = [path if path[0] == "/" else f"{working_directory}/{path}" for path in paths]
     for path, absolute_path in zip(paths, absolute_paths, strict=True):
@@ -205,8 +208,9 @@ def _find_program(spawn: Spawn, search_path: str) -> str:
     raise OSError(errno.ENOENT, f"Not found in PATH={search_path}", program)
 
 
-def _raise_cause(error: OSError, command: Command, path: str) -> None:
+def _raise_cause(error: OSError, spawn: Spawn) -> None:
     """posix_spawn does not say whether chdir or execve has failed."""
+    command, path = spawn.command, spawn.path
     try:
         os.stat(os.path.join(command.working_directory, "."))
     except OSError as directory_error:
