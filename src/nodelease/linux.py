@@ -47,6 +47,9 @@ _MAX_TIMER_S = 2.0**32
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _librt = ctypes.CDLL("librt.so.1", use_errno=True)  # Has the timer calls before glibc 2.34.
+# ctypes caches each function. Every init would otherwise look these up again.
+for _name in ("capget", "capset", "mount", "signalfd", "statx", "umount2"):
+    getattr(_libc, _name)
 
 
 class _SignalEvent(ctypes.Structure):

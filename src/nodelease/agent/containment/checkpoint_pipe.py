@@ -16,12 +16,14 @@ _MAX_ID_LENGTH = 18
 class CheckpointPipe:
     def __init__(self, run_directory: Path) -> None:
         """Replace the pipe of the former grant, or raise OSError. Only the owner learns the random name."""
-        directory = run_directory / "checkpoints"
-        directory.mkdir(exist_ok=True)
-        directory.chmod(0o711)
-        for former_path in directory.iterdir():
-            former_path.unlink()
-        self._path = str(directory / os.urandom(16).hex())
+        directory = f"{run_directory}/checkpoints"
+        try:
+            for name in os.listdir(directory):
+                os.unlink(f"{directory}/{name}")
+        except FileNotFoundError:
+            os.mkdir(directory)
+        os.chmod(directory, 0o711)
+        self._path = f"{directory}/{os.urandom(16).hex()}"
         os.mkfifo(self._path)
         os.chmod(self._path, 0o622)
         # As a writer too, it never reads the end of the file.

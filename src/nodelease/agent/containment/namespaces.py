@@ -4,9 +4,7 @@ import contextlib
 import functools
 import logging
 import os
-import secrets
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -92,8 +90,10 @@ def _enter_virtual_host(host: VirtualHost) -> None:
 def _randomize_next_pid() -> None:
     """Make equal pids in two containments as rare as on two machines. It affects only this PID namespace."""
     try:
-        pid_count = int(Path("/proc/sys/kernel/pid_max").read_bytes())
-        last_pid = _MIN_FIRST_PID + secrets.randbelow(pid_count - _MIN_FIRST_PID)
-        Path("/proc/sys/kernel/ns_last_pid").write_bytes(b"%d" % last_pid)
+        with open("/proc/sys/kernel/pid_max", "rb", buffering=0) as file:
+            pid_count = int(file.read())
+        last_pid = _MIN_FIRST_PID + int.from_bytes(os.urandom(8)) % (pid_count - _MIN_FIRST_PID)
+        with open("/proc/sys/kernel/ns_last_pid", "wb", buffering=0) as file:
+            file.write(b"%d" % last_pid)
     except OSError as error:
         _logger.warning("pids start at 2 in every grant: %s", error)

@@ -15,6 +15,10 @@ _OPAQUE_WORD_COUNT = 128  # Above the sizes of sigset_t, posix_spawnattr_t and p
 
 _libc = ctypes.CDLL(None)
 _nonblocking_libc = ctypes.PyDLL(None)  # Its calls keep the GIL.
+_posix_spawn = _libc.posix_spawn
+_initialize_actions = _nonblocking_libc.posix_spawn_file_actions_init
+_add_dup2_action = _nonblocking_libc.posix_spawn_file_actions_adddup2
+_add_chdir_action = _nonblocking_libc.posix_spawn_file_actions_addchdir_np
 _Opaque = ctypes.c_long * _OPAQUE_WORD_COUNT
 
 
@@ -31,23 +35,23 @@ def _create_attributes() -> ctypes.Array[ctypes.c_long]:
     return attributes
 
 
-_ATTRIBUTES = _create_attributes()
-
-
 class _FileActions:
+    _destroy = _nonblocking_libc.posix_spawn_file_actions_destroy  # Globals may be gone at the exit.
+
     def __init__(self, working_directory: str, descriptors: tuple[tuple[int, int], ...]) -> None:
         self.buffer = _Opaque()
-        _check_error(_nonblocking_libc.posix_spawn_file_actions_init(self.buffer))
+        _check_error(_initialize_actions(self.buffer))
         for target, source in descriptors:
-            _check_error(_nonblocking_libc.posix_spawn_file_actions_adddup2(self.buffer, source, target))
+            _check_error(_add_dup2_action(self.buffer, source, target))
         directory = os.fsencode(working_directory)
-        _check_error(_nonblocking_libc.posix_spawn_file_actions_addchdir_np(self.buffer, directory))
+        _check_error(_add_chdir_action(self.buffer, directory))
 
     def __del__(self) -> None:
-        _nonblocking_libc.posix_spawn_file_actions_destroy(self.buffer)
+        self._destroy(self.buffer)
 
 
 _get_file_actions = functools.lru_cache(maxsize=64)(_FileActions)  # An init reuses its descriptor numbers.
+_ATTRIBUTES = _create_attributes()
 
 
 def spawn_process(
@@ -73,7 +77,7 @@ def spawn_process(
     arguments.append(0)
     pid, actions = ctypes.c_int(), _get_file_actions(working_directory, tuple(descriptors.items()))
     _check_error(
-        _libc.posix_spawn(
+        _posix_spawn(
             ctypes.byref(pid), data, actions.buffer, _ATTRIBUTES, arguments.tobytes(), variables.tobytes()
         )
     )

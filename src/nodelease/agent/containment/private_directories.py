@@ -15,7 +15,7 @@ import signal
 import stat
 import subprocess
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, cast
 
@@ -41,12 +41,19 @@ exec rm -rf --one-file-system -- "$@"
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class DirectoryStorage:
     """Where the files of an agent's private directories are stored, and their deletion."""
 
     # By private directory: a containment's id completes the path. None stands for a new tmpfs.
     path_prefixes: dict[str, str | None]
+    # Matches (directory, name). The agent compiles it, because that takes an init longer than its mounts.
+    entry_pattern: re.Pattern[str] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.entry_pattern = re.compile(
+            f"({'|'.join(map(re.escape, self.path_prefixes))})/+([^/\0]{{1,255}})"
+        )
 
     @classmethod
     def create(
@@ -130,7 +137,7 @@ class PrivateDirectories:
                     is_executable=True,
                 )
         self._mounted_files: dict[str, linux.FileIdentity] = {}  # By mount point.
-        self._pattern = re.compile(f"({'|'.join(map(re.escape, directories))})/+([^/\0]{{1,255}})")
+        self._pattern = storage.entry_pattern
         self._share_named_entries(shared_paths)
 
     def prepare_command(self, command: Command) -> Command:
@@ -150,7 +157,8 @@ class PrivateDirectories:
         while match := self._pattern.search(text, offset):
             # The name ends at the next slash in a path, and may end earlier in a script or a list of paths.
             directory, name = match.groups()
-            entries |= {(directory, name), (directory, _WORD_PATTERN.findall(name)[0])}
+            if directory in self._machine_descriptors:
+                entries |= {(directory, name), (directory, _WORD_PATTERN.findall(name)[0])}
             offset = match.start(2)
         for directory, name in entries:
             if name not in ("", ".", "..", MACHINE_ENTRY) and not name.startswith(_STORAGE_PREFIX):

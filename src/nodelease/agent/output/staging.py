@@ -58,7 +58,7 @@ class StagingDirectory:
     """
 
     def __init__(self, run_directory: Path) -> None:
-        self._path = run_directory / "staging" / "files"
+        self._path = f"{run_directory}/staging/files"
         self._disk_descriptor: int | None = None
         self._memory_descriptor: int | None = None
         with contextlib.suppress(OSError):
@@ -66,10 +66,10 @@ class StagingDirectory:
 
     def open_disk(self) -> "StagingDirectory":
         with contextlib.suppress(OSError):
-            if not self._path.exists():
-                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                self._path.mkdir(exist_ok=True)
-                self._path.chmod(0o777)
+            if not os.path.exists(self._path):
+                os.makedirs(os.path.dirname(self._path), mode=0o700, exist_ok=True)
+                os.makedirs(self._path, exist_ok=True)
+                os.chmod(self._path, 0o777)
             self._disk_descriptor = os.open(self._path, _DIRECTORY_FLAGS)
         return self
 
@@ -116,7 +116,7 @@ class StagingDirectory:
         for name in (name for name in names if "." not in name):
             # An init may be writing the manifest, and a copier deleting it.
             with contextlib.suppress(OSError, msgspec.DecodeError):
-                jobs.append(msgspec.msgpack.decode((self._path / name).read_bytes(), type=CopyJob))
+                jobs.append(msgspec.msgpack.decode(Path(self._path, name).read_bytes(), type=CopyJob))
         return jobs
 
     def _list_descriptors(self) -> list[int]:
