@@ -21,7 +21,7 @@ from busy_cluster import (
 )
 from command_line import parse_count
 from figures import publish_samples
-from heavy_workload import HeavyWorkload
+from heavy_workload import LARGE_NODE_FRACTION, HeavyWorkload
 
 from nodelease.local.state_directory import StateDirectory
 from nodelease.protocol.durations import parse_duration
@@ -44,6 +44,8 @@ def measure_heavy_storm(options: argparse.Namespace) -> bool:
         raise NodeleaseError(
             f"--nodes times --node-memory-mb exceeds {MAX_MEMORY_FRACTION} of {machine_memory_mb=}"
         )
+    if options.hung and not options.operation_ms:
+        raise NodeleaseError("--hung needs an --operation-ms above 0")
     if options.operation_ms and not IS_AVAILABLE:
         raise NodeleaseError(f"{SKIP_REASON}; --operation-ms 0 selects the local disk")
     with contextlib.ExitStack() as stack:
@@ -59,13 +61,20 @@ def measure_heavy_storm(options: argparse.Namespace) -> bool:
         config_path = cluster.client_config_path
         if file_system is not None:
             file_system.replace_directory(StateDirectory(config_path.parent).output_directory)
+        if options.huge_pages:  # Tasks inherit it, and the daemons have started without it.
+            os.environ["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
         workload = HeavyWorkload(config_path, evidence_directory, options.node_memory_mb, task_duration_s)
-        stack.enter_context(workload).fill_cluster(options.pilots)
+        stack.enter_context(workload).fill_cluster(options.pilots, large_fraction=options.large_fraction)
+        if file_system is not None and options.hung:
+            file_system.pause_server()
+            stack.callback(file_system.resume_server)
         for _ in range(options.count):
             call = workload.request_urgent(
                 options.request_nodes, deadline_s=DEADLINE_S, grace_s=grace_s, duration_s=COMMAND_DURATION_S
             )
             wait_for_regrowth(workload, [call])
+        if file_system is not None:
+            file_system.resume_server()
         verdict = workload.finish(timeout_s=600)
 
     print_verdict(options, verdict)
@@ -85,6 +94,11 @@ if __name__ == "__main__":
     parser.add_argument("--node-memory-mb", type=parse_count, default=8192, help="tasks touch 3/4 of it")
     parser.add_argument(
         "--operation-ms", type=float, default=20.0, help="the file system's delay; 0: local disk"
+    )
+    parser.add_argument("--hung", action="store_true", help="stop the file system during the requests")
+    parser.add_argument("--huge-pages", action="store_true", help="have the tasks' malloc ask for them")
+    parser.add_argument(
+        "--large-fraction", type=float, default=LARGE_NODE_FRACTION, help="of nodes with one large task"
     )
     parser.add_argument("--count", type=parse_count, default=30, help="requests")
     parser.add_argument("--grace", default="default", help="the most time before victims get SIGKILL")

@@ -30,12 +30,15 @@ class HeavyWorkload(Workload):
         )
         self._node_memory_mb = node_memory_mb
 
-    def fill_cluster(self, pilot_count: int, timeout_s: float = 180.0) -> None:
+    def fill_cluster(
+        self, pilot_count: int, timeout_s: float = 180.0, large_fraction: float = LARGE_NODE_FRACTION
+    ) -> None:
         """One more pilot has the large tasks."""
         node_count = len(self.evidence.executions_by_node)
-        if large_count := round(LARGE_NODE_FRACTION * node_count):
+        if large_count := round(large_fraction * node_count):
             self.start_pilot(LARGE_PILOT, large_count)
-        for index, size in enumerate(compute_pilot_sizes(node_count - large_count, pilot_count)):
+        sizes = compute_pilot_sizes(node_count - large_count, pilot_count) if large_count < node_count else []
+        for index, size in enumerate(sizes):
             self.start_pilot(f"pilot{index + 1:02d}", size)
         self.wait_until_busy(timeout_s)
 
