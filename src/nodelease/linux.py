@@ -29,7 +29,6 @@ PR_SET_CHILD_SUBREAPER = 36
 SECCOMP_MODE_STRICT = 1
 
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
-_SYS_PROCESS_MRELEASE = 448
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
 _MFD_CLOEXEC = 1
@@ -79,11 +78,6 @@ def open_pidfd(pid: int) -> int:
 
 def signal_pidfd(pidfd: int, signal_number: int) -> None:
     _call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
-
-
-def release_process_memory(pidfd: int) -> int:
-    """Call process_mrelease, and return its error number. EINVAL means that the process is not dying."""
-    return ctypes.get_errno() if _libc.syscall(_SYS_PROCESS_MRELEASE, pidfd, 0) else 0
 
 
 def open_signalfd(signal_number: int) -> int:

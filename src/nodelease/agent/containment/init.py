@@ -30,7 +30,6 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.checkpoint_pipe import CheckpointPipe
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
-from nodelease.agent.containment.memory_release import start_memory_release
 from nodelease.agent.containment.namespaces import Namespaces
 from nodelease.agent.containment.notice import STOP_TIMEOUT_S, Notice
 from nodelease.agent.containment.pipes import BACKLOG_POLL_INTERVAL_S, OutputPipes
@@ -249,7 +248,6 @@ class _Init:
                 self._begin_notice(command)
             case CloseContainment():
                 self._is_closed, self._batch_end_s = True, read_clock_s() + CLOSE_BATCH_S
-                start_memory_release(self._running)
                 for attempt in list(self._attempts.values()):
                     self._kill_attempt(attempt, command.kind)
                 self._threads.stop_standby_threads()
@@ -430,7 +428,6 @@ class _Init:
             send_signal(pid, signal.SIGCONT)  # A worker that has answered.
         else:
             attempt.signal_kind = "reclaimed"
-            start_memory_release(self._running if len(self._running) == 1 else ())
             self._await_processes(attempt, notice.signal_processes(pid, attempt.tag))
 
     def _group_processes(self) -> dict[int | None, list[Process]]:
