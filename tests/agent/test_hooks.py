@@ -1,15 +1,19 @@
 """Site hooks: the fence's order of events, and real hooks on a running cluster."""
 
+import asyncio
 import json
+import threading
 
 import pytest
 
 from nodelease import Client
 from nodelease.agent.effects import OpenContainment, RunHooks, SendReport
 from nodelease.agent.fence import Fence
-from nodelease.config import Timeouts
+from nodelease.agent.hooks import HookRunner
+from nodelease.config import Hook, Timeouts
 from nodelease.protocol.node import Grant, NodeDescription, Revoke
 from nodelease.verify.waiting import start_thread, wait_until
+from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 # `control/NODE` selects the behavior. One second is longer than the default `substitution_timeout_s`.
 HOOK_SCRIPT = """
@@ -92,3 +96,28 @@ def test_failed_hooks_quarantine_their_nodes_and_the_request_gets_substitutes(cl
         for name in behaviors:
             (control_directory / name).unlink()
         wait_until(lambda: "quarantined" not in client.get_status().node_counts, 60, "the nodes to rejoin")
+
+
+@pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
+def test_hook_on_a_hung_mount_times_out_without_blocking_the_event_loop(tmp_path):
+    async def run_hook(script_path):
+        failures = []
+        hook = Hook("clean", (str(script_path),), timeout_s=0.2)
+        task = asyncio.create_task(HookRunner([], "node1", 2**41).run_hook(hook, {}, failures.append))
+        while not failures and not task.done():
+            await asyncio.sleep(0.01)
+        was_paused = not resume_timer.finished.is_set()
+        file_system.resume_server()
+        return was_paused, failures, await task
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        script_path = tmp_path / "mount" / "clean.sh"
+        script_path.write_text("#!/bin/sh\n")
+        file_system.pause_server()
+        resume_timer = threading.Timer(30, file_system.resume_server)  # A blocked loop then fails the test.
+        resume_timer.start()
+        try:
+            result = asyncio.run(run_hook(script_path))
+        finally:
+            resume_timer.cancel()
+    assert result == (True, ["hook 'clean' exceeded timeout_s=0.2"], False)
