@@ -102,7 +102,7 @@ def test_failed_hooks_quarantine_their_nodes_and_the_request_gets_substitutes(cl
 def test_hook_on_a_hung_mount_times_out_without_blocking_the_event_loop(tmp_path):
     async def run_hook(script_path):
         failures = []
-        hook = Hook("clean", (str(script_path),), timeout_s=0.2)
+        hook = Hook(name="clean", command=(str(script_path),), timeout_s=0.2)
         task = asyncio.create_task(HookRunner([], "node1", 2**41).run_hook(hook, {}, failures.append))
         while not failures and not task.done():
             await asyncio.sleep(0.01)

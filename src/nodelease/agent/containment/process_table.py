@@ -110,8 +110,8 @@ class ProcessTable:
 
     def find_child(self, thread: threading.Thread, tag: int) -> int:
         """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
-        # The list is ordered by age, but the main thread also adopts orphans, which have other tags.
-        for pid, proc_pid in reversed(self._read_children(self._thread_descriptors[thread])):
+        # The child precedes its descendants, which the main thread may have adopted and which have its tag.
+        for pid, proc_pid in self._read_children(self._thread_descriptors[thread]):
             if (tags := read_tags(proc_pid)) is not None and tags[0] == tag:
                 return pid
         return 0
