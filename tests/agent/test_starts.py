@@ -40,6 +40,18 @@ def fail_call(*arguments):
     return call(*arguments)
 {0} = fail_call
 """
+# Another thread takes over the event loop only after the command has exited and its daemon was adopted.
+LATE_TAKEOVER_SCRIPT = """
+import time
+from nodelease.agent.containment import call_threads, spawner
+call_threads._TAKEOVER_DELAY_S = 0.5
+spawn_process = spawner.spawn_process
+def spawn_and_block(*arguments):
+    pid = spawn_process(*arguments)
+    time.sleep(1.0)
+    return pid
+spawner.spawn_process = spawn_and_block
+"""
 NO_CLOSE_TIMEOUT_SCRIPT = """
 from nodelease.agent import ownership
 ownership.CLOSE_TIMEOUT_S = 600
@@ -76,6 +88,30 @@ def test_fault_of_the_node_is_flagged_and_does_not_outlast_its_cause(prologue, e
             for task_id in (2, 3, 4, 5):
                 outcome = await pilot.receive_outcome(task_id)
                 assert (outcome.exit_code, outcome.node_error) == (127, "")
+
+    asyncio.run(run_tasks())
+
+
+def test_daemon_of_a_blocked_start_is_not_taken_for_its_main_process():
+    async def run_tasks():
+        async with open_patched_site(LATE_TAKEOVER_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            for task_id in (1, 2):  # The second is started by the thread that has taken over.
+                pilot.launch(task_id, "sleep 600 & exit 7")
+                outcome = await pilot.receive_outcome(task_id)
+                assert (outcome.kind, outcome.exit_code) == ("exited", 7)
+
+    asyncio.run(run_tasks())
+
+
+def test_thread_that_has_taken_over_has_only_the_capabilities_of_an_init():
+    async def run_tasks():
+        async with open_patched_site(LATE_TAKEOVER_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "true")
+            await pilot.receive_outcome(1)
+            pilot.launch(2, "grep -h '^Cap[PE]' /proc/1/task/*/status | sort -u | wc -l")
+            assert (await pilot.receive_outcome(2)).stdout.inline == b"2\n"
 
     asyncio.run(run_tasks())
 
