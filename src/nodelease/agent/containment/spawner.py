@@ -130,8 +130,13 @@ class Spawner:
             spawn.on_end(error)
             return
         spawn.path = path
-        callbacks = (_call_spawn, self._finish_spawn, self._prepare_spawn, self._await_fork)
-        self._threads.submit_call(Call(*[partial(callback, spawn) for callback in callbacks]))
+        call = Call(
+            partial(_call_spawn, spawn),
+            partial(self._finish_spawn, spawn),
+            partial(self._prepare_spawn, spawn),
+            partial(self._await_fork, spawn),
+        )
+        self._threads.submit_call(call)
 
     def _prepare_spawn(self, spawn: Spawn) -> bool:
         """Give this process the state that the child inherits, until `_record_fork`."""
