@@ -38,6 +38,8 @@ stricter in between:
 | A pilot's floor can move between pools; late nodes are used before another handoff's; the ends of one owner count as one instant | 12 of 3,000 |
 | Reservations can move between pools too; a request counts against one reservation only | 13 of 6,000 |
 | A request with late nodes passes requests that can wait; no surplus is reclaimed if other nodes end soon | 6 of 6,000 |
+| With a stricter oracle: a reservation makes room for an open handoff; victims of an advance notice end together | 6 of 3,000 |
+| Not kept: requests are reordered also when one would give up nodes that it has emptied. It fixed one seed and broke another | 6 of the same 3,000 |
 
 - **A pilot's minimum is not on particular nodes.** It was first attributed to the least contended pools, with the argument that only
   incomparable constraints break that. `--same-label` makes every two racks incomparable. `Timeline.make_room` is the augmenting step
@@ -49,6 +51,8 @@ stricter in between:
 - **A pilot moved its own minimum onto reserved nodes,** by releasing its idle plain nodes and keeping those with GPUs. Letting the
   reservation override the minimum would break one promise for another, and a release cannot be refused. Such a pilot is now not asked to
   release. A third-party pilot that releases unasked can still do it.
+- **What remains has one cause: the bookings are made afresh in each plan.** An arrangement that a reordering or a shift found is not
+  always found again, and the handoff then changes a node. Keeping the previous bookings while they are valid is the next thing to try.
 - **Many later failures were the oracle's.** For instance, it called a node idle that a starting job
   held while its other nodes emptied.
 
