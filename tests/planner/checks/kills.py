@@ -219,7 +219,7 @@ class KillCheck(Check):
                 node = state.nodes[name]
                 if tasks.grant.reclaim_time_s is None or self._has_own_cause(node, pilot):
                     continue
-                if not self._list_recipients(node, pilot):
+                if not self._list_recipients(node, pilot) and not self.is_after_failover():
                     conditions["no_demand", f"{name} is reclaimed from {pilot.entry.owner}"] = (
                         WITHDRAWAL_TIMEOUT_S
                     )
