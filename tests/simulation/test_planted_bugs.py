@@ -29,6 +29,7 @@ from nodelease.scheduler.service.driver import LeaderDriver
 from tests.simulation.faults import runner
 from tests.simulation.faults.agent import AgentProcess
 from tests.simulation.faults.containment import Containment
+from tests.simulation.faults.injector import Injector
 from tests.simulation.faults.store import Writer
 
 MAX_SEED_COUNT = 300
@@ -287,9 +288,26 @@ CASES = [  # (plant_bug, profile, expected_checks)
 ]
 
 
+def crash_only_all_replicas(monkeypatch):
+    """Their wall clocks are wrong in every seed."""
+
+    def start(injector):
+        injector._site.wall_clock_errors_s = runner.WALL_CLOCK_ERRORS_S
+        injector._faults = [injector._crash_replicas]
+        injector._schedule_fault()
+
+    monkeypatch.setattr(Injector, "start", start)
+
+
+# The profile's own faults expose these bugs in fewer than 1 of 100 seeds.
+FAULT_SELECTIONS = {ignore_clock_witnesses: crash_only_all_replicas}
+
+
 @pytest.mark.parametrize(("plant_bug", "profile", "expected_checks"), CASES)
 def test_simulator_catches_planted_bug(plant_bug, profile, expected_checks, monkeypatch):
     monkeypatch.setattr(runner, "PROFILE_WEIGHTS", {profile: 1})
+    if plant_bug in FAULT_SELECTIONS:
+        FAULT_SELECTIONS[plant_bug](monkeypatch)
     with monkeypatch.context() as bug_patch:
         plant_bug(bug_patch)
         results = map(runner.run_seed, range(MAX_SEED_COUNT))

@@ -99,7 +99,8 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
 
 def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> None:
     loop = cluster.site.loop
-    workload, injector = Workload(cluster, HEAL_TIME_S), Injector(cluster, profile)
+    workload = Workload(cluster, HEAL_TIME_S, has_long_worlds=profile == "node")
+    injector = Injector(cluster, profile)
     loop.run_until(STARTUP_S)
     workload.start(has_workers=has_workers)
     injector.start()

@@ -25,12 +25,12 @@ WORLD_EXTRA_DURATION_S = 6.0  # So that a world which ignores a failure runs bey
 
 
 class Workload:
-    def __init__(self, cluster: Cluster, end_time_s: float) -> None:
+    def __init__(self, cluster: Cluster, end_time_s: float, *, has_long_worlds: bool) -> None:
         """New work is submitted until `end_time_s`."""
         self.active_users: list[object] = []
         self._cluster, self._client = cluster, Client(cluster)
         self._loop, self._random = cluster.site.loop, cluster.site.loop.random
-        self._end_time_s = end_time_s
+        self._end_time_s, self._has_long_worlds = end_time_s, has_long_worlds
         self._node_count = len(cluster.nodes)
         self._run_users: list[RunUser] = []
         self._protected_node_count = 0  # Pilots' minimums, and the node that is drained.
@@ -142,7 +142,7 @@ class Workload:
         program = parse_argv(spec.command.argv)._replace(is_world=self._loop.is_drawn(0.3))
         if (spec.kill_on_failure or program.is_world) and self._loop.is_drawn(0.4):
             program = program._replace(exit_code=1)
-        if program.is_world:
+        if program.is_world and (program.exit_code or self._has_long_worlds):
             program = program._replace(duration_s=program.duration_s + WORLD_EXTRA_DURATION_S)
             spec = replace(spec, walltime_s=spec.walltime_s + WORLD_EXTRA_DURATION_S)
         spec = replace(spec, command=Command(program.format_argv()))
