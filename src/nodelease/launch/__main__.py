@@ -1,6 +1,8 @@
 """The entry point of the step server."""
 
+import gc
 import signal
+import sys
 
 if __name__ == "__main__":
     # A notice goes to every process of the run. Unlike SIG_IGN, a handler is not inherited by the steps.
@@ -8,6 +10,11 @@ if __name__ == "__main__":
         if signal_number not in (signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL):
             signal.signal(signal_number, lambda *_: None)
 
+    # Ranks wait in MPI_Init for these imports; see journal/worlds-and-steps.md. asyncio works without ssl.
+    sys.modules["ssl"] = None  # type: ignore[assignment]
+    gc.disable()
     from nodelease.launch.server import run_server
 
+    gc.freeze()
+    gc.enable()
     run_server()
