@@ -6,6 +6,7 @@ in full. With --pid it measures a running agent.
 """
 
 import array
+import contextlib
 import mmap
 import re
 import subprocess
@@ -16,6 +17,7 @@ from pathlib import Path
 from command_line import create_parser
 
 from nodelease import Client
+from nodelease.agent.output.copier_handle import IDLE_TIMEOUT_S
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.waiting import wait_until
 
@@ -32,6 +34,12 @@ def list_threads(pid: int) -> list[Path]:
     threads = list(Path(f"/proc/{pid}/task").iterdir())
     child_pids = [int(child) for thread in threads for child in (thread / "children").read_text().split()]
     return threads + [thread for child_pid in child_pids for thread in list_threads(child_pid)]
+
+
+def has_copier(pid: int) -> bool:
+    with contextlib.suppress(OSError):  # A process has just ended.
+        return any((thread / "comm").read_text() == "nodelease-copy\n" for thread in list_threads(pid))
+    return True
 
 
 def list_file_pages(process: Path) -> set[tuple[str, int]]:
@@ -107,6 +115,7 @@ def measure_local_agent(duration_s: float) -> None:
                 )
                 measure_agent("under a pilot without tasks", agent.pid, duration_s)
                 run_workload(client)
+                wait_until(lambda: not has_copier(agent.pid), 2 * IDLE_TIMEOUT_S, "the idle copier's end")
                 measure_agent("under a pilot, after tasks and handoffs", agent.pid, duration_s)
             finally:
                 agent.terminate()

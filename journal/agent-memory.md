@@ -65,3 +65,25 @@ ran at the same time on 7 heavily loaded cores, three times. Every run passed th
 
 An earlier pair ran one after the other, and the second version shared its cores with a test suite: 0.20 against 0.61 s, and
 469 against 260 tasks/s. That is why the versions then ran at the same time.
+
+## The growth since 0.3.1
+
+With the target at 50 MB, the same benchmark gave 43.1 MB free and 51.1 MB under a pilot, against 39.2 and 45.4 MB for 0.3.1 in the same minute.
+No new library is the cause, and the library pages are unchanged.
+
+| Part, under a pilot | Growth, MB |
+| --- | --- |
+| The agent's heap, which has 36 further modules of its own | 1.2 |
+| Two keepers and inits. An init now creates mounts and a thread, and its private pages grew from 1.2 to 3.2 MB | 4.5 |
+| For 60 s after the last output, a copier. The benchmark counted it after the workload, and now waits for its end | About 5 |
+
+An init has about 860 page faults until it is ready: 250 before our code runs, and at most 100 in any one step.
+
+| Change | Under a pilot, MB | Decision |
+| --- | --- | --- |
+| Compiling the private directories' regular expression before the fork | 50.8 to 50.5, twice | Kept |
+| `MALLOC_ARENA_MAX=1` | 51.1 to 51.0 | No gain |
+| `UV_THREADPOOL_SIZE=1` | 51.1 to 51.0 | No gain |
+
+**The target is missed** by this measure, with 50.5 to 50.9 MB under a pilot and 53.6 MB after 10,000 tasks and 20 handoffs. The measure
+has been about 4 MB above the PSS on a machine of its own, which has not been measured again.
