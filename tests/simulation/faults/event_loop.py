@@ -6,10 +6,13 @@ import random
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, Generic, TypeVar
 
+from tests.simulation.faults.evidence import ViolationError
+
 Callback = Callable[[], object]
 ValueT = TypeVar("ValueT")
 
 TIMER_LATENESS_S = 1e-6  # Keeps rounding from firing a timer before its time on the machine's clock.
+MAX_EVENTS_PER_SECOND = 200_000  # Of virtual time. A whole seed has about 25,000.
 
 
 class EventLoop:
@@ -29,10 +32,14 @@ class EventLoop:
         heapq.heappush(self._heap, (self.now_s + delay_s, next(self._event_ids), process, callback))
 
     def run_until(self, time_s: float) -> None:
-        heap = self._heap
+        heap, check_count, check_time_s = self._heap, self.event_count + MAX_EVENTS_PER_SECOND, self.now_s
         while heap and heap[0][0] <= time_s:
             self.now_s, _, process, callback = heapq.heappop(heap)
             self.event_count += 1
+            if self.event_count == check_count:
+                if self.now_s < check_time_s + 1:
+                    raise ViolationError("liveness", f"a busy loop stops virtual time at {self.now_s}")
+                check_count, check_time_s = check_count + MAX_EVENTS_PER_SECOND, self.now_s
             if process is None or process.is_running:
                 callback()
             elif process.is_alive:
