@@ -19,8 +19,7 @@ Only the last was built. Its price is that an MPI program waits for the server's
 0.32 s longer than a step on nodes whose servers were up, and that difference includes the handoff.
 
 The init still starts every rank itself, so deadlines, output and kills work as before. The fence sees one attempt for a run, and
-`agent/ranks.py` folds the ranks' ends into it. Neither the fence nor the fault simulator had to change, so the simulator does not
-cover steps. `tests/launch/test_world.py` runs the world's state machine on virtual time instead.
+`agent/ranks.py` folds the ranks' ends into it. The fence did not have to change.
 
 The agent passes accepted connections, and never its listening sockets. A user's process could shut those down for all later owners.
 
@@ -77,8 +76,54 @@ socket, and the server accepts only a peer whose pid is visible in its PID names
   it. The equal times suggest the library's own connections on a tunnel that competes with spinning ranks.
 - So "the library's own start" has no good measure yet. One process alone is too low. A replay of recorded PMI answers would be the honest floor.
 - The first request on 300 new machines took 19 s, and the next two 9.8 and 9.1 s. The cause was not found.
-- Nothing has been tuned. The next steps would be to start the server beside the ranks when `ranks_per_node` is above 1, to trim its imports
-  (asyncio is a third of them), and to let one process serve all of `mpirun`'s remote shells.
+- One process could serve all of `mpirun`'s remote shells. That has not been tried.
 
 After a power loss on an inner node of the tree, a world of 600 ranks on 300 machines ended after about 10 s (`node_timeout_s` was 12),
 and its reason named that node.
+
+## Tuning the launch
+
+These figures come from local clusters of real processes, with 2 ranks on each node, on a machine of 32 cores with a load
+average of 100 to 200. Counts and ratios of CPU time are usable; wall-clock times mostly are not.
+
+| Suspect | Finding |
+| --- | --- |
+| The step server's start | Our largest share. Under MPICH, the first node's server used 155 ms of CPU in all at 4 nodes and 196 ms at 16. Its imports alone take 125 to 205 ms, and a rank's first PMI request waited 241 ms |
+| Round trips of PMI-1 | A rank of MPICH 5 sends one `get` for each node and 12 other requests: 16 at 4 nodes and 28 at 16. A `get` took about 0.2 ms unless a process was preempted, so they cannot explain 30 ms for each node |
+| The start of libpmix | 33 ms of CPU with PyPI's copy and 73 ms with Debian's. With a synthetic hwloc topology it is 5 and 11 ms |
+| Sleeps and polls of ours | None on the path, except the backoff from 5 ms toward a neighbor that has no Grant yet |
+| Open MPI 5's second | One process of PyPI's build calls `sleep(1)` in `MPI_Init`, while it closes a transport. With `OMPI_MCA_btl=^ofi` the call is gone, in 4 of 4 traces each. That fits the 1.09 s of one process alone on the separate machines. Ranks on a local cluster did not make the call, for a reason that we did not find, so no gain was measured in a world |
+
+| Option | CPU time of the imports, as the median ratio of 41 alternating runs | Decision |
+| --- | --- | --- |
+| No garbage collection during the imports | 0.88 | Kept |
+| asyncio without `ssl` | 0.93 | Kept |
+| Both | 0.83 | |
+| Importing the PMIx modules on demand | 0.95 | No: it only moves the cost for Open MPI |
+| Nothing but asyncio | 0.56 | The bound for a server on asyncio |
+
+Thirty alternating requests for 4 nodes under MPICH did not resolve that gain: the medians were 0.97 s before and after, in a range
+of 0.57 to 2.6 s. Starting the server beside the ranks when `ranks_per_node` is above 1 (one condition in `Launcher.start_command`)
+gave 0.93 s, in a range of 0.43 to 2.8 s. It can save at most a rank's time before `MPI_Init`, 0.1 s here, and costs every plain command
+with several ranks an interpreter, so it needs a measurement on idle machines first.
+
+Two savings were rejected as defaults. `btl=^ofi` would replace a site's own list of transports, and remove the one for one-sided
+calls on Slingshot or EFA, so the manual names it. A synthetic topology might give wrong distances to a rank that asks its server
+for the nearest network card, which we cannot test.
+
+## The end after a crash
+
+From the kill of one rank until no process of 4 nodes held a shared file lock, 10 samples each had a median of 0.30 s under MPICH and
+0.29 s under Open MPI, of which 0.25 s are the root's window. The maximum was 1.31 s, and the next 0.39 s. The test takes the best of
+up to three samples: load can delay any one of them, while a longer timeout would delay all.
+
+## Worlds and steps in the fault simulator
+
+Every simulated run now passes through the production `Launcher` and `RankGroup`, and a model of the step server drives the production `World`.
+Neither that nor the promise check found a fault in the product. What the simulator needed:
+
+- The end after a lost node has a time bound only while the schedulers are healthy, and no profile had node faults alone. The profile `node` has.
+- Two planted bugs survived the first 15 seeds, because most worlds ended by themselves within the bound. Making all worlds 6 s longer
+  exposed them in the second seed, but left 18 feasible requests to check in 300 seeds instead of 43. Only failing worlds and those of `node` are longer.
+- New random draws move every seed. The bug that ignores clock witnesses showed in about 1 of 150 seeds, so its test now selects its fault.
+  The bug that acknowledges tasks early stopped virtual time in one seed, so the event loop reports a busy loop.
