@@ -73,7 +73,7 @@ No new library is the cause, and the library pages are unchanged.
 
 | Part, under a pilot | Growth, MB |
 | --- | --- |
-| The agent's heap, which has 36 further modules of its own | 1.2 |
+| The agent's heap, which has 37 further modules of its own | 1.2 |
 | Two keepers and inits. An init now creates mounts and a thread, and its private pages grew from 1.2 to 3.2 MB | 4.5 |
 | For 60 s after the last output, a copier. The benchmark counted it after the workload, and now waits for its end | About 5 |
 
