@@ -26,10 +26,17 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         *("world_ranks", "failed_worlds", "lost_worlds", "steps", "forbidden_steps", "refused_steps"),
         *("snapshots", "deleted_files"),
     }
+    profiles_by_name = {
+        "feasible_requests": FEASIBILITY_PROFILES,
+        "failed_worlds": (*FEASIBILITY_PROFILES, "node"),
+    }
+    profiles_by_name["lost_worlds"] = ("node",)
     counts = Counter()
     for seed in range(200):
-        needs_only_feasibility = expected_names - counts.keys() == {"feasible_requests"}
-        if needs_only_feasibility and draw_profile(EventLoop(seed)) not in FEASIBILITY_PROFILES:
+        profile = draw_profile(EventLoop(seed))
+        if all(
+            profile not in profiles_by_name.get(name, [profile]) for name in expected_names - counts.keys()
+        ):
             continue
         counts += run_seed(seed).counts
         if expected_names <= counts.keys():
