@@ -124,6 +124,8 @@ Neither that nor the promise check found a fault in the product. What the simula
 
 - The end after a lost node has a time bound only while the schedulers are healthy, and no profile had node faults alone. The profile `node` has.
 - Two planted bugs survived the first 15 seeds, because most worlds ended by themselves within the bound. Making all worlds 6 s longer
-  exposed them in the second seed, but left 18 feasible requests to check in 300 seeds instead of 43. Only failing worlds and those of `node` are longer.
+  exposed them in the second seed, but left 18 feasible requests to check in 300 seeds instead of 43. Now only failing worlds and those of `node`
+  are longer, and 1,000 other seeds had 84, so a part of that coverage is still lost.
 - New random draws move every seed. The bug that ignores clock witnesses showed in about 1 of 150 seeds, so its test now selects its fault.
-  The bug that acknowledges tasks early stopped virtual time in one seed, so the event loop reports a busy loop.
+- One planted bug's test never ended, and the first guess blamed that bug. A limit on events then found the same loop in 2 of 1,000 plain
+  seeds: finished model servers answered the end of a link with the end of their own, again and again. The limit stays.

@@ -56,12 +56,16 @@ class Link:
     def __init__(self, site: Site, sender: "StepServer", receiver_index: int) -> None:
         self._site, self._sender, self._receiver_index = site, sender, receiver_index
         self._receiver: StepServer | None = None
+        self._is_ended = False
         self._messages: deque[WorldMessage | None] = deque()
         tag, node = control.derive_run_tag(sender.context.secret), sender.world.node_names[receiver_index]
         connection = LaunchConnection("peer", tag, self._handle_accept, self._handle_refusal)
         connect_to_node(site, sender.machine.name, node, connection)
 
     def send(self, message: WorldMessage | None) -> None:
+        if self._is_ended:
+            return
+        self._is_ended = message is None
         self._messages.append(message)
         if self._receiver is not None:
             self._site.loop.call_later(self._site.network.draw_latency_s(), self._deliver_message)
