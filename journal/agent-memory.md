@@ -87,3 +87,5 @@ An init has about 860 page faults until it is ready: 250 before our code runs, a
 
 **The target is missed** by this measure, with 50.5 to 50.9 MB under a pilot and 53.6 MB after 10,000 tasks and 20 handoffs. The measure
 has been about 4 MB above the PSS on a machine of its own, which has not been measured again.
+
+With the later changes to the init's start, commit `7654a31` had 42.6 MB free and 50.0 MB under a pilot, in one run without the workload.
