@@ -70,6 +70,7 @@ cancellations, drains, resizes and extensions, 35 of 7,973 emptied nodes went to
 | `c3e20f2` | 12,000 new ones | 30 |
 | `c8d4269` | 30,000 new ones | 56: 23 `kill_for_nobody`, 10 `feasible_refused`, 8 `early_kill`, 6 `dry_run` and 9 others |
 | `5003022` | 10,000 new ones | 18: 8 `kill_for_nobody`, 1 `feasible_refused`, 1 endless loop of steps and 8 others |
+| Requests are booked in the order of their previous starts | The same 10,000 | 17: 9 `kill_for_nobody`, 1 `feasible_refused` and 7 others |
 
 The goal of 100,000 seeds without a failure is not met. The remaining faults are mostly a node that is emptied and then given back when two
 demands compete or a leader fails, and a planned start that is stated while an earlier entry is about to start.

@@ -51,8 +51,9 @@ stricter in between:
 - **A pilot moved its own minimum onto reserved nodes,** by releasing its idle plain nodes and keeping those with GPUs. Letting the
   reservation override the minimum would break one promise for another, and a release cannot be refused. Such a pilot is now not asked to
   release. A third-party pilot that releases unasked can still do it.
-- **What remains has one cause: the bookings are made afresh in each plan.** An arrangement that a reordering or a shift found is not
-  always found again, and the handoff then changes a node. Keeping the previous bookings while they are valid is the next thing to try.
+- **The bookings are made afresh in each plan,** so an arrangement that a reordering found was not always found again. In one of 10,000
+  seeds two arrangements alternated for ever. Requests are now booked in the order of their previous starts instead of their age. That
+  ended the loop, and left the other failures as they were (17 of those seeds against 18).
 - **Many later failures were the oracle's.** For instance, it called a node idle that a starting job
   held while its other nodes emptied.
 

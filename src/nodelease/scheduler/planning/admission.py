@@ -1,7 +1,7 @@
 """Decides which urgent requests can be met, and when each starts. It books counts, and names no node.
 
-Requests are admitted by priority, and then by age. One that is admitted stays so while it can be met, unless
-a request of higher priority needs its nodes.
+Requests are booked by priority, then by their previous start, and then by age. One that is admitted stays so
+while it can be met, unless a request of higher priority needs its nodes.
 """
 
 import contextlib
@@ -44,8 +44,14 @@ class UrgentSchedule:
             self.reservations.book_reservation(reservation)
         self._admit_requests(requests)
 
+    def _get_previous_start_time(self, demand: Demand) -> float:
+        """In this order, a plan finds the previous one's arrangement again, so that two do not alternate."""
+        if (handoff := self._ledger.handoffs.get(demand.id)) is None:
+            return math.inf
+        return max(handoff.assignment.start_time_s, self._now_s) if handoff.assignment else self._now_s
+
     def _admit_requests(self, requests: list[Demand]) -> None:
-        ranked = sorted(requests, key=lambda d: (-d.priority, d.id not in self._ledger.handoffs, d.sequence))
+        ranked = sorted(requests, key=lambda d: (-d.priority, self._get_previous_start_time(d), d.sequence))
         for _, group in itertools.groupby(ranked, key=lambda demand: demand.priority):
             demands = list(group)
             for demand in demands:
