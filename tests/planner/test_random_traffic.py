@@ -22,6 +22,21 @@ def test_oracle_finds_no_fault(first_seed):
     assert expected_names - sum((result.counts for result in results), Counter()).keys() == set()
 
 
+REGRESSION_SEEDS = {
+    "alternating_plans": 69185,
+    "overbooked_reservation": 28360,
+    "displaced_by_a_reservation": 24313,
+    "reservation_after_a_failover": 700984,
+    "victims_of_two_plans": 701536,
+    "drained_node": 800506,
+}
+
+
+@pytest.mark.parametrize("seed", REGRESSION_SEEDS.values(), ids=REGRESSION_SEEDS)
+def test_oracle_finds_no_fault_in_a_rare_situation(seed):
+    assert not run_seed(seed).violations
+
+
 def test_trace_is_independent_of_the_hash_seed():
     first, second = (
         subprocess.run(
