@@ -64,7 +64,7 @@ lint: .venv/installed
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# About 30 minutes on 32 cores. NODES and REQUEST_NODES scale it; Slurm's figure needs root.
+# At least 30 minutes on 32 cores. NODES and REQUEST_NODES scale it; Slurm and the heavy storm need root.
 NODES ?= 1000
 REQUEST_NODES ?= $(shell echo $$((3 * $(NODES) / 10)))
 RESULTS := build/benchmark
@@ -74,12 +74,15 @@ benchmark: install
 	rm -rf $(RESULTS) && mkdir -p $(RESULTS)
 	$(BIN)/python benchmarks/floor.py --request-nodes $(REQUEST_NODES) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl $(ARGS)
+	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --grace default --count 30 > $(RESULTS)/default-grace.txt
+	-$(BIN)/python benchmarks/heavy_storm.py --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/shift.py --nodes $(NODES) --request-nodes $(REQUEST_NODES) > $(RESULTS)/shift.txt
 	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/waste.py equal $(CLUSTER_OPTIONS) > $(RESULTS)/waste.txt
 	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) > $(RESULTS)/slurm.json
 	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl --slurm $(RESULTS)/slurm.json
-	@cat $(RESULTS)/waste.txt
+	@tail -n +1 $(RESULTS)/*.txt
 
 check-install:
 	PYTHON=$(PYTHON) bash .ci/check-install

@@ -13,6 +13,11 @@ The second series had a slower host, so only its ratios compare: 0.82, 0.94 and 
 The two changes were timed apart only on a busy machine, once each. There the init used 948 µs at first and 810 µs with the
 takeover alone, against 449 µs for 0.3.1. So the guess that the context switches were most of the cost was wrong.
 
+A third series, of the final version `18b97f3`, gave 11,803, 12,776 and 13,270 tasks a second against 13,583, 13,626 and 15,184, with 437 to 475 µs
+in the init against 282 to 319 µs. The light storm with grace 0 took 0.306, 0.254 and 0.271 s before these changes (0.3.1: 0.271, 0.210, 0.220 s), and
+0.407, 0.255 and 0.254 s after them (0.3.1: 0.223, 0.226, 0.222 s). The regrowth stayed at 0.8 to 1.0 s, twice that of 0.3.1. So the regressions are
+smaller or unchanged, and none is gone. Two further series were discarded for an overloaded host or for the bug below.
+
 ## Options
 
 | Option | Verdict |
@@ -39,7 +44,7 @@ Half of the init's samples were in the interpreter, whose code and data are cold
 After a takeover, the init must find the blocked thread's child in `/proc`. It took the newest child with the attempt's
 tag. But the main thread also adopts orphans, so after a late takeover it took a task's daemon for the main process, and the
 task stayed `running`. A stress run with a takeover after 0.2 ms passed, because the bug needs a late takeover and not an
-early one. Every storm on 1,000 nodes hit it, and so did the fault tests on an overloaded machine. The init now takes the
+early one. Three storms on 1,000 nodes did not finish, and two fault tests failed on an overloaded machine. The init now takes the
 oldest such child.
 
 ## What remains
