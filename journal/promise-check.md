@@ -299,3 +299,67 @@ A second review read the changed checks, and applied the doubtful ones to the 16
 
 No check requires that a grant's ranks equal its nodes, that a rank's final result stays the same, or that an end notice is not early.
 All three held in the 16 records.
+
+## The check of 0.4.0
+
+The planner, the node's init, the isolation of tasks, supervision, worlds and the store's guard were rewritten or added
+together, and no fault run had combined them. All runs are on real processes on one 32-core machine, at load averages of
+20 to 680, so no time here is a figure. Each seed ran once.
+
+### What had no check
+
+| Promise or target | Addition |
+| --- | --- |
+| Reservations, priorities and `min_nodes` under faults, with slow victims and hung output | `test_contention.py`. It fails in its first round with a planted bug that ignores priorities, and with one that books no reservation |
+| 30% of the nodes within 5 s, under overlapping faults that outlast the deadline | `test_short_deadlines.py` |
+| Clients of 0.3.1 on daemons that are being upgraded | The rolling upgrade sent its load with the new SDK, which an old daemon rejects, so it failed at its first submission. The old release's SDK and gate now run the load |
+
+The two new tests use the gate. Adding their users to `promises_hold` was rejected: a request that takes every node it can
+would make that test's other requests infeasible.
+
+### Findings
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| **Lost data**, found by reading: a restarted agent shortened the saved output of a finished task | A power loss can undo the deletion of the staged files and lose their last writes. The next agent truncated the copy and wrote the old prefix | The copy of a stream that no outcome names is only appended to. Syncing each deletion was rejected: it costs every task a sync, and an old disk would still do the damage |
+| **Wrong answer**, seed 2859641723: a rank had exit code 0, an empty log and no `output_error` | Its agent was paused beyond the walltime. It then reported the exit before the copy, and dropped the copy's error; the output disk was full | The end is reported with the result of the copy, at most 2 s later. After a Revoke it is reported at once, with an `output_error` |
+| Seed 3177833630: `task cancel` failed with a `KeyError` | The reason of a wait looked up a task that was not loaded, beside a loan that was too short for it | It reads the task's entry |
+| Simulator seeds 51701057 and 51701109: a pilot kept a long loan and started nothing | The stay of an earlier, short holder ruled its tasks out on every node | A loan is judged by its own end |
+| Simulator seed 51801248 and four more: a resize was forbidden | The limit for `min_nodes` applied to every resize, also to one that shrinks | It applies only if `min_nodes` rises |
+| Simulator seed 51701269: a restart without a lost node | The checker did not count a removed node as lost | The checker, in `385fd2c` |
+| Seed 2859641723: an extended rank ran 5.26 s of 7 s, where the check needs 5.5 s | The extension held. The rank was spawned 1.6 s after the commit, at a load of about 300 and just after its keeper was killed, and that time counted | None, and the check is unchanged |
+| **Open**, seed 1162415439: a feasible request was refused, because "no two clocks agree" | All schedulers had restarted with a stepped wall clock. The new leader recorded the request, and was paused 0.1 s into its term. Its successor could not verify that term's clock, presumably because no witness may vouch for a later clock since `3cfc362` | None. The refusal is the safe answer, and the manual states it. The check is unchanged, so it fails on this sequence |
+| **Open:** short deadlines are missed while the leader is cut from the nodes | It resigned only after `node_timeout_s`: 6 of 1,000 requests | `f6607e6` resigns after 1.5 s, and 4 of 1,000 remain. Two of those had 8 of their 9 nodes. The other two were sent before the cut, just after a store member had rejoined, and were not traced. The test exempts this fault |
+| The first run with short deadlines failed the gate: ranks of 10 granted requests did not start | The traced ones fell within 20 s in which a cluster of 1,000 nodes started on the same machine, at a load of 430. Agents stood still for up to 10 s, and reported `start_missed`. One request was refused in that time | None |
+| **Open:** a node that could send but not receive for 3.4 s was granted, and its rank did not start | Presumably its heartbeats counted as a fresh proof | None. A probe with a nonce would show it |
+
+A wrong guess: a hang of `output_directory` that outlasts every lease would make a finished task run again. It did not, in 75 s
+with a handoff, a time limit, a killed agent, or a pilot that was killed, stopped or started again.
+
+### Results
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The 36 reproductions of faults of 0.3.1 | `9c6cd91`; the 3 large ones at `db82485` | All show the correct behavior: 12 of the planner, 13 of the node, 4 of runs and 7 of input |
+| `test-slow`; `test-peers` | `9c6cd91` | 39 passed and 1 was skipped; 35 passed |
+| `test-operations` from 0.3.1 | `53b2f06` | 18 passed, and 2 were skipped |
+| Random faults, seed 1377802805 | `9c6cd91` | All 1,545 requests were granted. Its 4 neighbors passed |
+| Command outages and worlds | `db82485` | 9 passed |
+| Overload, large commits, and `three_failures` on 1,000 nodes | `109e52f` | 11 passed |
+| Contention | `02ad4db`, `5003022` | Both passed |
+| Short deadlines, seeds 2118840885 and 3423086341 | `ef80a73`, `5003022` | 993 of 1,000 granted, and the gate failed as above; 996 of 1,000, and it passed |
+| The simulator | `9c6cd91`, `ef70963`, `c8d4269` | 3 of 1,500 new seeds failed; 5 of 5,000; 0 of 3,000 |
+| `promises_hold`, seeds 3177833630, 2859641723 and 1162415439 | `e1119a9`, `177adef`, `53b2f06` | Failed as above |
+| `promises_hold`, seed 1446033268 | `5003022` | Passed, with 43,708 tasks, 267 urgent requests and 168 faults |
+
+### Review of changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The simulator allowed any stop of a run with `kill_on_failure` or `restarts` in its profile `mixed` | No. It now needs a cause on the run's own nodes |
+| A later job waits 60 s for a silent node of the head, where it waited 6 s; a brief failure extends no loan for 59 s, where it was 60 s | No. Both follow `REJOIN_WAIT_S`, which is a choice of the planner and no requirement |
+| Jobs that exceed the usable nodes "cost one search" | No: only the outcome is still checked, and not the cost |
+| The state machine of offers runs with `max_loan_s=10_000` | No: it never meets the default. One example covers a short limit |
+| Requests that expect a refusal are `is_immediate`; a node that answers gets its substitute after 29.5 s, and is faulty after 60 s; jobs leave the headroom | Yes: each is a new requirement |
+| The gate exempts steps from the deadline, and a world whose node had a fault from starting everywhere | Yes: both are new features. Its `repeated_task` is stricter |
+| `true_result` accepts the kill of a failed world as an exit; `finished_node` waits for steps; `check_command_starts` tells steps by their label | Yes: only for worlds and steps, and a second start of one command still fails |
