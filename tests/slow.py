@@ -11,6 +11,7 @@ SLOW_PREFIXES = (
     "tests/cluster/test_gateways.py::test_heartbeats_renew_",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot]",
     "tests/cluster/test_loan_return.py::test_loan_returns_on_time[pilot scheduler]",
+    "tests/cluster/test_refusal.py::test_request_that_cannot_fit_is_refused_with_its_count",
     "tests/exhaustive/test_searches.py",
     "tests/launch/test_accounts.py",
     "tests/launch/test_gate.py::test_worlds_and_steps_on_busy_nodes",
