@@ -351,6 +351,7 @@ with a handoff, a time limit, a killed agent, or a pilot that was killed, stoppe
 | The simulator | `9c6cd91`, `ef70963`, `c8d4269` | 3 of 1,500 new seeds failed; 5 of 5,000; 0 of 3,000 |
 | `promises_hold`, seeds 3177833630, 2859641723 and 1162415439 | `e1119a9`, `177adef`, `53b2f06` | Failed as above |
 | `promises_hold`, seed 1446033268 | `5003022` | Passed, with 43,708 tasks, 267 urgent requests and 168 faults |
+| `promises_hold`, seed 711943551 | `bc4f9de` | **Failed**, with 73,315 tasks, 297 urgent requests and 184 faults. Four feasible requests were refused as in seed 1162415439: twice a leader was cut off or paused just after all schedulers had restarted with a stepped wall clock. Every other check passed |
 | `promises_hold`, seed 748344507 | `197e1c1` | No promise was violated, with 60,262 tasks, 291 urgent requests and 177 faults. **The test failed** afterwards: `check_step_epochs` did not detect one of its corruptions of that record. Open |
 | After the new init of `972d8a9`: contention, and the reproductions of the node, of runs and of input | `a735579` | Contention passed, and so did the 23 reproductions that need fewer than 1,000 nodes. `promises_hold` has not run on that init |
 

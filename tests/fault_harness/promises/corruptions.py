@@ -217,7 +217,11 @@ def _move_step_to_next_epoch(record):
 
 
 def _prolong_step(record):
-    call, step = list_steps(record)[-1]
+    call, step = next(
+        (call, step)
+        for call, step in reversed(list_steps(record))
+        if any(r.node == step.node and r.state in ("killed", "exited") for r in call.ended_answer.ranks)
+    )
     step.last_time = call.ended_time + 0.01
 
 
