@@ -5,13 +5,14 @@ A plan reads groups and their counts, and reads single nodes only to choose amon
 
 import math
 from bisect import bisect_left, insort
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
-from nodelease.scheduler.planning.pools import Partition, PoolCounts
+from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 MAX_CACHED_PARTITION_COUNT = 8
 
@@ -98,6 +99,9 @@ class Availability:
         if kind := self.kinds.pop(node, None):
             self._remove_from_group(node, kind, self._positions.pop(node))
             self._move_between_kinds(node, kind, None)
+
+    def count_by_pool(self, nodes: Iterable[Node], partition: Partition) -> Counter[Pool]:
+        return Counter(partition[self.kinds[node]] for node in nodes)
 
     def get_reclaimable_nodes(self, owner: str) -> NodeSet:
         return self.groups["reclaimable"].get(Group("reclaimable", owner, math.inf, None), _NO_NODES)

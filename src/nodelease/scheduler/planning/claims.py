@@ -34,7 +34,7 @@ class Claims:
         return self._partition[self._ledger.availability.kinds[node]]
 
     def count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
-        return Counter(map(self.get_pool, nodes))
+        return self._ledger.availability.count_by_pool(nodes, self._partition)
 
     def add_node(self, node: Node, demand_id: str) -> None:
         self.demand_ids[node] = demand_id

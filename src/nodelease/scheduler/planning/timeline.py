@@ -223,9 +223,8 @@ class Timeline:
 
     def list_pinned_pilots(self) -> set[Pilot]:
         """Return the pilots that must keep their idle nodes, or their floors could break a reservation."""
-        pilots = {pilot for entries in self._divided_pilots.values() for pilot, _ in entries}
         pinned_pilots: set[Pilot] = set()
-        for booking in self.bookings if pilots else ():
+        for booking in self.bookings if self._divided_pilots else ():
             if booking.demand.kind != "reservation" or booking.demand.constraints == ANY_NODE:
                 continue
             pools = self.list_pools(booking.demand, booking.start_time_s)
@@ -308,7 +307,7 @@ class Timeline:
         return max(self.partition.split_by_label(demand, free_counts), key=rank_alternative, default={})
 
     def _count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
-        return Counter(self.partition[self._ledger.availability.kinds[node]] for node in nodes)
+        return self._ledger.availability.count_by_pool(nodes, self.partition)
 
     def count_late_nodes(self, demand: Demand) -> tuple[Counter[Pool], Counter[Pool]]:
         """Count the emptying nodes that are late for `demand`, and those that are slow."""
