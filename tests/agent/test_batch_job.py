@@ -15,7 +15,7 @@ from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_sy
 HOLDER_SCRIPT = """
 import sys
 from pathlib import Path
-from nodelease.agent.departure import HolderOptions
+from nodelease.agent.holder_exit import HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.protocol.clock import read_clock_s
@@ -54,13 +54,13 @@ async def confirm_and_wait_for_exit(site, pilot):
         (signal.SIGCONT, 1, "exited"),
     ],
 )
-def test_exit_after_a_signal_to_the_witness_is_no_result(signal_number, exit_code, expected_kind):
+def test_exit_after_a_signal_to_the_sentinel_is_no_result(signal_number, exit_code, expected_kind):
     """The agent itself gets no signal, as if the batch system were delayed for any length of time."""
 
     async def check_outcome(site, pilot):
-        witness_parent_pid = min(list_children(site.process.pid))
-        [witness_pid] = list_children(witness_parent_pid)
-        os.kill(witness_pid, signal_number)
+        sentinel_parent_pid = min(list_children(site.process.pid))
+        [sentinel_pid] = list_children(sentinel_parent_pid)
+        os.kill(sentinel_pid, signal_number)
         (site.work_directory / "proceed").touch()
         assert (await pilot.receive_outcome(1)).kind == expected_kind
         if expected_kind == "reclaimed":
@@ -69,45 +69,45 @@ def test_exit_after_a_signal_to_the_witness_is_no_result(signal_number, exit_cod
     run_with_task(check_outcome, WAIT_FOR_FILE.format(exit_code))
 
 
-@pytest.mark.parametrize("is_witness_killed", [False, True])
-def test_sigkill_that_reaches_a_task_before_the_witness_is_no_result(is_witness_killed):
+@pytest.mark.parametrize("is_sentinel_killed", [False, True])
+def test_sigkill_that_reaches_a_task_before_the_sentinel_is_no_result(is_sentinel_killed):
     async def check_outcome(site, pilot):
-        if is_witness_killed:
+        if is_sentinel_killed:
             await wait_until(lambda: b"exited" in (site.directory / "run/spool/outcomes").read_bytes())
             os.kill(list_children(min(list_children(site.process.pid)))[0], signal.SIGKILL)
             pilot.launch(2, "true")
-        assert (await pilot.receive_outcome(1)).kind == ("reclaimed" if is_witness_killed else "exited")
+        assert (await pilot.receive_outcome(1)).kind == ("reclaimed" if is_sentinel_killed else "exited")
 
     prelude = (
-        f"from nodelease.agent import witness\nwitness.KILLED_OUTCOME_DELAY_S = {600 * is_witness_killed}"
+        f"from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = {600 * is_sentinel_killed}"
     )
     run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
 
 
-def test_notice_is_reported_and_a_dismissal_waits_for_the_task():
-    async def check_departure(site, pilot):
+def test_notice_is_reported_and_a_decommissioning_waits_for_the_task():
+    async def check_holder_exit(site, pilot):
         site.process.send_signal(signal.SIGUSR1)
         reports = site.scheduler.messages
         await wait_until(
             lambda: any(r.leave_at_s < read_clock_s() + 601 for r in reports if isinstance(r, NodeReport))
         )
         kill_at_s = read_clock_s() + 500
-        site.scheduler.send(Revoke(pilot.epoch + 1, kill_at_s, kill_at_s, dismissed_holder_id="7_1"))
+        site.scheduler.send(Revoke(pilot.epoch + 1, kill_at_s, kill_at_s, decommissioned_holder_id="7_1"))
         await site.scheduler.receive(NodeReport, state="draining")
         (site.work_directory / "proceed").touch()
         assert (await pilot.receive_outcome(1)).kind == "exited"
         await confirm_and_wait_for_exit(site, pilot)
 
-    run_with_task(check_departure, WAIT_FOR_FILE.format(0))
+    run_with_task(check_holder_exit, WAIT_FOR_FILE.format(0))
 
 
 def test_agent_leaves_without_the_scheduler():
-    async def check_departure(site, pilot):
+    async def check_holder_exit(site, pilot):
         site.process.send_signal(signal.SIGUSR1)
         assert (await pilot.receive_outcome(1)).kind == "reclaimed"
         await confirm_and_wait_for_exit(site, pilot)
 
-    run_with_task(check_departure, WAIT_FOR_FILE.format(0), notice_s=0)
+    run_with_task(check_holder_exit, WAIT_FOR_FILE.format(0), notice_s=0)
 
 
 @pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)

@@ -194,10 +194,10 @@ class Harness:
         self.step_log()
         self.step_log()
 
-    def grant(self, *names, loan_s=None, stay_s=1e6):
+    def grant(self, *names, loan_s=None, lifetime_s=1e6):
         for name in names or list(self.nodes):
             node, epoch = self.nodes[name], self.take_number()
-            end_s, is_loan = self.now_s + (loan_s or stay_s), loan_s is not None
+            end_s, is_loan = self.now_s + (loan_s or lifetime_s), loan_s is not None
             self.grants[name] = NodeGrant(name, epoch, node.boot_id, b"key", node.description, end_s, is_loan)
             lease_until_s = self.now_s + TIMEOUTS.node_lease_s
             node.send(Grant(epoch, 1, node.boot_id, "p", "u", end_s, is_loan, lease_until_s, "queue", b"key"))

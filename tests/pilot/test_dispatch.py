@@ -222,14 +222,14 @@ def test_task_that_would_outlast_a_holder_is_not_started(time_limit_s):
     assert harness.queue.get_state(1) == "queued"
 
 
-@pytest.mark.parametrize(("stay_s", "expected_start_count"), [(20, 2), (15, 1)])
-def test_task_that_was_killed_late_starts_again_only_on_a_new_holder(stay_s, expected_start_count):
+@pytest.mark.parametrize(("lifetime_s", "expected_start_count"), [(20, 2), (15, 1)])
+def test_task_that_was_killed_late_starts_again_only_on_a_new_holder(lifetime_s, expected_start_count):
     harness = Harness(node_count=2, holder=Holder("1"))
     harness.submit(create_task(100))
-    harness.grant("n0", stay_s=20)
+    harness.grant("n0", lifetime_s=20)
     harness.run_for(21)
     harness.revoke("n0")
-    harness.grant("n1", stay_s=stay_s)
+    harness.grant("n1", lifetime_s=lifetime_s)
     harness.run_for(5)
     assert len(harness.starts) == expected_start_count
 

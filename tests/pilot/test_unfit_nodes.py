@@ -56,9 +56,9 @@ def test_node_that_min_nodes_keeps_does_not_hide_the_demand_for_a_gpu_node():
     assert renewal.wait_reason == "no node of the pilot has slots=1, memory_mb=0 and gpus=1"
 
 
-def run_holder(harness, stay_s, duration_s=None):
-    harness.grant("n0", stay_s=stay_s)
-    harness.run_for(duration_s or stay_s + 1)
+def run_holder(harness, lifetime_s, duration_s=None):
+    harness.grant("n0", lifetime_s=lifetime_s)
+    harness.run_for(duration_s or lifetime_s + 1)
     harness.revoke("n0")
     harness.run_for(1)
 
@@ -103,7 +103,7 @@ def test_learned_prediction_is_tried_again_after_holders_have_become_shorter():
 def test_task_with_an_estimate_above_every_holder_says_so_and_blocks_no_other():
     harness = Harness(node_count=1, holder=Holder("1"))
     harness.submit(create_task(1, estimate_s=120), create_task(1, estimate_s=70))
-    harness.grant(stay_s=100)
+    harness.grant(lifetime_s=100)
     harness.run_for(5)
     assert harness.list_started_ids() == [2]
     assert "holder job" in harness.list_messages(Renew)[-1].wait_reason

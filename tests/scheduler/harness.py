@@ -28,7 +28,7 @@ class ModelAgent:
 
     def __init__(self, boot_id, description=DESCRIPTION, leave_at_s=None):
         self.boot_id, self.description, self.leave_at_s = boot_id, description, leave_at_s
-        self.dismissed_holder_id = ""
+        self.decommissioned_holder_id = ""
         self.epoch = self.version = 0
         self.grant = self.exit_code = None
         self.is_muted = self.has_unkillable_process = False
@@ -36,7 +36,7 @@ class ModelAgent:
 
     def apply_message(self, message):
         if isinstance(message, Revoke):
-            self.dismissed_holder_id = message.dismissed_holder_id
+            self.decommissioned_holder_id = message.decommissioned_holder_id
         if isinstance(message, Revoke) and message.epoch > self.epoch:
             self.revocations.append(message)
             self.epoch, self.version, self.grant, self.exit_code = message.epoch, 0, None, None

@@ -21,10 +21,10 @@ class PoolCluster(Cluster):
     def __init__(self, node_count=0, **policy):
         super().__init__(node_count, POOL, **policy)
 
-    def add_holders(self, *names, stay_s=3600, is_loan=False, is_firm=True, job="job"):
+    def add_holders(self, *names, lifetime_s=3600, is_loan=False, is_firm=True, job="job"):
         for name in names:
             description = replace(DESCRIPTION, is_firm=is_firm, holder=Holder(f"{job}-{name}", is_loan))
-            self.agents[name] = ModelAgent(f"boot-{job}", description, self.now_s + stay_s)
+            self.agents[name] = ModelAgent(f"boot-{job}", description, self.now_s + lifetime_s)
             self.connect_agent(name)
         self.advance_time(0.1)
 
@@ -33,8 +33,8 @@ class PoolCluster(Cluster):
         self.scheduler.handle_agent_disconnect(name, self.now_s)
         self.advance_time(0.1)
 
-    def list_dismissed_nodes(self):
-        return [name for name, agent in self.agents.items() if agent.dismissed_holder_id]
+    def list_decommissioned_nodes(self):
+        return [name for name, agent in self.agents.items() if agent.decommissioned_holder_id]
 
     def sync_pool(self, *transfers, **fields):
         report = PoolReport(**{"bridge_id": "bridge", "transfers": list(transfers)} | fields)
@@ -128,7 +128,7 @@ def test_busy_nodes_and_min_nodes_are_no_surplus():
 
 def test_command_gets_only_nodes_that_stay_for_its_walltime():
     cluster = PoolCluster()
-    cluster.add_holders("h1", stay_s=600)
+    cluster.add_holders("h1", lifetime_s=600)
     job_id = cluster.submit_job(1, 1000)
     assert (cluster.get_run(job_id).state, cluster.sync_pool().missing_node_count) == ("queued", 1)
     assert cluster.get_run(cluster.request_urgent(1, walltime_s=1000)).status == "refused"
@@ -153,7 +153,7 @@ def test_leave_notice_becomes_a_reclaim_and_the_node_is_removed(has_failover):
         cluster.elect_leader()
     cluster.scheduler.resume_nodes(NodeSelection(nodes=["h1"]), cluster.now_s)
     cluster.advance_time(19)
-    assert cluster.agents["h1"].dismissed_holder_id == "job-h1"
+    assert cluster.agents["h1"].decommissioned_holder_id == "job-h1"
     assert cluster.list_nodes_of("pilot:a") == ["h2"]
     cluster.stop_agent("h1")
     cluster.elect_leader()
@@ -161,7 +161,7 @@ def test_leave_notice_becomes_a_reclaim_and_the_node_is_removed(has_failover):
 
 
 @pytest.mark.parametrize("is_disconnect_seen", [False, True])
-def test_next_holder_of_a_dismissed_node_is_usable(is_disconnect_seen):
+def test_next_holder_of_a_decommissioned_node_is_usable(is_disconnect_seen):
     cluster = PoolCluster()
     cluster.add_holders("h1")
     cluster.sync_pool(released_holder_ids=["job-h1"])
@@ -188,8 +188,8 @@ def test_only_a_firm_holder_is_lent_until_its_end():
     cluster = PoolCluster(1)
     cluster.start_pilot("a", 1, max_nodes=3)
     end_time_s = cluster.now_s + 300
-    cluster.add_holders("firm", stay_s=300, is_loan=True)
-    cluster.add_holders("preemptible", stay_s=300, is_loan=True, is_firm=False)
+    cluster.add_holders("firm", lifetime_s=300, is_loan=True)
+    cluster.add_holders("preemptible", lifetime_s=300, is_loan=True, is_firm=False)
     assert cluster.list_nodes_of("pilot:a") == ["n00", "firm", "preemptible"]
     [(name, return_time_s)] = cluster.get_loans().items()
     assert name == "firm" and end_time_s - 2 <= return_time_s <= math.ceil(end_time_s)
@@ -197,7 +197,7 @@ def test_only_a_firm_holder_is_lent_until_its_end():
     cluster.advance_time(290)
     assert "firm" in cluster.list_nodes_of("pilot:a")
     cluster.advance_time(11)
-    assert cluster.list_dismissed_nodes() == ["firm", "preemptible"]
+    assert cluster.list_decommissioned_nodes() == ["firm", "preemptible"]
 
 
 def test_reserved_preemptible_node_is_not_lent():
@@ -265,9 +265,9 @@ def test_transfer_is_granted_when_its_job_starts(cluster, has_failovers):
     [transfer] = cluster.report_job("held", job_id="78").transfers
     assert (transfer.job_id, transfer.nodes) == ("77", ["h2", "h3"])
     check_request("pending", "starting")
-    assert (cluster.list_nodes_of("pilot:a"), cluster.list_dismissed_nodes()) == (["n00", "h1"], [])
+    assert (cluster.list_nodes_of("pilot:a"), cluster.list_decommissioned_nodes()) == (["n00", "h1"], [])
     cluster.sync_pool(released_holder_ids=["job-h2", "job-h3"])
-    assert cluster.list_dismissed_nodes() == ["h2", "h3"]
+    assert cluster.list_decommissioned_nodes() == ["h2", "h3"]
     for name in ("h2", "h3"):
         cluster.stop_agent(name)
     cluster.report_job("running")
@@ -276,7 +276,7 @@ def test_transfer_is_granted_when_its_job_starts(cluster, has_failovers):
     assert cluster.report_job("succeeded").transfers == []
     check_request("granted", "succeeded")
     assert (cluster.get_run("u1").nodes, cluster.get_run("u1").batch_job_id) == (["h2", "h3"], "77")
-    assert cluster.list_dismissed_nodes() == []
+    assert cluster.list_decommissioned_nodes() == []
 
 
 @pytest.mark.parametrize("reason", [None, "sbatch: error: invalid account"])
@@ -296,7 +296,7 @@ def test_transfer_without_a_job_is_refused_and_kills_nothing(cluster, reason):
 def test_only_the_bridge_decides_a_committed_transfer(cluster, job_state, status):
     cluster.report_job("held")
     cluster.advance_time(100)
-    assert (cluster.get_run("u1").status, cluster.list_dismissed_nodes()) == ("pending", ["h2", "h3"])
+    assert (cluster.get_run("u1").status, cluster.list_decommissioned_nodes()) == ("pending", ["h2", "h3"])
     cluster.report_job(job_state)
     assert cluster.get_run("u1").status == status
 

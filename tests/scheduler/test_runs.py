@@ -80,7 +80,7 @@ def test_retry_of_an_extension_succeeds_after_the_command_has_ended():
 
 def test_new_leader_extends_no_command_before_it_knows_when_the_holders_end():
     cluster = PoolCluster()
-    cluster.add_holders("h1", stay_s=300)
+    cluster.add_holders("h1", lifetime_s=300)
     request_id = cluster.request_urgent(1)
     cluster.scheduler = Scheduler(cluster.config, 5, decode_records(cluster.store), cluster.now_s)
     with pytest.raises(UnavailableError, match="have not yet reported"):

@@ -52,7 +52,7 @@ def test_deltas_and_indexes_match_a_full_scan(monkeypatch):
         check_invariants(ledger)
         scanned = Availability()
         for node in ledger.nodes.values():
-            scanned.mark_node(node)
+            scanned.mark_node_dirty(node)
         compare("availability", describe_index(ledger.availability), describe_index(scanned))
         view = LedgerView(ledger, 0.0)
         states = Counter(node.state for node in view.list_nodes())

@@ -57,7 +57,7 @@ def check_gate(site):
 
 
 def find_agent_pids(node):
-    """Return the holder's supervisor, the witness and its parent, and the agent, without its containments."""
+    """Return the holder's supervisor, the sentinel and its parent, and the agent, without containments."""
     pids = []
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):

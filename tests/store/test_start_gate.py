@@ -113,7 +113,7 @@ async def test_all_members_down(store, is_disk_empty):
 
     await wait_until(has_started)
     *_, decision = (line for line in store.read_log("b").splitlines() if "without a quorum" in line)
-    assert time.time() >= json.loads(decision)["time"] + START_DELAY_S  # The others can survey it meanwhile.
+    assert time.time() >= json.loads(decision)["time"] + START_DELAY_S  # The others can query it meanwhile.
     await assert_key_count(store, 200)
 
 

@@ -19,16 +19,16 @@ from nodelease.agent.containment.cgroups import CgroupTree, create_cgroup_tree, 
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
-from nodelease.agent.departure import Departure, HolderOptions
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
+from nodelease.agent.holder_exit import HolderExit, HolderOptions
 from nodelease.agent.launcher import LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.process_tags import compute_daemon_tag
+from nodelease.agent.sentinel import Sentinel, run_with_sentinel
 from nodelease.agent.service import AgentService
 from nodelease.agent.shared_paths import list_real_paths, relay_log, require_writable_directory
 from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
-from nodelease.agent.witness import Witness, run_with_witness
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
@@ -53,7 +53,7 @@ class AgentOptions:
     gpus: int = 0
     labels: dict[str, str] = field(default_factory=dict)
     advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
-    is_in_batch_job: bool = False  # A batch system may signal the tasks; see witness.py.
+    is_in_batch_job: bool = False  # A batch system may signal the tasks; see sentinel.py.
     holder: HolderOptions | None = None
     # Keeps commands in the agent's session, so that autogroup scheduling gives many nodes on one machine one
     # CPU share and the store is not starved. Off by default, because commands then compete with the agent
@@ -98,18 +98,18 @@ def preload_modules() -> None:
 
 
 def run_agent(config: SiteConfig, options: AgentOptions) -> int:
-    """Serve the node until SIGTERM, SIGINT or its departure, kill its processes, and return an exit code."""
+    """Serve the node until SIGTERM, SIGINT or `HolderExit`, kill its processes, and return an exit code."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
     gc.freeze()  # A full collection would copy the modules' pages, which the keepers share.
     require_writable_directory(config.output_directory)
 
-    def serve_node(witness: Witness | None) -> None:
+    def serve_node(sentinel: Sentinel | None) -> None:
         # Commands and hooks inherit the agent's descriptor limit.
-        run_daemon(lambda: _serve_node(config, options, witness), raises_descriptor_limit=False)
+        run_daemon(lambda: _serve_node(config, options, sentinel), raises_descriptor_limit=False)
 
     if options.is_in_batch_job:
         with relay_log():
-            return run_with_witness(serve_node)
+            return run_with_sentinel(serve_node)
     serve_node(None)
     return 0
 
@@ -141,7 +141,7 @@ def _create_cgroups(config: SiteConfig, options: AgentOptions) -> CgroupTree | N
     return None
 
 
-async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witness | None) -> None:
+async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Sentinel | None) -> None:
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
     client_context = create_context(config.tls_directory, identity, is_server=False)
@@ -164,10 +164,10 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
         description = replace(description, gpu_devices=gpu_devices, version=VERSION)
         launch_listeners = LaunchListeners(options.address, options.run_directory)
         description = replace(description, launch_port=launch_listeners.launch_port)
-        departure = None
+        holder_exit = None
         if (holder := options.holder) is not None:
             description = replace(description, is_firm=holder.notice_s is None, holder=holder.holder)
-            departure = Departure(holder)
+            holder_exit = HolderExit(holder)
         output_directory = os.path.abspath(config.output_directory)
         namespaces = _create_namespace_settings(config, options, daemon_tag)
         namespaces.storage.delete_predecessor_files()
@@ -186,14 +186,14 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, witness: Witnes
             config.timeouts,
             settings,
             launch_listeners,
-            witness=witness,
-            departure=departure,
+            sentinel=sentinel,
+            holder_exit=holder_exit,
             hooks=config.hook,
             health_hooks=config.health_hook,
             logins=LoginGuard(config.node) if options.is_dedicated else None,
         )
         await service.start()
-        tasks = [asyncio.create_task(service.wait_for_departure(departure))] if departure else []
+        tasks = [asyncio.create_task(service.wait_for_holder_exit(holder_exit))] if holder_exit else []
         tasks.append(asyncio.create_task(service.launcher.serve()))
         tasks.append(asyncio.create_task(service.link.run(config.scheduler, client_context)))
         try:

@@ -26,7 +26,6 @@ from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.deferral import Deferral
-from nodelease.agent.departure import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, Departure, poll_until
 from nodelease.agent.effects import (
     CloseContainment,
     DeleteOutcome,
@@ -41,6 +40,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.fence import Fence
 from nodelease.agent.health import HealthMonitor
+from nodelease.agent.holder_exit import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, HolderExit, poll_until
 from nodelease.agent.hooks import HookRunner
 from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.logins import LoginGuard
@@ -48,7 +48,7 @@ from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.program_queries import ProgramQueries
-from nodelease.agent.witness import KILLED_OUTCOME_DELAY_S, Witness, is_killed_by_others
+from nodelease.agent.sentinel import KILLED_OUTCOME_DELAY_S, Sentinel, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import Outcome, OutcomeKind, OutputChunk, PilotToAgent, ReadOutput
 from nodelease.protocol.clock import read_clock_s
@@ -77,13 +77,13 @@ class AgentService:
         settings: ContainmentSettings,
         listeners: LaunchListeners,
         *,
-        witness: Witness | None = None,
-        departure: Departure | None = None,
+        sentinel: Sentinel | None = None,
+        holder_exit: HolderExit | None = None,
         hooks: tuple[Hook, ...] = (),
         health_hooks: tuple[HealthHook, ...] = (),
         logins: LoginGuard | None = None,
     ) -> None:
-        self._witness, self._departure = witness, departure
+        self._sentinel, self._holder_exit = sentinel, holder_exit
         boot_id = uuid.uuid4().hex
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
         self._program_queries = ProgramQueries(self.link.send)
@@ -150,8 +150,8 @@ class AgentService:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
         self._is_stopping = True
         self._deferral.end()
-        if self._departure is not None:
-            self._departure.advance_leave_time(read_clock_s())
+        if self._holder_exit is not None:
+            self._holder_exit.advance_leave_time(read_clock_s())
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
         for task in filter(None, (self._hook_task, self._health_task)):
             task.cancel()
@@ -159,25 +159,25 @@ class AgentService:
         await self._saver.wait_until_saved(COPY_TIMEOUT_S)
         if self._logins is not None:
             await self._logins.close()
-        if self._departure is not None:
+        if self._holder_exit is not None:
             await poll_until(lambda: not self._fence.has_unconfirmed_outcomes, CONFIRMATION_TIMEOUT_S)
         self._saver.stop()
         await asyncio.sleep(_TIMER_RESOLUTION_S)  # Connections write in the next iteration of the loop.
 
-    async def wait_for_departure(self, departure: Departure) -> None:
+    async def wait_for_holder_exit(self, holder_exit: HolderExit) -> None:
         def handle_notice() -> None:
-            departure.handle_notice()
+            holder_exit.handle_notice()
             self._handle_scheduler(Probe())
 
         self._loop.add_signal_handler(NOTICE_SIGNAL, handle_notice)
-        await departure.wait_until_due(lambda: self._fence.state == "clean")
+        await holder_exit.wait_until_due(lambda: self._fence.state == "clean")
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
         if isinstance(message, Probe) and message.program_query is not None:
             self._program_queries.start_lookup(message.program_query)
             return
-        if self._departure is not None and isinstance(message, Revoke):
-            self._departure.handle_revoke(message)
+        if self._holder_exit is not None and isinstance(message, Revoke):
+            self._holder_exit.handle_revoke(message)
         self._receive_pending_outcomes()
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
 
@@ -227,7 +227,7 @@ class AgentService:
         endings = []
         for message in self.launcher.fold_messages(messages):
             if isinstance(message, AttemptEnded):
-                if self._witness is not None and is_killed_by_others(message.outcome):
+                if self._sentinel is not None and is_killed_by_others(message.outcome):
                     self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_ending, message)
                 else:
                     endings.append(message)
@@ -252,9 +252,9 @@ class AgentService:
 
     def _apply_endings(self, endings: list[AttemptEnded]) -> None:
         reclaimed_kinds: list[OutcomeKind] = []
-        if endings and self._witness is not None:
+        if endings and self._sentinel is not None:
             reclaimed_kinds = ["lost"] if self._is_stopping else []  # The end of the job is no task's fault.
-            if self._witness.is_signalled():
+            if self._sentinel.is_signalled():
                 # No later exit could be trusted either, so the pilot must not refill the free slots.
                 reclaimed_kinds = ["exited", "lost"]
                 self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
@@ -365,7 +365,7 @@ class AgentService:
                         _FIRST_EXIT_SAMPLE_INTERVAL_S, self._sample_exit, self._containment, None
                     )
                     # The spool of an agent in a batch job can end with the job.
-                    if not self._is_stopping and self._witness is None:
+                    if not self._is_stopping and self._sentinel is None:
                         self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
@@ -392,8 +392,8 @@ class AgentService:
             self._hook_task.add_done_callback(self._finish_task)
 
     def _send_report(self, report: NodeReport) -> None:
-        if self._departure is not None:
-            report.leave_at_s = self._departure.leave_at_s
+        if self._holder_exit is not None:
+            report.leave_at_s = self._holder_exit.leave_at_s
         report.health_error = self._health.error
         self.launcher.complete_report(report)
         self.link.send(report, "report")

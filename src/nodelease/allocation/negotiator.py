@@ -83,7 +83,7 @@ class Negotiator:
             case LeaderAnnouncement():
                 self._cluster_clock = PeerClock()
                 self._needs_all_costs = True
-                self._restate(now_s)
+                self._resend_state(now_s)
             case Allocation():
                 if self.allocation is None or message.version >= self.allocation.version:
                     self._record_cluster_time(message.cluster_time_s, now_s)
@@ -134,7 +134,7 @@ class Negotiator:
         if self._first_tick_s is None:
             self._first_tick_s = now_s
         if now_s >= self._next_renewal_s:
-            self._restate(now_s)
+            self._resend_state(now_s)
             self._release_unused_nodes(now_s)
         elif self._get_demand(self._get_progress()) != self._reported_demand:
             self._renew_lease(now_s)
@@ -161,7 +161,7 @@ class Negotiator:
         }
         self._answered_offer_ids &= {offer.id for offer in allocation.offers}
 
-    def _restate(self, now_s: float) -> None:
+    def _resend_state(self, now_s: float) -> None:
         """Renew the lease and repeat every unanswered message."""
         self._next_renewal_s = now_s + self._timeouts.pilot_renewal_interval_s
         self._renew_lease(now_s)

@@ -38,7 +38,7 @@ def run_agent_daemon(
     label: LabelOption = None,
     is_in_batch_job: Annotated[
         bool,
-        typer.Option("--in-batch-job", "--hold-outcomes", help="Requeue tasks that a batch system signals."),
+        typer.Option("--in-batch-job", help="Requeue tasks that a batch system signals."),
     ] = False,
     is_dedicated: Annotated[
         bool,

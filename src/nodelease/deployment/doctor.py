@@ -38,7 +38,7 @@ from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
 from nodelease.store.credentials import find_certificate_name, find_credentials
 from nodelease.store.status import get_store_status
-from nodelease.store.versions import find_version_problem, is_outdated
+from nodelease.store.versions import find_version_defect, is_outdated
 from nodelease.transport.tls import Identity
 
 MAX_CLOCK_OFFSET_S = 5.0
@@ -230,8 +230,8 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
         detail = ", ".join([member.state, f"etcd {member.version or 'version unknown'}", *member.errors])
         if member.version is None or member.errors:
             yield Finding(check, "error", "; ".join([detail, *_list_connection_errors(config, settings)]))
-        elif problem := find_version_problem(member.version):
-            yield Finding(check, "error", f"{detail}; this version {problem}")
+        elif defect := find_version_defect(member.version):
+            yield Finding(check, "error", f"{detail}; this version {defect}")
         elif is_outdated(member.version):
             yield Finding(
                 check, "warning", f"{detail}; outdated, so upgrade to 3.5.37 or later (docs/store.md)"

@@ -266,16 +266,14 @@ class Executor(concurrent.futures.Executor):
             self._fail_ranges(page.cancelled_id_ranges, CancelledError, "was cancelled")
             self._fail_ranges(page.purged_id_ranges, NotFoundError, "was purged before its result was read")
 
-    def _fail_ranges(
-        self, id_ranges: list[tuple[int, int]], error_type: type[Exception], problem: str
-    ) -> None:
+    def _fail_ranges(self, id_ranges: list[tuple[int, int]], error_type: type[Exception], cause: str) -> None:
         for first, last in id_ranges:
             with self._condition:
                 task_ids = range(first, last + 1)
                 candidate_ids = task_ids if len(task_ids) < len(self._sent_calls) else list(self._sent_calls)
             for task_id in candidate_ids:
                 if task_id in task_ids and (call := self._take_call(task_id)):
-                    self._fail_call(call, error_type(f"task {task_id} of pilot {self.pilot} {problem}"))
+                    self._fail_call(call, error_type(f"task {task_id} of pilot {self.pilot} {cause}"))
 
     def _start_call(self, call: _Call) -> bool:
         """Return False if the call's future is cancelled. Otherwise it can no longer be."""

@@ -157,7 +157,7 @@ class Revoke(Message):
     signal_at_s: float
     kill_at_s: float
     signal_number: int = 15  # Not sent if `signal_at_s >= kill_at_s`.
-    dismissed_holder_id: str = ""  # The agent of this holder exits when the node is clean.
+    decommissioned_holder_id: str = ""  # The agent of this holder exits when the node is clean.
 
 
 class RenewNode(Message):

@@ -64,7 +64,7 @@ class PoolReport(Spec, frozen=True, kw_only=True):
 class PoolNode(Struct, frozen=True):
     name: str
     holder_id: str
-    # surplus: it runs nothing, and nobody needs it. leaving: it is dismissed, or set aside for a transfer.
+    # surplus: it runs nothing, and nobody needs it. leaving: decommissioned, or set aside for a transfer.
     state: Literal["used", "surplus", "leaving", "unreachable"]
 
 

@@ -8,7 +8,7 @@ from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import apply_release
-from nodelease.scheduler.ownership.states import Dismissal, Drain, FaultExclusion, HealthFailure, Transfer
+from nodelease.scheduler.ownership.states import Decommission, Drain, FaultExclusion, HealthFailure, Transfer
 
 # A pilot's tasks are its user's programs, so one user's reports exclude at most this fraction of the nodes.
 MAX_FAULTY_FRACTION_PER_USER = 0.05
@@ -28,7 +28,7 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     for node in nodes:
         kill_time_s = min(ledger.now_s + grace_s, node.drain.kill_time_s if node.drain else math.inf)
         if not isinstance(node.drain, Transfer):
-            drain_type = Dismissal if isinstance(node.drain, Dismissal) else Drain
+            drain_type = Decommission if isinstance(node.drain, Decommission) else Drain
             ledger.set_drain(node, drain_type(selection.reason or "drained by an administrator", kill_time_s))
     ledger.record_event("drained", None, nodes, detail=selection.reason)
     return nodes
@@ -37,7 +37,7 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = _find_nodes(ledger, selection)
     for node in nodes:
-        if not isinstance(node.drain, Dismissal | Transfer):
+        if not isinstance(node.drain, Decommission | Transfer):
             ledger.set_drain(node, None)
             for pilot in ledger.running_pilots.values():
                 pilot.avoided_until_s.pop(node.name, None)

@@ -317,10 +317,10 @@ class Ledger:
         is_inherited = run.demand_time_s < self.elected_time_s
         return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
 
-    def mark_node(self, node: Node) -> None:
+    def mark_node_dirty(self, node: Node) -> None:
         """Store the node, and tell its agent and its pilot."""
         self.outbox.stored_nodes[node] = self.outbox.nodes[node] = None
-        self.availability.mark_node(node)
+        self.availability.mark_node_dirty(node)
         self.stale_scopes |= ALL_SCOPES
         if pilot := self.get_pilot_of(node):
             self.mark_grant(pilot, node)
@@ -358,7 +358,7 @@ class Ledger:
         else:
             self.quarantined_nodes[node] = None
             self.withhold_node(node)
-        self.availability.mark_node(node)
+        self.availability.mark_node_dirty(node)
         self.request_plan(f"node {node.name} is quarantined" if quarantine else None)
         if pilot := self.get_pilot_of(node):
             pilot.unsent_names[node.name] = None
@@ -371,7 +371,7 @@ class Ledger:
                 return
             del self._rejoin_deadlines_s[node]
             node.may_rejoin = False
-            self.availability.mark_node(node)
+            self.availability.mark_node_dirty(node)
             self.request_plan(f"node {node.name} has not rejoined")
 
     def set_drain(self, node: Node, drain: Drain | None) -> None:
@@ -379,7 +379,7 @@ class Ledger:
         if drain is not None:
             self.withhold_node(node)
             self.set_preferred_pilot(node, None)
-        self.mark_node(node)
+        self.mark_node_dirty(node)
         self.request_plan(f"node {node.name} is drained" if drain else None, Scope.ALL)
 
     def withhold_node(self, node: Node) -> None:
@@ -397,7 +397,7 @@ class Ledger:
         node.preferred_pilot = pilot.name if pilot else None
         if pilot:
             pilot.preferred_nodes[node] = None
-        self.mark_node(node)
+        self.mark_node_dirty(node)
 
     def rescind_offer(self, node: Node) -> None:
         offer, node.offer = node.offer, None

@@ -5,7 +5,7 @@ import math
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, RenewNode, Revoke
 from nodelease.scheduler import handoff
-from nodelease.scheduler.batch_pool.departures import apply_leave_time
+from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
@@ -17,7 +17,7 @@ from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     LOST_COMMAND,
     SILENT,
-    Dismissal,
+    Decommission,
     Fenced,
     Granted,
     Quarantine,
@@ -64,12 +64,12 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
     if node.description.holder != description.holder:
         node.leave_time_s = math.inf
         ledger.timers.cancel(f"leave/{node.name}")
-        if isinstance(node.drain, Dismissal):
+        if isinstance(node.drain, Decommission):
             ledger.set_drain(node, None)
     node.new_description, ledger.node_sizes = None, add_node_size(ledger.node_sizes, description)
     if node.description != description:
         node.description = description
-        ledger.mark_node(node)
+        ledger.mark_node_dirty(node)
         ledger.request_plan(f"node {node.name} has changed")
 
 
@@ -77,7 +77,7 @@ def disconnect_agent(ledger: Ledger, node: Node) -> None:
     node.boot_id = node.report = node.sent_version = None
     if node.is_clean:
         apply_event(ledger, node, DiscardProof())
-    if isinstance(node.drain, Dismissal) and node.owner is None:
+    if isinstance(node.drain, Decommission) and node.owner is None:
         remove_nodes(ledger, [node], "its holder job has ended")
     else:
         _quarantine_node(ledger, node, DISCONNECTED)
@@ -231,7 +231,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             convert_time(min(state.signal_time_s, state.kill_time_s)),
             convert_time(state.kill_time_s),
             state.signal_number,
-            holder.id if holder and isinstance(node.drain, Dismissal) else "",
+            holder.id if holder and isinstance(node.drain, Decommission) else "",
         )
     owner, end_time_s = ledger.owners[state.owner], state.end_time_s
     if state.loan is not None and state.loan.clock_id not in (None, ledger.clock_id):

@@ -70,7 +70,7 @@ class NodeRecord(StoredRecord):
     fault_report: FaultReport | None = None  # The cause of `drain_reason`, which ends with it.
     # Each of the next two comes with a `drain_reason`, and ends with the node's holder.
     transfer: str | None = None  # The urgent request whose batch job gets the node.
-    is_dismissed: bool = False
+    is_decommissioned: bool = msgspec.field(default=False, name="is_dismissed")
     # While the node has an owner:
     owner: str | None = None
     boot_id: str = ""

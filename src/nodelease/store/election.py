@@ -103,14 +103,14 @@ class Election:
         revision, guard = (entry.mod_revision, decode_guard(entry.value)) if entry else (0, Guard(0))
         detector.record_read(revision, sent_at_s, read_clock_s())
         if self._has_exited is not None and detector.is_overdue and not detector.is_vacant:
-            detector.has_leader_exited = await self._has_exited(guard.holder_name, self._poll_interval_s / 2)
+            detector.has_leader_exited = await self._has_exited(guard.writer_name, self._poll_interval_s / 2)
         is_deferring = detector.silence_s < self._get_min_silence_s()
         if not detector.is_vacant or (is_deferring and revision != 0):
-            self.leader_name = None if guard.holder_name == self._name else guard.holder_name
+            self.leader_name = None if guard.writer_name == self._name else guard.writer_name
             return None
         self.leader_name = None
         # The claim keeps the payload, in case this replica fails before its first commit.
-        claim = Guard(guard.incarnation + 1, holder_name=self._name, payload=guard.payload)
+        claim = Guard(guard.incarnation + 1, writer_name=self._name, payload=guard.payload)
         condition = compare_revision(LEADER_KEY, revision)
         try:
             writer = await claim_guard(self._client, LEADER_KEY, claim, condition, CALL_TIMEOUT_S)

@@ -18,6 +18,7 @@ from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
 from nodelease.store.lost_renames import redo_lost_rename
+from nodelease.store.peer_states import fetch_peer_states, publish_disk_state
 from nodelease.store.process import (
     create_etcd_command,
     create_etcd_environment,
@@ -27,7 +28,6 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
-from nodelease.store.survey import publish_disk_state, survey_members
 from nodelease.store.versions import (
     check_compatibility,
     check_data_version,
@@ -37,8 +37,8 @@ from nodelease.store.versions import (
 from nodelease.store.wal import DiskState, read_disk_state
 
 POLL_INTERVAL_S = 0.2
-# A loading etcd answers no survey for seconds. So before a start without a quorum, the other members get this
-# long to read the disk state, and then load at the same time.
+# A loading etcd answers no state query for seconds. So before a start without a quorum, the other members
+# get this long to read the disk state, and then load at the same time.
 START_DELAY_S = 3 * POLL_INTERVAL_S
 CALL_TIMEOUT_S = 3.0
 OVERRIDE_FILE_NAME = "gate-override"
@@ -119,7 +119,7 @@ class StartGate:
 
     async def _has_cluster_history(self, client: StoreClient) -> bool:
         """Detect `is_new_cluster` on a member that has run before and has lost its data."""
-        states = await survey_members(client, self._credentials)
+        states = await fetch_peer_states(client, self._credentials)
         for channel in client.channels:
             state = states[channel.member.name]
             if isinstance(state, DiskState):
@@ -138,7 +138,7 @@ class StartGate:
     async def _wait_for_peers(self, client: StoreClient, disk: DiskState) -> MemberChannel | None:
         """Return the leader that committed a write without this member, or None to start without one."""
         while True:
-            states = await survey_members(client, self._credentials)
+            states = await fetch_peer_states(client, self._credentials)
             reason = find_refusal_reason(self._member.name, disk, states)
             is_overridden = self._consume_override(disk)
             if leader := await self._commit_through_peers(client, states):

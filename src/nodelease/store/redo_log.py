@@ -42,7 +42,7 @@ def create_transactions(guard_key: bytes, operations: list[Any]) -> Iterator[lis
     )
     parts = {f"{prefix}{index:06d}": value for index, value in enumerate(values)}
     parts[get_last_part_key(guard_key)] = last_value
-    # An earlier holder may have ended before it stored its last part.
+    # An earlier writer may have ended before it stored its last part.
     yield [create_delete(prefix.encode(), prefix.encode() + b"\xff")]
     for key, value in parts.items():
         yield [create_put(key.encode(), value)]

@@ -11,7 +11,7 @@ from nodelease.store.client import StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState
 from nodelease.store.integrity import list_differing_members
-from nodelease.store.survey import survey_members
+from nodelease.store.peer_states import fetch_peer_states
 from nodelease.store.wal import DiskState
 from nodelease.store.writer import GENERATION_KEY, decode_generation
 
@@ -42,7 +42,7 @@ async def get_store_status(config: SiteConfig, name: str, *, compares_hashes: bo
     """`name` selects the client certificate. With `compares_hashes`, each member reads its whole database."""
     async with StoreClient(config, name) as client:
         peer_states, generation, statuses = await asyncio.gather(
-            survey_members(client, find_credentials(config, name)),
+            fetch_peer_states(client, find_credentials(config, name)),
             _get_generation(client),
             asyncio.gather(*(channel.get_status() for channel in client.channels)),
         )

@@ -12,7 +12,7 @@ from nodelease.store.process import create_etcd_environment
 VERSION_FILE_NAME = "etcd-version"  # In a data directory: the release that last started on it.
 
 
-def find_version_problem(version: str) -> str | None:
+def find_version_defect(version: str) -> str | None:
     """Return why etcd `version` must not hold the store, or None."""
     numbers = _parse_version(version)
     if numbers < (3, 4):
@@ -35,9 +35,9 @@ def read_etcd_version() -> str:
     )
     if (match := re.search(r"etcd Version: (\S+)", process.stdout)) is None:
         raise InvalidInputError(f"`{path} --version` prints no version: {process.stderr.strip()[-200:]!r}")
-    if problem := find_version_problem(match[1]):
+    if defect := find_version_defect(match[1]):
         raise InvalidInputError(
-            f"{path} has version={match[1]}, which {problem}; set {ETCD_VARIABLE} to etcd 3.5.37 or later"
+            f"{path} has version={match[1]}, which {defect}; set {ETCD_VARIABLE} to etcd 3.5.37 or later"
         )
     return match[1]
 

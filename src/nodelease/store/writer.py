@@ -43,24 +43,24 @@ class FencedError(UnavailableError):
 
 class Guard(NamedTuple):
     incarnation: int
-    holder_id: bytes = b""  # Random for each claim.
+    writer_id: bytes = b""  # Random for each claim.
     sequence: int = 0
-    holder_name: str = ""
+    writer_name: str = ""
     payload: bytes = b""
 
 
 def encode_guard(guard: Guard) -> bytes:
-    name = guard.holder_name.encode()
-    header = _GUARD_HEADER.pack(GUARD_VERSION, guard.incarnation, guard.holder_id, guard.sequence, len(name))
+    name = guard.writer_name.encode()
+    header = _GUARD_HEADER.pack(GUARD_VERSION, guard.incarnation, guard.writer_id, guard.sequence, len(name))
     return header + name + guard.payload
 
 
 def decode_guard(value: bytes) -> Guard:
     if len(value) < _GUARD_HEADER.size or value[0] != GUARD_VERSION:
         raise NodeleaseError(f"the guard value {value[:16]!r} does not have format version {GUARD_VERSION}")
-    _, incarnation, holder_id, sequence, name_length = _GUARD_HEADER.unpack_from(value)
+    _, incarnation, writer_id, sequence, name_length = _GUARD_HEADER.unpack_from(value)
     body = value[_GUARD_HEADER.size :]
-    return Guard(incarnation, holder_id, sequence, body[:name_length].decode(), body[name_length:])
+    return Guard(incarnation, writer_id, sequence, body[:name_length].decode(), body[name_length:])
 
 
 def decode_generation(entry: Any | None) -> int:
@@ -68,7 +68,7 @@ def decode_generation(entry: Any | None) -> int:
 
 
 class FencedWriter:
-    """The holder of a guard key. `term` is greater than that of every earlier holder."""
+    """The writer of a guard key. `term` is greater than that of every earlier writer."""
 
     def __init__(
         self, client: StoreClient, key: bytes, guard: Guard, revision: int, generation_entry: Any | None
@@ -93,7 +93,7 @@ class FencedWriter:
         """Apply the changes atomically and once. After any exception, cancellation too, it is unusable.
 
         A key in both `puts` and `deletes` is put. `delete_ranges` are half-open, and contain no key of
-        `puts`. `payload` replaces the guard's payload. Only a holder's reads see a commit above
+        `puts`. `payload` replaces the guard's payload. Only a writer's reads see a commit above
         `redo_log.MAX_PART_BYTES` atomically; others see its deletes, and then its puts in order.
         """
         async with self._lock:
@@ -109,7 +109,7 @@ class FencedWriter:
             self._is_usable = True
 
     async def apply_redo_log(self) -> None:
-        """Complete the split commit of an earlier holder. The guard stays that of the claim."""
+        """Complete the split commit of an earlier writer. The guard stays that of the claim."""
         parts = await self._client.get_prefix(redo_log.get_redo_prefix(self._key))
         for transaction in redo_log.create_applying_transactions(parts):
             await self._write_transaction(self._guard, transaction, CALL_TIMEOUT_S)
@@ -160,8 +160,8 @@ async def claim_guard(
     condition: Any,
     timeout_s: float = CALL_TIMEOUT_S,
 ) -> FencedWriter:
-    """Become the holder of `key` if `condition` holds, which the claim itself must make false."""
-    guard = guard._replace(holder_id=uuid.uuid4().bytes, sequence=0)
+    """Become the writer of `key` if `condition` holds, which the claim itself must make false."""
+    guard = guard._replace(writer_id=uuid.uuid4().bytes, sequence=0)
     read_keys = [GENERATION_KEY, redo_log.get_last_part_key(key).encode()]
     revision, (generation_entry, last_part_entry) = await _write_guard(
         client, key, guard, [condition], [], timeout_s, read_keys
@@ -181,7 +181,7 @@ async def acquire_writer(client: StoreClient, key: str, incarnation: int) -> Fen
             condition = compare_revision(guard_key, 0)
         elif (current_incarnation := decode_guard(entry.value).incarnation) >= incarnation:
             raise FencedError(f"{incarnation=} cannot acquire {key=}, which has {current_incarnation=}")
-        else:  # A comparison of revisions could lose every race against a holder that commits continuously.
+        else:  # A comparison of revisions could lose every race against a writer that commits continuously.
             condition = rpc.Compare(
                 key=guard_key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=encode_guard(guard)
             )

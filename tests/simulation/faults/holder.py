@@ -7,18 +7,18 @@ from msgspec.structs import replace
 from nodelease.protocol.node import Holder, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent
 from tests.simulation.faults.agent import AgentProcess
 
-LONG_STAY_S = 1e5
+LONG_LIFETIME_S = 1e5
 EXIT_POLL_INTERVAL_S = 0.2
 CONFIRMATION_TIMEOUT_S = 2.0
 
 
 class HolderProcess(AgentProcess):
-    """It leaves at its limit, after a notice or when it is dismissed, and its spool ends with it."""
+    """It leaves at its limit, after a notice or when it is decommissioned, and its spool ends with it."""
 
     def _describe_node(self) -> NodeDescription:
         random, now_s = self.loop.random, self.machine.read_clock_s()
         self.holder = Holder(self._boot_id, is_loan=self.loop.is_drawn(0.5))
-        self._is_dismissed, self._leave_at_s = False, now_s + LONG_STAY_S
+        self._is_decommissioned, self._leave_at_s = False, now_s + LONG_LIFETIME_S
         is_firm, departure_s = self.loop.is_drawn(0.5), random.uniform(2, 40)
         if self.loop.now_s + departure_s < self._site.departure_end_time_s:
             if is_firm:
@@ -34,7 +34,9 @@ class HolderProcess(AgentProcess):
         self._handle_scheduler(Probe())
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
-        self._is_dismissed |= isinstance(message, Revoke) and message.dismissed_holder_id == self.holder.id
+        self._is_decommissioned |= (
+            isinstance(message, Revoke) and message.decommissioned_holder_id == self.holder.id
+        )
         super()._handle_scheduler(message)
 
     def _send_report(self, report: NodeReport) -> None:
@@ -43,7 +45,9 @@ class HolderProcess(AgentProcess):
     async def _wait_for_departure(self) -> None:
         read_clock_s = self.machine.read_clock_s
         await self.sleep(EXIT_POLL_INTERVAL_S)
-        while read_clock_s() < self._leave_at_s and not (self._is_dismissed and self._fence.state == "clean"):
+        while read_clock_s() < self._leave_at_s and not (
+            self._is_decommissioned and self._fence.state == "clean"
+        ):
             await self.sleep(EXIT_POLL_INTERVAL_S)
         self._site.checker.counts["departures"] += 1
         self._leave_at_s = min(self._leave_at_s, read_clock_s())

@@ -113,7 +113,7 @@ def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> Non
         cluster.site.checker.runs.check_supervision_delays()
     if profile in (*FEASIBILITY_PROFILES, "node"):
         cluster.site.checker.runs.check_world_ends(cluster.site.config.timeouts.node_timeout_s)
-    if cluster.site.config.pool:  # A dismissed holder leaves only after its loan, and is then replaced.
+    if cluster.site.config.pool:  # A decommissioned holder leaves only after its loan, and is then replaced.
         loop.run_until(loop.now_s + SETTLING_S)
     workload.start_final_check()
     _wait_for_users(loop, workload)

@@ -64,7 +64,7 @@ class ReplicaProcess(Process):
                 tracked_at_s = read_clock_s()
                 self.clock.track_heartbeat(guard.payload)
             if detector.is_overdue:
-                holder, _ = self.site.network.listeners[Identity("scheduler", guard.holder_name)]
+                holder, _ = self.site.network.listeners[Identity("scheduler", guard.writer_name)]
                 detector.has_leader_exited = not holder.is_alive
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
             if (detector.is_vacant or self.suspects_leader) and not (is_deferring and guard.revision):

@@ -20,7 +20,7 @@ class Guard(NamedTuple):
     incarnation: int = 0
     sequence: int = 0
     payload: bytes = b""
-    holder_name: str = ""
+    writer_name: str = ""
 
 
 class Store:
@@ -40,10 +40,10 @@ class Store:
     def get_prefix(self, prefix: str) -> dict[str, bytes]:
         return {key: self.values[key] for key in sorted(self.values) if key.startswith(prefix)}
 
-    def claim_guard(self, key: str, incarnation: int, holder_name: str = "") -> Guard:
+    def claim_guard(self, key: str, incarnation: int, writer_name: str = "") -> Guard:
         self._revision += 1
         payload = self.get_guard(key).payload
-        self.guards[key] = Guard(self._revision, self._revision, incarnation, 0, payload, holder_name)
+        self.guards[key] = Guard(self._revision, self._revision, incarnation, 0, payload, writer_name)
         return self.guards[key]
 
     def write_guard(self, key: str, guard: Guard) -> None:

@@ -48,7 +48,7 @@ from nodelease.agent.containment.spawner import (
     StartMissedError,
     is_node_error,
 )
-from nodelease.agent.containment.workers import WorkerPool
+from nodelease.agent.containment.workers import WorkerCache
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -140,7 +140,7 @@ class _Init:
         self._threads = CallThreads(self._run_iteration, self._prepare_thread)
         self._commands: deque[AgentToInit] = deque()
         self._spawner = Spawner(self._threads, table, cgroups, self._handle_account)
-        self._workers = WorkerPool()
+        self._workers = WorkerCache()
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
         self._attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
         self._running: dict[int, Attempt] = {}  # By the pid of the unreaped main process.

@@ -50,7 +50,7 @@ class Worker:
             self.child_socket = None
 
 
-class WorkerPool:
+class WorkerCache:
     """A new worker replaces an idle one, so there are never more workers than slots."""
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 
 
-class Allocation(Protocol):
+class BatchAllocation(Protocol):
     job_id: str
     node_count: int
 

@@ -13,7 +13,7 @@ from typing import Any
 
 from nodelease import Client
 from nodelease.client.config import CONFIG_VARIABLE
-from nodelease.integrations.slurm.allocation import Allocation
+from nodelease.integrations.slurm.allocation import BatchAllocation
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
 from nodelease.linux import bind_to_parent
 from nodelease.local.cluster import STARTUP_TIMEOUT_S
@@ -39,7 +39,11 @@ class _ShutdownRequest(Exception):
 
 class JobCluster:
     def __init__(
-        self, allocation: Allocation, state_directory: Path, margin_s: float, report: Callable[[str], object]
+        self,
+        allocation: BatchAllocation,
+        state_directory: Path,
+        margin_s: float,
+        report: Callable[[str], object],
     ) -> None:
         self._allocation = allocation
         self._state = JobStateDirectory(state_directory)

@@ -1,4 +1,4 @@
-"""The program of a holder job: one agent, until it is dismissed or preempted or the job's limit is near.
+"""The program of a holder job: one agent, until it is decommissioned or preempted or the job's limit is near.
 
 Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|loan [GRACE_S]
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from nodelease.agent.departure import EXIT_TIMEOUT_S, HolderOptions
+from nodelease.agent.holder_exit import EXIT_TIMEOUT_S, HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import SlurmAllocation

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from nodelease.config import Section, load_toml
-from nodelease.integrations.slurm.allocation import Allocation
+from nodelease.integrations.slurm.allocation import BatchAllocation
 from nodelease.local import configuration
 from nodelease.local.state_directory import StateDirectory
 from nodelease.local.topology import Daemon, create_topology
@@ -32,7 +32,7 @@ class JobStateDirectory(StateDirectory):
         self.initialized_path = self.claim_directory / "initialized"  # The store may hold users' data.
 
     @contextlib.contextmanager
-    def claim(self, allocation: Allocation) -> Iterator[None]:
+    def claim(self, allocation: BatchAllocation) -> Iterator[None]:
         """Exclude other jobs by an atomic link, because flock is local to a node on some file systems."""
         conflicts = [path.name for path in (self.manifest_path, *self.entries) if os.path.lexists(path)]
         if conflicts and not self.claim_directory.is_dir():

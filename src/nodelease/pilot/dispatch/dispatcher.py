@@ -161,7 +161,7 @@ class Dispatcher:
         self.health.remove_nodes(ended_nodes)
         for grant in grants.values():
             self._apply_grant(grant, now_s)
-        self.placement.holder_stays.record_grants(
+        self.placement.holder_lifetimes.record_grants(
             grants.values(), allocation.spec.walltime_s, now_s + clock_offset_s
         )
         self._slot_count = sum(grant.description.slots for grant in grants.values())
@@ -432,11 +432,11 @@ class Dispatcher:
         remaining_s = session.end_time_s - self.clock_offset_s - now_s
         # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
         is_at_end = remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
-        stays = self.placement.holder_stays
+        lifetimes = self.placement.holder_lifetimes
         return (
             is_at_end
-            and not stays.is_limited_by_walltime
-            and stays.covers_longest_stay(outcome.duration_s + max(0.0, remaining_s))
+            and not lifetimes.is_limited_by_walltime
+            and lifetimes.covers_longest_lifetime(outcome.duration_s + max(0.0, remaining_s))
         )
 
     def _place_attempt(self, session: Session, task: TaskStatus, started_at_s: float) -> None:

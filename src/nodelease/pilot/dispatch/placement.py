@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Mapping
 
 from nodelease.pilot.dispatch.duration_affinity import DurationAffinity
-from nodelease.pilot.dispatch.holder_stays import HolderStays
+from nodelease.pilot.dispatch.holder_lifetimes import HolderLifetimes
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.dispatch.retries import RetryPolicy
 from nodelease.pilot.dispatch.session import Session
@@ -26,7 +26,7 @@ class Placement:
         health: NodeHealth,
         return_margin_s: float,
     ) -> None:
-        self.holder_stays = HolderStays()
+        self.holder_lifetimes = HolderLifetimes()
         self.notice_s = 0.0  # A reclaimed node's tasks are signalled this long before its reclaim time.
         self.loan_notice_s = 0.0  # The same for the end of a loan.
         self.is_allowed: Callable[[Session, int], bool] | None = None  # Restricts a task id to some nodes.
@@ -68,10 +68,12 @@ class Placement:
                 return None
         return None
 
-    def exceeds_longest_stay(self, entry: Entry) -> bool:
+    def exceeds_longest_lifetime(self, entry: Entry) -> bool:
         """Return whether the task's own estimate rules out every node but a loan, also a new one."""
         duration_s = min(entry.spec.estimate_s or 0.0, entry.spec.time_limit_s or math.inf)
-        return duration_s + self._return_margin_s > self.holder_stays.longest_stay_s and duration_s > 0
+        return (
+            duration_s + self._return_margin_s > self.holder_lifetimes.longest_lifetime_s and duration_s > 0
+        )
 
     def _find_later_task(
         self, session: Session, shape: Shape, now_s: float, clock_offset_s: float
@@ -89,7 +91,7 @@ class Placement:
             and (not task.history or self._retries.may_start(session, task, now_s))
             and (
                 task.entry.spec.estimate_s is None
-                or not self.exceeds_longest_stay(task.entry)
+                or not self.exceeds_longest_lifetime(task.entry)
                 or (is_loan and self.ends_in_time(session, task_id, now_s, clock_offset_s))
             )
         )
@@ -115,9 +117,9 @@ class Placement:
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
         end_margin_s = self._return_margin_s + (self.loan_notice_s if grant.is_loan else 0.0)
         if has_near_end and end_s + clock_offset_s > grant.end_time_s - end_margin_s:
-            # Only an attempt corrects a learned prediction, so the longest stay admits any.
+            # Only an attempt corrects a learned prediction, so the longest lifetime admits any.
             is_learned = duration_s > (self._queue.get_entry(task_id).spec.estimate_s or 0.0)
-            return is_learned and self.holder_stays.is_longest_stay(grant, now_s + clock_offset_s)
+            return is_learned and self.holder_lifetimes.is_longest_lifetime(grant, now_s + clock_offset_s)
         if grant.reclaim_time_s is None:
             return True
         signal_at_s = grant.reclaim_time_s - self.notice_s - clock_offset_s

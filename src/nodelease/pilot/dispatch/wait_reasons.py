@@ -49,10 +49,10 @@ def explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
 
 def _explain_wait_for_slot(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
     placement = dispatcher.placement
-    if placement.exceeds_longest_stay(entry):
+    if placement.exceeds_longest_lifetime(entry):
         return (
             f"the estimate of {entry.spec.estimate_s:g} s is longer than the "
-            f"{placement.holder_stays.longest_stay_s:.0f} s for which a holder job keeps a node; "
+            f"{placement.holder_lifetimes.longest_lifetime_s:.0f} s for which a holder job keeps a node; "
             "cancel the task, or have the site raise holder_time_limit_s"
         )
     task = dispatcher.queue.tasks.get(task_id)

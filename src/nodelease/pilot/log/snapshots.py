@@ -193,9 +193,9 @@ class SnapshotWriter:
                 await self._queue.source.yield_control()
             saved.pages = pages
 
-    async def _prune_keys(self, index: KeyIndex, is_kept: Callable[[int], bool]) -> None:
+    async def _prune_keys(self, index: KeyIndex, is_retained: Callable[[int], bool]) -> None:
         await self._queue.finish_key_index(index)
-        for _ in index.prune_values(is_kept):
+        for _ in index.prune_values(is_retained):
             await self._queue.source.yield_control()
 
     def _is_purged(self, ids: range) -> bool:

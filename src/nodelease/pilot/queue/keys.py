@@ -62,11 +62,11 @@ class KeyIndex:
             start = shard.find(fingerprint, start + 1)
         return values
 
-    def prune_values(self, is_kept: Callable[[int], bool]) -> Iterator[None]:
+    def prune_values(self, is_retained: Callable[[int], bool]) -> Iterator[None]:
         """Delete the other values. Yield after each shard."""
         for prefix in list(self._shards):
             shard = self._shards.pop(prefix)
             items = [shard[i : i + _SHARD_ITEM_BYTES] for i in range(0, len(shard), _SHARD_ITEM_BYTES)]
-            if kept := [item for item in items if is_kept(int.from_bytes(item[-VALUE_BYTES:]))]:
-                self._shards[prefix] = bytearray().join(kept)
+            if retained := [item for item in items if is_retained(int.from_bytes(item[-VALUE_BYTES:]))]:
+                self._shards[prefix] = bytearray().join(retained)
             yield

@@ -123,16 +123,16 @@ class SubmissionPlan:
         if isinstance(dependency, int):
             if 1 <= dependency < self._queue.next_id:
                 return (dependency, dependency, False)
-            problem = "a task's id"
+            expected = "a task's id"
         elif (new := self._new_keys.get(dependency)) is not None:
             return (new[0] - block_offset, new[1] - block_offset, True)
         elif entry := await find_entry(self._queue, dependency):
             await self._queue.source.yield_control()
             return (entry.ids.start, entry.ids[-1], False)
         else:
-            problem = "the key of an earlier entry"
+            expected = "the key of an earlier entry"
         name = f"tasks[{self._entry_count}].after"
-        raise InvalidInputError(f"${name} is not {problem}", **{name: dependency})
+        raise InvalidInputError(f"${name} is not {expected}", **{name: dependency})
 
     async def _add_known_entry(self, key: str, spec: TaskSpec, encoded: bytes) -> bool:
         """Add the entry that already has `key` to the receipt, and return whether there is one."""

@@ -12,7 +12,7 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Owned, Reclaiming
 from nodelease.scheduler.planning.constraints import Constraints, NodeKind
-from nodelease.scheduler.planning.demands import compute_min_stay_s, create_constraints
+from nodelease.scheduler.planning.demands import compute_min_lifetime_s, create_constraints
 
 
 class PoolBalance(NamedTuple):
@@ -22,7 +22,7 @@ class PoolBalance(NamedTuple):
 
 
 class _Need(NamedTuple):
-    stay_s: float
+    lifetime_s: float
     node_count: int
     constraints: Constraints
 
@@ -46,18 +46,18 @@ def compute_balance(ledger: Ledger) -> PoolBalance:
     surplus_nodes: set[Node] = set()
     needs = list(_iterate_needs(ledger, surplus_nodes))
     # Those that any node serves come last, so that they take no scarce one.
-    needs.sort(key=lambda need: (need.constraints == Constraints(), -need.stay_s))
-    max_stay_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
+    needs.sort(key=lambda need: (need.constraints == Constraints(), -need.lifetime_s))
+    max_lifetime_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
     matching_kinds: dict[Constraints, list[NodeKind]] = {}
     missing_counts: Counter[Constraints] = Counter()
-    for stay_s, count, constraints in needs:
+    for lifetime_s, count, constraints in needs:
         if constraints not in matching_kinds:
             matching_kinds[constraints] = list(filter(constraints.matches_kind, kinds))
         for nodes in map(free_nodes.__getitem__, matching_kinds[constraints]):
-            while count and nodes and nodes[-1].leave_time_s >= ledger.now_s + stay_s:
+            while count and nodes and nodes[-1].leave_time_s >= ledger.now_s + lifetime_s:
                 nodes.pop()
                 count -= 1
-        missing_counts[constraints] += count if stay_s < max_stay_s else 0
+        missing_counts[constraints] += count if lifetime_s < max_lifetime_s else 0
     return PoolBalance(*_group_shortages(ledger, +missing_counts), surplus_nodes.union(*free_nodes.values()))
 
 
@@ -73,7 +73,7 @@ def _iterate_needs(ledger: Ledger, surplus_nodes: set[Node]) -> Iterator[_Need]:
             count = _count_missing_nodes(entry)
             surplus_nodes.update([node for node in entry.nodes.values() if _is_idle(node)][: max(0, -count)])
         if count > 0:
-            yield _Need(compute_min_stay_s(ledger.config, spec), count, constraints)
+            yield _Need(compute_min_lifetime_s(ledger.config, spec), count, constraints)
 
 
 def _group_shortages(ledger: Ledger, missing_counts: Counter[Constraints]) -> tuple[int, list[NodeShortage]]:

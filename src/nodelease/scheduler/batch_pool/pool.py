@@ -4,14 +4,14 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.pool import PoolNode, PoolReport, PoolState
 from nodelease.scheduler.batch_pool.bridge import Bridge
+from nodelease.scheduler.batch_pool.decommissions import decommission_nodes
 from nodelease.scheduler.batch_pool.demand import compute_balance
-from nodelease.scheduler.batch_pool.departures import dismiss_nodes
 from nodelease.scheduler.batch_pool.transfers import apply_transfer_reports, list_transfers
 from nodelease.scheduler.drains import remove_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.nodes import end_ownership
-from nodelease.scheduler.ownership.states import Dismissal, Transfer
+from nodelease.scheduler.ownership.states import Decommission, Transfer
 
 BRIDGE_TIMEOUT_S = 60.0  # Three times the timeout of one of its calls to the batch system.
 
@@ -35,10 +35,10 @@ def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
     }
     released_ids = set(report.released_holder_ids)
     released_nodes = [node for node, id in holder_ids.items() if id in released_ids]
-    dismiss_nodes(ledger, released_nodes, "the bridge has released it")
+    decommission_nodes(ledger, released_nodes, "the bridge has released it")
     reason = "its holder job has ended"
     ended_nodes = [node for node, id in holder_ids.items() if report.ended_holder_ids.get(node.name) == id]
-    dismiss_nodes(ledger, [node for node in ended_nodes if node.boot_id is not None], reason)
+    decommission_nodes(ledger, [node for node in ended_nodes if node.boot_id is not None], reason)
     absent_nodes = [node for node in ended_nodes if node.boot_id is None]
     for node in absent_nodes:
         end_ownership(ledger, node, reason)
@@ -53,7 +53,7 @@ def build_pool_state(ledger: Ledger) -> PoolState:
             continue
         if node.quarantine is not None:
             nodes.append(PoolNode(node.name, holder.id, "unreachable"))
-        elif isinstance(node.drain, Dismissal | Transfer):
+        elif isinstance(node.drain, Decommission | Transfer):
             nodes.append(PoolNode(node.name, holder.id, "leaving"))
         else:
             nodes.append(PoolNode(node.name, holder.id, "surplus" if node in surplus_nodes else "used"))

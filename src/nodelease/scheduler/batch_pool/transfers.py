@@ -8,7 +8,7 @@ knows whether the job starts, so the scheduler no longer refuses the request by 
 """
 
 from nodelease.protocol.pool import Transfer, TransferReport
-from nodelease.scheduler.batch_pool.departures import dismiss_nodes
+from nodelease.scheduler.batch_pool.decommissions import decommission_nodes
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_ends import end_run
@@ -64,7 +64,7 @@ def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report:
         record.end_time_s = ledger.now_s + record.spec.walltime_s
         record_step(ledger, run, "started")
         ledger.mark_run(run)
-    dismiss_transferred_nodes(ledger, run)
+    decommission_transferred_nodes(ledger, run)
     if report.state == "running":
         return
     if transfer.is_cancelled and report.state != "unknown":
@@ -75,7 +75,7 @@ def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report:
         end_run(ledger, run, "failed", report.reason)
 
 
-def dismiss_transferred_nodes(ledger: Ledger, run: Run) -> None:
+def decommission_transferred_nodes(ledger: Ledger, run: Run) -> None:
     """Give the batch system those of the run's nodes that the bridge has not released."""
     nodes = [ledger.nodes.get(name) for name in (run.transfer.nodes if run.transfer else ())]
     remaining = [
@@ -83,12 +83,12 @@ def dismiss_transferred_nodes(ledger: Ledger, run: Run) -> None:
         for node in nodes
         if node and isinstance(node.drain, states.Transfer) and node.drain.owner == run.owner
     ]
-    dismiss_nodes(ledger, remaining, f"for {run.owner}")
+    decommission_nodes(ledger, remaining, f"for {run.owner}")
 
 
 def set_transfer_timer(ledger: Ledger, run: Run) -> None:
     """Keep no node set aside after the deadline, even if the bridge is down."""
     if run.transfer is not None:
         ledger.timers.set(
-            f"transfer/{run.owner}", run.deadline_time_s, lambda: dismiss_transferred_nodes(ledger, run)
+            f"transfer/{run.owner}", run.deadline_time_s, lambda: decommission_transferred_nodes(ledger, run)
         )

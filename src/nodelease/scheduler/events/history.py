@@ -86,10 +86,10 @@ class History:
         elif event.kind in OWNERSHIP_END_KINDS:
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
         elif event.kind == "reclaimed":
-            self._note_reclaim(event.nodes, reason)
+            self._record_reclaim(event.nodes, reason)
         elif event.kind == "swapped" and (original := self.ownerships.get(event.nodes[0])):
-            self._note_reclaim(event.nodes[1:], original.end_reason)
-            self._note_reclaim(event.nodes[:1], None)
+            self._record_reclaim(event.nodes[1:], original.end_reason)
+            self._record_reclaim(event.nodes[:1], None)
         elif event.work is not None:
             self.apply_work(owner, user, event.work)
             if event.kind == "deleted":  # The totals of the next pilot of this name start at 0.
@@ -122,7 +122,7 @@ class History:
                 groups.setdefault(ownership, []).append(name)
         return groups
 
-    def _note_reclaim(self, names: Iterable[str], reason: str | None) -> None:
+    def _record_reclaim(self, names: Iterable[str], reason: str | None) -> None:
         for ownership, group in self._group_open_nodes(names).items():
             self.ownerships |= dict.fromkeys(group, replace(ownership, end_reason=reason))
 

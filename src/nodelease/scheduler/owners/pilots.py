@@ -262,7 +262,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
             node.cost = cost
-            ledger.availability.mark_node(node)
+            ledger.availability.mark_node_dirty(node)
     ledger.availability.refresh()  # Now, so that no urgent request waits for it.
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:

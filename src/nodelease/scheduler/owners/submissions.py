@@ -17,7 +17,7 @@ from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.limits import check_user_limits, validate_node_count
 from nodelease.scheduler.owners.run_history import compute_content_digest, find_duplicate
-from nodelease.scheduler.planning.demands import compute_min_stay_s
+from nodelease.scheduler.planning.demands import compute_min_lifetime_s
 from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
@@ -35,12 +35,12 @@ def validate_command(command: Command) -> None:
 
 def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
     """Reject a job that needs holders' nodes, and would outlast every holder."""
-    pool, stay_s = ledger.config.pool, compute_min_stay_s(ledger.config, spec)
-    if pool is None or stay_s < pool.holder_time_limit_s:
+    pool, lifetime_s = ledger.config.pool, compute_min_lifetime_s(ledger.config, spec)
+    if pool is None or lifetime_s < pool.holder_time_limit_s:
         return
     if spec.nodes > sum(node.description.holder is None for node in ledger.nodes.values()):
         raise InvalidInputError(
-            f"$walltime_s and {stay_s - spec.walltime_s:g} s for the start do not fit in "
+            f"$walltime_s and {lifetime_s - spec.walltime_s:g} s for the start do not fit in "
             f"the pool's holder_time_limit_s={pool.holder_time_limit_s:g}; request less",
             walltime_s=spec.walltime_s,
         )

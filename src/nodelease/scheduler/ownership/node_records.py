@@ -2,7 +2,7 @@
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import (
-    Dismissal,
+    Decommission,
     Drain,
     FaultExclusion,
     Fenced,
@@ -34,8 +34,8 @@ def build_record(node: Node) -> NodeRecord:
         record.signal_number = state.signal_number
     if drain is not None:
         record.drain_reason, record.drain_time_s = drain.reason, drain.kill_time_s
-        record.is_dismissed, record.is_unhealthy = (
-            isinstance(drain, Dismissal),
+        record.is_decommissioned, record.is_unhealthy = (
+            isinstance(drain, Decommission),
             isinstance(drain, HealthFailure),
         )
         record.transfer = drain.owner if isinstance(drain, Transfer) else None
@@ -68,8 +68,8 @@ def _load_drain(record: NodeRecord) -> Drain | None:
     if record.drain_reason is None:
         return None
     common = record.drain_reason, record.drain_time_s or record.reclaim_time_s or 0.0
-    if record.is_dismissed:
-        return Dismissal(*common)
+    if record.is_decommissioned:
+        return Decommission(*common)
     if record.transfer is not None:
         return Transfer(*common, record.transfer)
     if record.fault_report is not None:

@@ -88,5 +88,5 @@ class Transfer(Drain, frozen=True):
     owner: str
 
 
-class Dismissal(Drain, frozen=True):
+class Decommission(Drain, frozen=True):
     """The agent exits when the node is clean, which ends its holder job."""

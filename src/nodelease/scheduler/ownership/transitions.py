@@ -134,7 +134,7 @@ def apply_event(ledger: Ledger, node: Node, event: Event) -> None:
     ledger.transition_log.append((ledger.now_s, node.name, event))
     node.state = state
     if type(event) in (AcceptProof, DiscardProof):
-        ledger.availability.mark_node(node)
+        ledger.availability.mark_node_dirty(node)
         return
     if state.epoch != previous.epoch:
         if node.offer is not None:
@@ -143,7 +143,7 @@ def apply_event(ledger: Ledger, node: Node, event: Event) -> None:
             _remove_from_owner(ledger, node, previous)
         if isinstance(state, Granted):
             ledger.owners[state.owner].nodes[node.name] = node
-    ledger.mark_node(node)
+    ledger.mark_node_dirty(node)
     if isinstance(state, Granted) and state.loan is not None:
         track_loan(ledger, node, state)
 

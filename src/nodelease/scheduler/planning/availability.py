@@ -91,7 +91,7 @@ class Availability:
         self._changed_nodes: dict[Node, None] = {}
         self._interned_kinds: dict[NodeKind, NodeKind] = {}
 
-    def mark_node(self, node: Node) -> None:
+    def mark_node_dirty(self, node: Node) -> None:
         self._changed_nodes[node] = None
 
     def remove_node(self, node: Node) -> None:

@@ -43,7 +43,7 @@ class Demand:
     last_kill_time_s: float = math.inf  # No grace extends past it.
     last_reclaim_time_s: float = math.inf  # After it, no node could be emptied before the cutoff.
     min_leave_time_s: float = -math.inf  # Its nodes remain in the cluster until this time,
-    min_stay_s: float = 0.0  # and for this long after its handoff has started.
+    min_lifetime_s: float = 0.0  # and for this long after its handoff has started.
     is_immediate: bool = False
     is_held: bool = False  # It gets no node yet: the batch system has not accepted its script.
     is_restricted: bool = False  # An entry that must leave the headroom, whatever its size.
@@ -67,7 +67,7 @@ def create_constraints(
     return Constraints(labels, spec.gpus, spec.memory_mb, needs_holder)
 
 
-def compute_min_stay_s(config: SiteConfig, spec: PilotSpec | JobSpec) -> float:
+def compute_min_lifetime_s(config: SiteConfig, spec: PilotSpec | JobSpec) -> float:
     if isinstance(spec, PilotSpec):
         return 0.0
     return config.policy.reclaim_grace_s + JOB_START_ALLOWANCE_S + spec.walltime_s
@@ -88,7 +88,7 @@ def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
         same_label=None if isinstance(spec, PilotSpec) else spec.same_label,
         duration_s=spec.walltime_s,
         grace_s=config.policy.reclaim_grace_s,
-        min_stay_s=compute_min_stay_s(config, spec),
+        min_lifetime_s=compute_min_lifetime_s(config, spec),
         is_restricted=record.is_restricted,
     )
 

@@ -25,13 +25,13 @@ class HolderOptions:
     notice_s: float | None  # From `NOTICE_SIGNAL` until it does so. None: the node is never preempted.
 
 
-class Departure:
+class HolderExit:
     """Create it in the event loop."""
 
     def __init__(self, options: HolderOptions) -> None:
         self.leave_at_s = options.leave_at_s
         self._options = options
-        self._is_dismissed = False
+        self._is_decommissioned = False
         self._has_changed = asyncio.Event()
         self._kill_timer = linux.KillTimer()
         self.advance_leave_time(options.leave_at_s)
@@ -46,13 +46,13 @@ class Departure:
         self.advance_leave_time(read_clock_s() + (self._options.notice_s or 0.0))
 
     def handle_revoke(self, revoke: Revoke) -> None:
-        if revoke.dismissed_holder_id == self._options.holder.id:
-            self._is_dismissed = True
+        if revoke.decommissioned_holder_id == self._options.holder.id:
+            self._is_decommissioned = True
             self._has_changed.set()
 
     async def wait_until_due(self, is_clean: Callable[[], bool]) -> None:
-        """Return at the leave time, or when the agent is dismissed and its node is clean."""
-        while (remaining_s := self.leave_at_s - read_clock_s()) > 0 and not self._is_dismissed:
+        """Return at the leave time, or when the agent is decommissioned and its node is clean."""
+        while (remaining_s := self.leave_at_s - read_clock_s()) > 0 and not self._is_decommissioned:
             timer = asyncio.get_running_loop().call_later(remaining_s, self._has_changed.set)
             await self._has_changed.wait()
             self._has_changed.clear()

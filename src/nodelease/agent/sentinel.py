@@ -1,10 +1,10 @@
 """Tells whether a batch system may have signalled a task, at the moment at which that task has ended.
 
 A batch system that ends a job signals the job's processes one by one, so a task can exit before its agent
-has a signal. The witness is a process that comes before every task in that order and blocks all signals.
+has a signal. The sentinel is a process that comes before every task in that order and blocks all signals.
 kill() marks a signal as pending before it returns, so no scheduling delay can hide it.
 
-    supervisor -+- parent of the witness --- witness
+    supervisor -+- parent of the sentinel --- sentinel
                 +- agent --- keeper --- init --- task
 
 Slurm's proctrack/linuxproc signals the descendants of a process's children before the children, and among
@@ -27,7 +27,7 @@ from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError
 
 FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1}
-# cgroup v1 lists by pid, so once the pids have wrapped around, SIGKILL can reach a task before the witness.
+# cgroup v1 lists by pid, so once the pids have wrapped around, SIGKILL can reach a task before the sentinel.
 KILLED_OUTCOME_DELAY_S = 1.0
 
 # These end no process by default, and a batch system also sends them to a job that continues.
@@ -39,13 +39,13 @@ _RETRY_EXIT_CODE = 75
 _logger = logging.getLogger(__name__)
 
 
-class Witness:
+class Sentinel:
     def __init__(self, pid: int) -> None:
         self.pid = pid
         self._status_path = Path(f"/proc/{pid}/status")
 
     def is_signalled(self) -> bool:
-        """SIGKILL also stays pending, because the witness's parent never reaps it."""
+        """SIGKILL also stays pending, because the sentinel's parent never reaps it."""
         try:
             match = _PENDING_PATTERN.search(self._status_path.read_bytes())
         except (FileNotFoundError, ProcessLookupError):
@@ -59,7 +59,7 @@ def is_killed_by_others(outcome: Outcome) -> bool:
     return is_killed and outcome.attempt_id != RANK_ATTEMPT_ID  # Only a task is requeued.
 
 
-def run_with_witness(run_agent: Callable[[Witness], None]) -> int:
+def run_with_sentinel(run_agent: Callable[[Sentinel], None]) -> int:
     """Run `run_agent` in a child, and return its exit code once all of its descendants are dead."""
     linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -69,18 +69,18 @@ def run_with_witness(run_agent: Callable[[Witness], None]) -> int:
     return exit_code
 
 
-def _supervise_agent(run_agent: Callable[[Witness], None]) -> int:
+def _supervise_agent(run_agent: Callable[[Sentinel], None]) -> int:
     reader, writer = os.pipe()
-    parent_pid = _fork_child(lambda: _run_witness_parent(writer))
+    parent_pid = _fork_child(lambda: _run_sentinel_parent(writer))
     os.close(writer)
     with open(reader, "rb") as pipe:
-        witness = Witness(int(pipe.readline()))
+        sentinel = Sentinel(int(pipe.readline()))
 
     def run_child() -> None:
         if os.getpid() < parent_pid:  # The pids have wrapped around.
             os._exit(_RETRY_EXIT_CODE)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
-        run_agent(witness)
+        run_agent(sentinel)
 
     agent_pid = _fork_child(run_child)
     while (child := os.waitpid(agent_pid, os.WNOHANG))[0] == 0:
@@ -94,7 +94,7 @@ def _supervise_agent(run_agent: Callable[[Witness], None]) -> int:
     return exit_code if exit_code >= 0 else 128 - exit_code
 
 
-def _run_witness_parent(writer: int) -> None:
+def _run_sentinel_parent(writer: int) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-wit")
     os.write(writer, b"%d\n" % _fork_child(_sleep_forever))

@@ -19,7 +19,7 @@ from nodelease.store.process import get_peer_url
 from nodelease.store.wal import DiskState
 
 DISK_STATE_PATH = "/nodelease/v1/disk-state"
-SURVEY_TIMEOUT_S = 1.0
+QUERY_TIMEOUT_S = 1.0
 
 
 def _create_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SSLContext:
@@ -53,10 +53,10 @@ async def publish_disk_state(
         await runner.cleanup()
 
 
-async def survey_members(client: StoreClient, credentials: Credentials) -> dict[str, PeerState]:
+async def fetch_peer_states(client: StoreClient, credentials: Credentials) -> dict[str, PeerState]:
     """Return the state of each member of `client`, by name."""
     connector = aiohttp.TCPConnector(ssl=_create_context(credentials, ssl.Purpose.SERVER_AUTH))
-    timeout = aiohttp.ClientTimeout(total=SURVEY_TIMEOUT_S)
+    timeout = aiohttp.ClientTimeout(total=QUERY_TIMEOUT_S)
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         states = await asyncio.gather(*(_get_state(session, channel) for channel in client.channels))
     return {channel.member.name: state for channel, state in zip(client.channels, states, strict=True)}
@@ -70,5 +70,5 @@ async def _get_state(session: aiohttp.ClientSession, channel: MemberChannel) -> 
     except (aiohttp.ClientError, TimeoutError):
         return "unreachable"
     # etcd itself has responded. After a start, it serves no client until it has been part of a quorum.
-    status = await channel.get_status(SURVEY_TIMEOUT_S / 2)
+    status = await channel.get_status(QUERY_TIMEOUT_S / 2)
     return "with_leader" if status is not None and status.leader else "without_leader"
