@@ -5,7 +5,7 @@ The error of an election is the new leader's cluster time minus what the previou
 clock_error:    an election keeps `clock_id`, so that deadlines stay in force, but its error is too large.
 clock_reversal: an election moves cluster time before the last stored heartbeat.
 needless_reset: an election changes `clock_id`, which refuses open requests, although its replica has followed
-                the leader or has a witness, and every wall clock is right.
+                the leader or watched its election, or has a witness while every wall clock is right.
 """
 
 from types import SimpleNamespace
@@ -42,7 +42,7 @@ class Replica:
 
     def restart(self):
         self.clock = ClusterClock(f"{self.name}{self.boot_count}", self.read_clock_s, self.read_unix_time_s)
-        self.has_agent = self.is_informed = False
+        self.has_agent = self.is_informed = self.is_warm = False
 
     def read_clock_s(self):
         return self.time.now_s - self.boot_time_s
@@ -87,7 +87,8 @@ class TimeModel:
             actions += [("write_heartbeats", 1), ("write_heartbeats", 3)]
         for name, replica in self.replicas.items():
             actions += [
-                ("elect_leader", name),
+                ("elect_leader", name, False),
+                ("elect_leader", name, True),
                 ("restart_replica", name, False),
                 ("restart_replica", name, True),
             ]
@@ -107,6 +108,7 @@ class TimeModel:
                 if name != self.leader_name:
                     replica.clock.track_heartbeat(self.payload)
                 replica.is_informed |= count == 3
+                replica.is_warm |= count == 3
         self.witness = (self.term, self.offset_s - COMMIT_LATENCY_S)
 
     def pass_outage(self):
@@ -132,7 +134,8 @@ class TimeModel:
         replica.has_agent = True
         replica.is_informed |= witness is not None and witness.term >= self.clock_id
 
-    def elect_leader(self, name):
+    def elect_leader(self, name, is_watched):
+        """With `is_watched`, the other replica reads the store just before the claim and just after it."""
         replica = self.replicas[name]
         clock, observed_at_s = replica.clock, replica.read_clock_s()
         is_live = replica.is_informed and self.leader_name not in (None, name)
@@ -141,6 +144,9 @@ class TimeModel:
         self.time.now_s += TIMEOUTS.leader_timeout_s
         if clock.needs_witness:
             self.time.now_s += WITNESS_WAIT_S if replica.has_agent else TIMEOUTS.node_lease_s
+        watchers = [other for other in self.replicas.values() if is_watched and other is not replica]
+        for other in watchers:
+            other.clock.track_heartbeat(self.payload, other.read_clock_s())
         self.term, self.leader_name = self.term + 1, name
         clock.start_term(Leadership(SimpleNamespace(term=self.term), self.payload, observed_at_s, is_live))
         error_s = clock.read_time_s() - self.time.now_s - self.offset_s
@@ -153,8 +159,13 @@ class TimeModel:
             require(min_error_s <= error_s <= max_error_s, "clock_error", f"{error_s=:.2f}")
             self.earlier_error_s += abs(error_s)
         else:
-            require(self.has_wrong_wall_clock or not replica.is_informed, "needless_reset", f"{error_s=:.2f}")
+            is_needless = replica.is_warm or (replica.is_informed and not self.has_wrong_wall_clock)
+            require(not is_needless, "needless_reset", f"{error_s=:.2f}")
             for other in self.replicas.values():
-                other.is_informed = False
+                other.is_informed = other.is_warm = False
         self._start_leading(clock)
+        for other in watchers:
+            self.time.now_s += TRACKING_INTERVAL_S
+            other.clock.track_heartbeat(self.payload)
+            other.is_warm = True
         return "verified election" if is_verified else "unverified election"

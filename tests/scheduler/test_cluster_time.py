@@ -1,5 +1,6 @@
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from nodelease.config import SiteConfig
@@ -131,6 +132,49 @@ def test_witness_from_before_a_new_clock_id_verifies_nothing():
     outage.now_s += 60.0
     outage.clock = outage.create_clock("c", 0.0)
     outage.connect_witness(3, 0.0)
+    outage.start_term(outage.clock, 5)
+    assert outage.clock.clock_id == 5
+
+
+@pytest.mark.parametrize("step_s", [50_000.0, -50_000.0, 8.0, -8.0])
+@pytest.mark.parametrize("term_count", [1, 3])
+def test_witness_verifies_a_new_clock_id_that_has_not_moved_ahead_of_it(step_s, term_count):
+    """All wall clocks have stepped, and each leader fails before a peer has its announcement."""
+    outage = Outage(step_s)
+    outage.connect_witness(3, 0.2)
+    outage.start_term(outage.clock, 4)
+    for term in range(5, 5 + term_count):
+        outage.now_s += 3.0
+        outage.clock = outage.create_clock(f"boot{term}", step_s)
+        outage.clock.track_heartbeat(outage.payload)
+        outage.connect_witness(3, 0.1)
+        assert not outage.clock.needs_witness
+        assert outage.start_term(outage.clock, term) == pytest.approx(-0.1, abs=0.002)
+        assert outage.clock.clock_id == 4
+
+
+@pytest.mark.parametrize("wall_clock_error_s", [0.0, 30.0, -3600.0])
+@pytest.mark.parametrize(
+    ("read_age_s", "is_claimed", "expected_clock_id"), [(0.4, False, 4), (0.4, True, 5), (2.0, False, 5)]
+)
+def test_read_before_a_claim_bounds_the_age_of_its_first_heartbeat(
+    wall_clock_error_s, read_age_s, is_claimed, expected_clock_id
+):
+    """No witness is left, and the leader fails after one heartbeat."""
+    outage = Outage(wall_clock_error_s=30.0)
+    follower = outage.create_clock("c", wall_clock_error_s)
+    follower.track_heartbeat(outage.payload, None if is_claimed else outage.now_s)
+    outage.now_s += read_age_s
+    leader_error_s = outage.start_term(outage.clock, 4)
+    error_s = outage.start_term(follower, 5)
+    assert follower.clock_id == expected_clock_id
+    assert error_s == pytest.approx(leader_error_s, abs=0.002)
+
+
+def test_heartbeat_without_min_witness_term_is_verified_by_no_earlier_witness():
+    outage = Outage()
+    outage.connect_witness(3, 0.0)
+    outage.payload = msgspec.msgpack.encode([START_UNIX_TIME_S, START_UNIX_TIME_S, "a", 0.0, 4])
     outage.start_term(outage.clock, 5)
     assert outage.clock.clock_id == 5
 

@@ -62,7 +62,7 @@ class ReplicaProcess(Process):
             detector.record_read(guard.revision, sent_at_s, read_clock_s())
             if guard.payload and sent_at_s >= tracked_at_s + TRACKING_INTERVAL_S:
                 tracked_at_s = read_clock_s()
-                self.clock.track_heartbeat(guard.payload)
+                self.clock.track_heartbeat(guard.payload, sent_at_s if guard.sequence else None)
             if detector.is_overdue:
                 holder, _ = self.site.network.listeners[Identity("scheduler", guard.writer_name)]
                 detector.has_leader_exited = not holder.is_alive

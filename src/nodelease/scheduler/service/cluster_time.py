@@ -31,6 +31,8 @@ class Heartbeat(msgspec.Struct, array_like=True):
     kernel_boot_id: str
     clock_s: float
     clock_id: int = 0
+    term: int = 0
+    min_witness_term: int | None = None  # None stands for `clock_id`.
 
 
 _decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
@@ -53,6 +55,10 @@ class ClusterClock:
         self._offset_s = 0.0
         # The latest term that began after an outage of unverified duration.
         self.clock_id = 0
+        # The latest such term that may have moved time ahead, so that earlier witnesses verify nothing.
+        self._min_witness_term = 0
+        self._term = 0  # Of the latest heartbeat.
+        self._term_confirmed_at_s = -math.inf  # No later term was claimed before this time.
         self._witness_term, self._witness_estimate = 0, PeerClock()
         self._first_agent_hello_at_s = math.inf
 
@@ -69,7 +75,7 @@ class ClusterClock:
         return not self._is_confirmed_by_witness(wall_estimate_s, now_s)
 
     def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
-        if self._witness_term < self.clock_id:  # The term `clock_id` may have moved ahead of this witness.
+        if self._witness_term < self._min_witness_term:
             return False
         witness_time_s = self._witness_estimate.convert_time(now_s)
         lower_bound_s = max(self._estimate.convert_time(now_s), witness_time_s)
@@ -96,30 +102,32 @@ class ClusterClock:
     def encode_heartbeat(self) -> bytes:
         now_s = self._read_clock_s()
         self._estimate.record_reading(now_s + self._offset_s, now_s)
-        return msgspec.msgpack.encode(
-            Heartbeat(
-                now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s, self.clock_id
-            )
-        )
+        times = (now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
+        return msgspec.msgpack.encode(Heartbeat(*times, self.clock_id, self._term, self._min_witness_term))
 
     async def track_leader(self, client: StoreClient) -> None:
         """Follow the leader's heartbeats, so that a store outage before a failover loses no time."""
         while True:
             with contextlib.suppress(UnavailableError):
-                if (entry := await client.get_entry(LEADER_KEY)) and (
-                    payload := decode_guard(entry.value).payload
-                ):
-                    self.track_heartbeat(payload)
+                sent_at_s = self._read_clock_s()
+                entry = await client.get_entry(LEADER_KEY)
+                if entry and (guard := decode_guard(entry.value)).payload:
+                    self.track_heartbeat(guard.payload, sent_at_s if guard.sequence else None)
             await asyncio.sleep(TRACKING_INTERVAL_S)
 
-    def track_heartbeat(self, payload: bytes) -> None:
-        """Apply the heartbeat that was just read from the store."""
+    def track_heartbeat(self, payload: bytes, sent_at_s: float | None = None) -> None:
+        """Apply the heartbeat that was just read from the store.
+
+        `sent_at_s` is the start of that read, if it showed that no later term has claimed the guard.
+        """
         now_s, clock_id = self._read_clock_s(), self.clock_id
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
         is_live &= bool(self._tracked_payload)
         self._record_heartbeat(payload, now_s, is_live=is_live)
         if is_live and self._was_live and clock_id == self.clock_id:
             self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
+        if sent_at_s is not None:
+            self._term_confirmed_at_s = sent_at_s
         self._tracked_payload, self._tracked_at_s, self._was_live = payload, now_s, is_live
 
     def start_term(self, leadership: Leadership) -> None:
@@ -130,16 +138,16 @@ class ClusterClock:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
-            if not self._apply_downtime(self._estimate_by_wall_clock(heartbeat), now_s):
-                self.clock_id = leadership.writer.term
+            self._term = leadership.writer.term
+            self._apply_downtime(self._estimate_by_wall_clock(heartbeat), now_s)
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
     def _estimate_by_wall_clock(self, heartbeat: Heartbeat) -> float:
         return heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
 
-    def _apply_downtime(self, wall_estimate_s: float, now_s: float) -> bool:
-        """Move the estimate on by its lag, and return whether the result is verified.
+    def _apply_downtime(self, wall_estimate_s: float, now_s: float) -> None:
+        """Move the estimate on by its lag, and start a new `clock_id` unless the result is verified.
 
         The wall clock supplies the lag unless the heartbeats or the witnesses rule its value out. A witness
         is only a lower bound, so it verifies the result only if the wall clock agrees with it.
@@ -150,21 +158,32 @@ class ClusterClock:
         if has_witness:
             self._estimate.record_reading(self._witness_estimate.convert_time(now_s), now_s)
         max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
-        if wall_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
+        may_be_ahead = has_witness and self._witness_term < self._min_witness_term
+        if 0 < wall_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
             self._estimate.record_reading(wall_estimate_s, now_s)
-        return is_verified
+            may_be_ahead = True
+        if not is_verified:
+            self.clock_id = self._term
+            self._min_witness_term = self._term if may_be_ahead else self._min_witness_term
 
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = _decode_heartbeat(payload)
+        min_witness_term = heartbeat.min_witness_term
+        self._min_witness_term = heartbeat.clock_id if min_witness_term is None else min_witness_term
         if heartbeat.clock_id != self.clock_id:  # Its writer's time may be behind the earlier heartbeats.
             if self._max_lag_s < math.inf:
                 # Connected peers send no new hello, so this replica's own estimate is the witness.
-                cluster_time_s = self._estimate.convert_time(received_at_s)
-                self._record_witness(heartbeat.clock_id - 1, cluster_time_s, received_at_s)
+                is_valid = self.clock_id >= self._min_witness_term
+                term = (heartbeat.clock_id if is_valid else self._min_witness_term) - 1
+                self._record_witness(term, self._estimate.convert_time(received_at_s), received_at_s)
             self.clock_id, self._estimate, self._max_lag_s = heartbeat.clock_id, PeerClock(), math.inf
         if heartbeat.kernel_boot_id == self._kernel_boot_id:
             received_at_s, self._max_lag_s = heartbeat.clock_s, 0.0  # The writer read our own clock.
         elif is_live:
             self._max_lag_s = min(self._max_lag_s, MAX_LAG_AFTER_ONE_CHANGE_S)
+        if heartbeat.term > self._term:  # It was stamped after that term's claim.
+            self._term = heartbeat.term
+            if received_at_s - self._term_confirmed_at_s <= MAX_LAG_AFTER_TWO_CHANGES_S:
+                self._max_lag_s = min(self._max_lag_s, MAX_LAG_AFTER_TWO_CHANGES_S)
         self._estimate.record_reading(heartbeat.cluster_time_s, received_at_s)
         return heartbeat
