@@ -56,12 +56,15 @@ class Forwarder:
     """`real_nodes` are those nodes of `evidence` whose probes hold locks."""
 
     def __init__(self, evidence: Evidence, real_nodes: list[str], collector_address: str) -> None:
-        self._evidence, self._real_nodes = evidence, real_nodes
+        self._evidence, self._real_nodes = evidence, frozenset(real_nodes)
         self._collector_address = split_address(collector_address)
         self._clock_samples: deque[tuple[float, float]] = deque(maxlen=CLOCK_SAMPLE_COUNT)
         self._live_ownerships: dict[tuple[str, str, int], float] = {}  # When each was last seen alive.
         self._observations: list[GrantObservation] = []
-        self._sent_count = 0
+        self._records_file = (evidence.directory / "records.jsonl").open("rb")
+        self._partial_line = b""
+        self._unsent_records: list[Record] = []
+        self._task_ownerships: dict[str, tuple[str, int]] = {}  # The latest one of each real node.
         self._batch = Batch(min(evidence.executions_by_node), 0, [], [])
 
     async def run(self) -> None:
@@ -91,9 +94,18 @@ class Forwarder:
             await asyncio.sleep(BATCH_INTERVAL_S)
             self._batch = self._create_batch()
 
+    def _read_new_records(self) -> None:
+        """Unlike `Evidence`, it keeps no record that is sent, so its memory does not grow."""
+        lines, _, self._partial_line = (self._partial_line + self._records_file.read()).rpartition(b"\n")
+        records = msgspec.json.Decoder(Record).decode_lines(lines)
+        self._unsent_records += records
+        for record in records:
+            if record.task_id >= 0 and record.kind == "start" and record.node in self._real_nodes:
+                self._task_ownerships[record.node] = (record.owner, record.epoch)
+
     def _create_batch(self) -> Batch:
-        self._evidence.read_new_records()
-        records, self._sent_count = self._evidence.records[self._sent_count :], len(self._evidence.records)
+        self._read_new_records()
+        records, self._unsent_records = self._unsent_records, []
         observations, self._observations = self._observations, []
         _, offset_s = min(self._clock_samples)
         return Batch(
@@ -110,13 +122,12 @@ class Forwarder:
         """It continues while the machine is cut off, which is when attempts could overlap."""
         while True:
             await asyncio.sleep(BATCH_INTERVAL_S)
-            self._evidence.read_new_records()
+            self._read_new_records()
             previous, self._live_ownerships = self._live_ownerships, {}
-            for node in self._real_nodes:
-                for execution in self._evidence.executions_by_node[node][-1:]:
-                    key, now_s = (node, execution.owner, execution.epoch), read_clock_s()
-                    if execution.is_task and self._evidence.is_ownership_alive(*key):
-                        self._live_ownerships[key] = now_s
+            for node, (owner, epoch) in self._task_ownerships.items():
+                now_s = read_clock_s()
+                if self._evidence.is_ownership_alive(node, owner, epoch):
+                    self._live_ownerships[node, owner, epoch] = now_s
             self._observations += [
                 GrantObservation(node, epoch, time_s)
                 for (node, owner, epoch), time_s in previous.items()

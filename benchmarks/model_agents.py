@@ -24,7 +24,7 @@ from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
@@ -80,6 +80,7 @@ class ModelAgent(TimerNode):
         super().__init__(Fence(name, self._hello.boot_id, self._hello.description, config.timeouts))
         self._config, self._name, self._writer = config, name, writer
         self._loop = asyncio.get_running_loop()
+        self._is_loan = False  # Of the latest grant.
         self._link = LeaderLink(self._hello, SchedulerToAgent, self.handle_scheduler_message)
         self._identity = Identity("agent", name)
         self._client_context = create_context(config.tls_directory, self._identity, is_server=False)
@@ -98,6 +99,11 @@ class ModelAgent(TimerNode):
             create_context(self._config.tls_directory, self._identity, is_server=True),
             lambda peer: handler if peer.role == "service" else None,
         )
+
+    def handle_scheduler_message(self, message: SchedulerToAgent) -> None:
+        if isinstance(message, Grant):
+            self._is_loan = message.is_loan
+        super().handle_scheduler_message(message)
 
     def finish_processes(self) -> None:
         self.end_processes(self.epoch, list(self.processes), "exited")
@@ -133,6 +139,8 @@ class ModelAgent(TimerNode):
             stdout = Output(f"result {record.owner} {record.task_id} {record.attempt}\n".encode())
         else:
             exit_code = -signal.SIGKILL
+            if self._is_loan:  # A model holds no lock, so this record shows the time of the return.
+                self._writer.add_record(record, "signal", "")
         return Outcome(attempt_id, record.epoch, kind, exit_code, read_clock_s() - record.time_s, stdout)
 
     def report_overlap(self, description: str) -> None:

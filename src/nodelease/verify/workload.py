@@ -186,6 +186,11 @@ class Workload:
 
     def finish(self, timeout_s: float = 120.0) -> Verdict:
         """Stop submitting, let all probes complete, collect the results and check the gate."""
+        self.collect_results(self.history.urgent_calls, timeout_s)
+        return check_gate(self.evidence, self.history)
+
+    def collect_results(self, calls: Sequence[UrgentCall], timeout_s: float) -> None:
+        """Stop submitting, let all probes complete, and record the tasks and the final state of `calls`."""
         self.stop_submitting()
         self.record_task_listings()
         self.evidence.finish_probes()
@@ -196,7 +201,7 @@ class Workload:
         self.record_task_listings()
         self._record_task_outputs()
         self._record_repeated_attempts()
-        for call in self.history.urgent_calls:
+        for call in calls:
             try:
                 request = self.client.get_urgent(call.id)
                 call.final_status, call.final_state = request.status, request.state
@@ -205,7 +210,6 @@ class Workload:
         self._is_closed.set()
         if self._loan_observer is not None:
             self._loan_observer.result()
-        return check_gate(self.evidence, self.history)
 
     def _record_task_outputs(self) -> None:
         """Read the output of the ended tasks with the most attempts."""

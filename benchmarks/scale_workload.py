@@ -1,0 +1,169 @@
+"""The background load of a very large cluster: busy pilots, a deep queue of jobs, and loans.
+
+Jobs run on model agents only, so every real agent belongs to a pilot. Two kinds of job alternate: a long one
+on a part of the batch nodes, and a short one on all of them. The rest is lent while the short one waits.
+"""
+
+import argparse
+import itertools
+import math
+import random
+import time
+from bisect import bisect_right
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from model_agents import MODEL_LABELS
+
+from nodelease import Client
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.identifiers import format_owner
+from nodelease.protocol.tasks import TaskSpec
+from nodelease.verify.evidence import Execution
+from nodelease.verify.history import LoanedNode
+from nodelease.verify.waiting import start_thread, wait_until
+from nodelease.verify.workload import CLIENT_TIMEOUT_S, Workload, compute_pilot_sizes
+
+BATCH_NODE_FRACTION = 0.06
+LONG_JOB_NODE_FRACTION = 0.6  # Of the batch nodes.
+SHORT_JOB_DURATION_FRACTION = 0.1
+JOB_WALLTIME_MARGIN_S = 10.0
+GROWTH_FACTOR = 1.25  # A pilot's `max_nodes`, relative to its `nodes`.
+QUEUED_TASKS_PER_SLOT = (0.15, 0.3)  # A queue below the first is filled to the second.
+ARRAYS_PER_SUBMISSION = 40  # The tasks of one array have one duration and one variant.
+POLL_INTERVAL_S = 2.0
+EXTENSION_MARGIN_S = 4.0  # No loan is extended this close to its return time.
+SUBMITTER_COUNT = 8
+
+
+class ScaleWorkload(Workload):
+    def __init__(self, options: argparse.Namespace, config_path: Path, evidence_directory: Path) -> None:
+        super().__init__(config_path, evidence_directory, task_duration_s=options.task_duration)
+        self.loan_counts: list[tuple[float, int]] = []  # The nodes on loan, by time.
+        self._options = options
+        self._slot_counts: dict[str, int] = {}
+        self._job_numbers = itertools.count()
+        self._batch_node_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
+        self._open_loans: dict[tuple[str, str], tuple[float, float]] = {}  # See `_record_loans`.
+        self._ended_loans: list[tuple[str, str, float, float]] = []
+
+    def start_load(self, real_nodes: list[str], timeout_s: float) -> None:
+        """The real nodes join last, as growth, so that they are spread over the pilots."""
+        options, client = self._options, self.client
+        if real_nodes:
+            client.drain_nodes(real_nodes)
+        node_count = options.nodes - self._batch_node_count - len(real_nodes)
+        for index, size in enumerate(compute_pilot_sizes(node_count, options.pilots)):
+            name = f"pilot{index + 1:03d}"
+            client.start_pilot(name, size, max_nodes=math.ceil(GROWTH_FACTOR * size))
+            self.pilots.append(name)
+            self.history.accepted_task_ids[format_owner("pilot", name)] = []
+            self._slot_counts[name] = size * self.slots
+        self._wait_for_pilots(timeout_s)
+        self._submit_jobs(client, options.jobs + 1)
+        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
+            list(executor.map(self._submit_first_tasks, self.pilots))
+        if real_nodes:
+            client.resume_nodes(real_nodes)
+        for function in (self._refill_queues, self._record_loans):
+            self._refills.append(start_thread(lambda function=function: self._poll(function)))
+
+        def is_busy() -> bool:
+            time.sleep(POLL_INTERVAL_S)
+            self._raise_refill_errors()
+            counts = [
+                (pilot.task_counts.get("running", 0), pilot.node_count) for pilot in client.list_pilots()
+            ]
+            return all(running_count >= 0.98 * self.slots * count for running_count, count in counts)
+
+        wait_until(is_busy, timeout_s, "busy pilots")
+
+    def _wait_for_pilots(self, timeout_s: float) -> None:
+        def are_running() -> bool:
+            time.sleep(POLL_INTERVAL_S)
+            return all(pilot.state == "running" and pilot.endpoint for pilot in self.client.list_pilots())
+
+        wait_until(are_running, timeout_s, "running pilots")
+
+    def _poll(self, function: Callable[[Client], None]) -> None:
+        with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
+            while not self._is_feeding_stopped.wait(POLL_INTERVAL_S):
+                function(client)
+
+    def _submit_jobs(self, client: Client, job_count: int) -> None:
+        for number in itertools.islice(self._job_numbers, job_count):
+            node_count, duration_s = self._batch_node_count, self._options.job_duration
+            if number % 2:
+                duration_s *= SHORT_JOB_DURATION_FRACTION
+                walltime_s = self._options.job_duration  # It must not fit into any gap.
+            else:
+                node_count, walltime_s = math.ceil(LONG_JOB_NODE_FRACTION * node_count), duration_s
+            client.submit_job(
+                self.evidence.create_command(format_owner("job", f"job{number}"), duration_s),
+                id=f"job{number}",
+                nodes=node_count,
+                walltime_s=walltime_s + JOB_WALLTIME_MARGIN_S,
+                labels=MODEL_LABELS,
+                working_directory="/",
+            )
+
+    def _submit_first_tasks(self, pilot: str) -> None:
+        """The first task of each slot is cut at a random point, so the ends are spread from the start."""
+        slot_count = self._slot_counts[pilot]
+        with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
+            self._submit_tasks(client, pilot, slot_count, min_fraction=0.001)
+            self._submit_tasks(client, pilot, math.ceil(QUEUED_TASKS_PER_SLOT[1] * slot_count))
+
+    def _submit_tasks(self, client: Client, pilot: str, task_count: int, min_fraction: float = 1.0) -> None:
+        owner, generator = format_owner("pilot", pilot), random.Random()
+        accepted_ids, tasks = self.history.accepted_task_ids[owner], []
+        array_size = math.ceil(task_count / ARRAYS_PER_SUBMISSION)
+        for first_index in range(0, task_count, array_size):
+            duration_s = self._task_duration_s * generator.uniform(0.5, 1.5)
+            duration_s *= generator.uniform(min_fraction, 1.0)
+            [variant] = generator.choices(list(self._variant_weights), list(self._variant_weights.values()))
+            array = ((first_index, min(first_index + array_size, task_count) - 1, 1),)
+            command = self.evidence.create_command(owner, duration_s, variant)
+            tasks.append(TaskSpec(command=command, array=array, estimate_s=duration_s, working_directory="/"))
+        receipt = client.submit_tasks(pilot, tasks, key=f"from-{len(accepted_ids)}")
+        accepted_ids += (id for first, last in receipt.id_ranges for id in range(first, last + 1))
+
+    def _refill_queues(self, client: Client) -> None:
+        overview = client.get_overview(with_nodes=False)
+        self._submit_jobs(client, max(self._options.jobs - overview.status.job_counts.get("queued", 0), 0))
+        for pilot in overview.pilots:
+            min_count, max_count = (share * self._slot_counts[pilot.name] for share in QUEUED_TASKS_PER_SLOT)
+            if (queued_count := pilot.task_counts.get("queued", 0)) < min_count:
+                self._submit_tasks(client, pilot.name, math.ceil(max_count - queued_count))
+
+    def _record_loans(self, client: Client) -> None:
+        """Keep, by node and owner, when each loan was last listed and its return time.
+
+        A loan that is no longer listed well before its return time has become an ordinary ownership.
+        """
+        sent_at_s = read_clock_s()
+        loans = client.list_loans()
+        offset_s = read_clock_s() - time.time()
+        previous_loans, self._open_loans = self._open_loans, {}
+        for loan in loans:
+            owner, times_s = format_owner("pilot", loan.pilot), (sent_at_s, loan.return_time + offset_s)
+            self._open_loans.update(((node, owner), times_s) for node in loan.nodes)
+        self.loan_counts.append((sent_at_s, len(self._open_loans)))
+        for key, (listed_at_s, return_at_s) in previous_loans.items():
+            if key not in self._open_loans and sent_at_s > return_at_s - EXTENSION_MARGIN_S:
+                self._ended_loans.append((*key, listed_at_s, return_at_s))
+
+    def add_loans_to_history(self) -> None:
+        """A model agent records the end of each process of a loan, so one without a record is alive."""
+        for node, owner, listed_at_s, return_at_s in self._ended_loans:
+            executions = self.evidence.executions_by_node[node]
+            index = bisect_right(executions, listed_at_s, key=lambda execution: execution.started_at_s)
+            if index and (last := executions[index - 1]).owner == owner:
+                is_alive = any(each.epoch == last.epoch and _is_open(each) for each in executions)
+                loan = LoanedNode(node, owner, last.epoch, return_at_s, is_alive)
+                self.history.loaned_nodes[node, last.epoch] = loan
+
+
+def _is_open(execution: Execution) -> bool:
+    return execution.ended_at_s is None and not execution.is_signalled
