@@ -1,7 +1,7 @@
 """The CPU time, memory and descriptors of the leader and its gateways, with model agents on this machine.
 
 It runs no pilots, so that 100,000 agents fit. The nodes are free, and a request kills nothing. With several
-replicas it then kills the leader. docs/scale.md describes the figures.
+replicas it then kills the leader. README.md describes the figures.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """One compute machine of the scale benchmark: it runs real and model agents, and forwards their evidence.
 
-Like a service manager, it restarts an agent that is killed. docs/scale.md describes the set-up.
+Like a service manager, it restarts an agent that is killed. README.md describes the set-up.
 """
 
 import argparse

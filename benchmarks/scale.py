@@ -1,7 +1,7 @@
 """Urgent requests on a large cluster under full task load, with the leader's CPU time and memory.
 
 By default it starts a store, three schedulers, real pilots and model agents on this machine. With --config it
-uses a cluster on separate machines, whose nodes node_host.py runs. docs/scale.md describes both.
+uses a cluster on separate machines, whose nodes node_host.py runs. README.md describes both.
 """
 
 import argparse

@@ -78,5 +78,5 @@ A run of all nine scenarios at 1,000 nodes, 15 requests each, was ended by a tim
 has no figures. Its progress lines showed 3 of 15 requests across a pilot's death at 0.9 to 1.4 s, and most near 0.2 s.
 The host was overloaded, and the benchmark's own process still ran garbage collections, which it no longer does. The
 cause is not known. The scenarios were repeated at 200 nodes, side by side on separate machines
-([performance.md](../docs/performance.md#with-a-machine-failing)). There a pilot's or a service host's death cost nothing in 30
+([earlier-measurements.md](earlier-measurements.md#with-a-machine-failing)). There a pilot's or a service host's death cost nothing in 30
 requests each, and none of the requests without a failed node took a substitute, so the shorter timeout raised no false alarm in 210.

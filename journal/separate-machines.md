@@ -9,7 +9,7 @@ third on 12 that upgraded release 0.1.0.
 - 3 store members (etcd 3.4.16), 3 schedulers, 2 service hosts, 8 agents with 6 slots, and a client, each on its
   own machine of 1 core (the client: 2). Default timeouts, MTU 1500, a tunnelled network. The machines' speeds
   vary by up to a factor of 2, and an fsync takes under a millisecond, so the times are only indicative.
-- Set up with the commands of `docs/deployment.md`, with these departures. The machines do not run systemd, so a
+- Set up with the commands of `docs/administration.md`, with these departures. The machines do not run systemd, so a
   shell loop ran each unit's `ExecStart` and restarted it after 1 s; the units passed `systemd-analyze verify`.
   The package ran from source. There was no shared file system, so `archive_directory` was unset and output
   files were not tested. Restarts were timed, not gated on status, and nodes were not drained.
@@ -81,7 +81,7 @@ cached, a service host's restart cost its clients 1.7 to 3.3 s.
 ## Run 3: installation from the manual, an upgrade, and the new queue storage
 
 Pilots now take snapshots and move finished tasks to segments, so the durability results above no longer covered
-the code. This run installed 0.1.0 (`f3a2072`) by `docs/deployment.md`, upgraded it to `cf287d0` under load, and
+the code. This run installed 0.1.0 (`f3a2072`) by `docs/administration.md`, upgraded it to `cf287d0` under load, and
 then repeated the faults.
 
 - 3 machines with a store member (etcd 3.4.16) and a scheduler, 2 service hosts and a client, with 2 cores each;

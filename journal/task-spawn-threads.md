@@ -1,6 +1,6 @@
 # Starting commands without a thread handoff
 
-Since [no start may block the init](../docs/containment.md#starts), each `posix_spawn` ran on a second thread, while
+Since [no start may block the init](../docs/containment.md), each `posix_spawn` ran on a second thread, while
 the event loop waited for it. The first timing of that design showed what it cost. The machine had 32 vCPUs (AMD EPYC)
 and ran nothing else. One pilot had 32 nodes of 7 slots, and the versions alternated.
 

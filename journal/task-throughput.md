@@ -42,7 +42,7 @@ its samples).
 
 ## On 32 quiet cores
 
-[performance.md](../docs/performance.md#task-throughput) has the result: 8,626 to 10,865 tasks a second before and
+[earlier-measurements.md](earlier-measurements.md#task-throughput) has the result: 8,626 to 10,865 tasks a second before and
 14,542 to 15,519 after, for one pilot. So the release already met the rate targets, and the first figure had
 measured the overload. The bottleneck has now moved to the pilot's core, at 62% of the better of two spawn rooflines.
 The slot idle time's p99 rose by about 2 ms while its median fell; we did not find out why.

@@ -70,7 +70,7 @@ socket, and the server accepts only a peer whose pid is visible in its PID names
 
 ## Measurements
 
-`docs/performance.md` has the table. What it does not explain:
+[earlier-measurements.md](earlier-measurements.md#the-first-mpi-collective) has the table. What it does not explain:
 
 - MPICH needs about 30 ms for each node, under `srun` as under the step server, while Open MPI needs 2.7 s for 300 nodes. We did not profile
   it. The equal times suggest the library's own connections on a tunnel that competes with spinning ranks.

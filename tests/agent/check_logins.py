@@ -36,7 +36,7 @@ def start_login_daemons():
     """
     for name, user_id in USER_IDS.items():
         setup_script += f"useradd --uid {user_id} --no-log-init -M -d / -s /bin/sh -p '*' {name}\n"
-    setup_script += find_code_block("docs/deployment.md", "sh", "nodelease.pam")
+    setup_script += find_code_block("docs/administration.md", "sh", "nodelease.pam")
     subprocess.run(["sh", "-ec", setup_script], cwd=ROOT, check=True)
     options = [
         "UsePAM=yes",

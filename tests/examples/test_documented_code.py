@@ -45,7 +45,7 @@ def test_command_lines_have_known_options_and_every_required_one():
             pytest.fail(f"nodelease {line}: {error.format_message()}")
 
 
-@pytest.mark.parametrize(("page", "table"), [("docs/deployment.md", "hook"), ("docs/slurm.md", "pool")])
+@pytest.mark.parametrize(("page", "table"), [("docs/administration.md", "hook"), ("docs/slurm.md", "pool")])
 def test_site_table_loads(tmp_path, page, table):
     path = tmp_path / "site.toml"
     path.write_text((ROOT / "deploy/site.toml").read_text() + find_code_block(page, "toml", f"[{table}]"))
@@ -65,21 +65,26 @@ def test_python_blocks(start_default_cluster):
     )
     assert "'succeeded': 200" in output
 
+    with Client() as client:
+        client.stop_pilot("tomo")
     definitions = "sinograms = [-1, -2]\nreconstruct_slice, stack_slices = abs, sum"
-    block = find_code_block("docs/python.md", "python", "Executor").replace('"tomo", 8', '"tomo", 3')
+    block = find_code_block("docs/workflows.md", "python", "Executor").replace('"fits", 8', '"fits", 3')
     assert run_script(definitions, block, "print(volume)") == "3\n"
 
     with Client() as client:
-        client.stop_pilot("tomo")
+        client.stop_pilot("fits")
     Path("worker").symlink_to(sys.executable)
     Path("idle.py").write_text("import signal; signal.pause()")
-    block = find_code_block("docs/allocation.md", "python", "Allocation").replace('"mine", 100', '"mine", 3')
+    block = find_code_block("docs/integrations.md", "python", "Allocation").replace(
+        '"mine", 100', '"mine", 3'
+    )
     block = block.replace("...", "worker_id = allocation.wait_for_workers(3)[0].id; print(worker_id)")
     assert run_script("address, stop_dispatching_to = 'idle.py', print", block) in ("1\n", "2\n", "3\n")
 
 
 def test_links_have_targets():
-    for page in PAGES:
+    pages = ["CHANGELOG.md", "tests/README.md", "benchmarks/README.md", *ROOT.glob("journal/*.md")]
+    for page in [*PAGES, *pages]:
         for name, anchor in re.findall(r"\]\((?!https:)([^)#]*)#?([^)]*)\)", (ROOT / page).read_text()):
             path = (ROOT / page).parent / name if name else ROOT / page
             assert path.exists(), (page, name)

@@ -1,4 +1,4 @@
-"""The rolling restart of docs/deployment.md under load: an upgrade, and a rotation of certificates."""
+"""The rolling restart of docs/administration.md under load: an upgrade, and a rotation of certificates."""
 
 import contextlib
 import os

@@ -36,7 +36,23 @@ _logger = logging.getLogger(__name__)
 class Allocation:
     """Keeps `command` running on each node of `pilot` while this process renews its lease.
 
-    docs/allocation.md describes the parameters. The callbacks run one at a time in a thread of this object.
+    A worker has the whole node, unless `slots` is set. `worker_count` is the first value for
+    `set_worker_count`. A loan shorter than `min_loan_s` (default 60) is declined. A thread renews the lease,
+    and the workers are killed after `lease_s` (at least 5) without a renewal. Another allocation of the same
+    pilot is refused until this one has been silent for 5 s.
+
+    A worker is a task, whose id is its `NODELEASE_TASK_ID`; it also gets `NODELEASE_SLOTS`. After a worker
+    exits by itself, its node starts the next one after 1 s, doubling up to 60 s.
+
+    on_start, on_exit: The worker was launched; all of its processes are dead.
+    on_reclaim: The worker gets the pilot's signal in its `remaining_s`, or has got it if that is 0.
+    on_resume: The reclaim was withdrawn, or the loan extended.
+    on_offer: Returns the nodes to accept, or None for `offer.default_nodes`. The pilot accepts those by
+        itself after half of `offer_timeout_s`.
+    on_poll: Called after each of the above, and at least twice a second.
+
+    The callbacks run one at a time in a thread of this object, and their exceptions are only logged. They
+    report changes of state, so a worker that is killed without grace may get `on_exit` without `on_reclaim`.
     Every method is safe to call from a callback and from any thread.
     """
 

@@ -11,7 +11,7 @@ from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, pack
 
 Export = str | Sequence[str]  # "ALL", "NONE", or names as a list or separated by commas.
 
-# They describe the submitter's machine, session or run, so "ALL" omits them. docs/cli.md lists them.
+# They describe the submitter's machine, session or run, so "ALL" omits them.
 _LOCAL_VARIABLE_PATTERN = re.compile(
     rb"""
     NODELEASE_(?!CONFIG$|MPI$).* | SLURMD?_(?!CONF).* | (PBS|LSB|FLUX|PMI|OMPI_COMM_WORLD)_.*

@@ -1,4 +1,15 @@
-"""A worker process for Python functions. docs/python.md has its protocol with the containment's init."""
+"""A worker process for Python functions. Any program that follows this protocol can be a worker.
+
+For a task with `worker_request`, the node starts `command` unless an idle worker has the same command,
+directory, environment and GPUs. The worker's standard input is a `SOCK_SEQPACKET` socket.
+
+1. Each message is one attempt: space-separated `NAME=VALUE` pairs (`NODELEASE_TASK_ID`, `NODELEASE_ATTEMPT`,
+   `NODELEASE_ARRAY_INDEX`), a newline, and the request. It carries the descriptors of stdout and stderr.
+2. The worker writes its output, and answers with one byte, the exit code. It must leave no process of the
+   attempt running. It may instead exit with that code, and the node then kills those processes.
+
+An idle worker keeps its memory until another worker replaces it or the pilot loses the node.
+"""
 
 import os
 import posix

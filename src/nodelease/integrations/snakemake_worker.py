@@ -1,4 +1,4 @@
-"""A worker process that imports Snakemake once, and forks for each job. docs/python.md has its protocol.
+"""A worker that imports Snakemake once, and forks for each job. functions/worker.py has its protocol.
 
 A request is the arguments of `python -m snakemake`, separated by NUL bytes.
 """

@@ -10,7 +10,7 @@ WORKER_KEY = "worker"  # The first argument of every worker's command.
 
 
 class ViolationError(Exception):
-    """A promise is broken. `check` is its name in docs/fault-simulator.md."""
+    """A promise is broken. `check` is its name in tests/README.md."""
 
     def __init__(self, check: str, detail: str) -> None:
         super().__init__(f"{check}: {detail}")

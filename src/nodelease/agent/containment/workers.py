@@ -1,4 +1,4 @@
-"""Worker processes, each of which serves many attempts in turn. docs/python.md has their protocol."""
+"""Worker processes, each of which serves many attempts in turn. functions/worker.py has their protocol."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""The `BatchSystem` of Slurm. docs/slurm.md lists the commands and formats on which it relies."""
+"""The `BatchSystem` of Slurm. `make test-slurm` checks its commands and formats against a real one."""
 
 import contextlib
 import logging
