@@ -4,13 +4,11 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_hint, print_result
+from nodelease.cli.common import ConfigOption, parse_assignments, print_hint, print_result
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
     ExportOption,
-    FollowOption,
-    PriorityOption,
     TimeoutOption,
     create_command_argument,
     create_node_count_option,
@@ -21,26 +19,14 @@ from nodelease.cli.display import format_nodes, format_time
 from nodelease.cli.exec import add_exec_verb
 from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
-    AllRanksOption,
     IdArgument,
     IdOption,
-    KillOnFailureOption,
-    NodeGpusOption,
-    NodeMemoryOption,
-    NoticeOption,
-    OnceOption,
     QuietOption,
-    RankOption,
-    RanksPerNodeOption,
-    RestartOption,
-    RestartsOption,
-    SameLabelOption,
-    SignalOption,
     WalltimeOption,
+    add_logs_verb,
     describe_replay,
-    parse_run_options,
+    expand_run_options,
     print_run_details,
-    print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
@@ -52,22 +38,14 @@ app = typer.Typer()
 
 
 @app.command("submit")
+@expand_run_options
 def submit_job(
     command: Annotated[list[str], create_command_argument("Runs once on each node.")],
     nodes: Annotated[int, create_node_count_option("The number of nodes.")],
     walltime: WalltimeOption,
-    priority: PriorityOption = 0,
     job_id: IdOption = None,
-    label: LabelOption = None,
-    gpus: NodeGpusOption = None,
-    memory_mb: NodeMemoryOption = None,
-    same_label: SameLabelOption = None,
-    ranks_per_node: RanksPerNodeOption = 1,
-    is_once: OnceOption = False,
-    kill_on_failure: KillOnFailureOption = False,
-    restarts: RestartsOption = 0,
-    signal_name: SignalOption = None,
-    notice: NoticeOption = None,
+    *,
+    options: RunOptions,
     environment: EnvironmentOption = None,
     export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
@@ -76,16 +54,6 @@ def submit_job(
     config: ConfigOption = None,
 ) -> None:
     """Queue a job that runs a command once on each of its nodes."""
-    options = parse_run_options(label, signal_name, notice) | RunOptions(
-        priority=priority,
-        gpus=gpus,
-        memory_mb=memory_mb,
-        same_label=same_label,
-        ranks_per_node=ranks_per_node,
-        is_once=is_once,
-        kill_on_failure=kill_on_failure,
-        restarts=restarts,
-    )
     job_id = select_run_id("job", job_id)
     with open_client(config) as client, report_interruption(config, "job", job_id, Client.get_job):
         job = client.submit_job(
@@ -152,25 +120,4 @@ def cancel_job(job_id: IdArgument, config: ConfigOption = None) -> None:
 
 
 add_exec_verb(app, Client.get_job_access)
-
-
-@app.command("logs")
-def print_logs(
-    job_id: IdArgument,
-    rank: RankOption = None,
-    all_ranks: AllRanksOption = False,
-    follow: FollowOption = False,
-    restart: RestartOption = None,
-    config: ConfigOption = None,
-) -> None:
-    """Print the output of one rank, or of all."""
-    with open_client(config) as client:
-        print_run_logs(
-            job_id,
-            client.get_job,
-            client.read_job_log_chunks,
-            rank,
-            restart,
-            all_ranks=all_ranks,
-            follow=follow,
-        )
+add_logs_verb(app, lambda client: (client.get_job, client.read_job_log_chunks))

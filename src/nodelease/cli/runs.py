@@ -1,15 +1,32 @@
 """What `nodelease urgent` and `nodelease job` share."""
 
+import functools
+import inspect
 import shlex
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
-from nodelease.cli.common import parse_assignments, print_fields, print_hint, print_result, print_table
-from nodelease.cli.connection import create_duration_option, parse_duration_option, parse_signal_option
+from nodelease.cli.common import (
+    ConfigOption,
+    LabelOption,
+    parse_assignments,
+    print_fields,
+    print_hint,
+    print_result,
+    print_table,
+)
+from nodelease.cli.connection import (
+    FollowOption,
+    PriorityOption,
+    create_duration_option,
+    open_client,
+    parse_duration_option,
+    parse_signal_option,
+)
 from nodelease.cli.display import (
     FOLLOW_INTERVAL_S,
     format_duration,
@@ -18,6 +35,7 @@ from nodelease.cli.display import (
     print_chunks,
 )
 from nodelease.cli.run_output import ChunkReader, OutputReader
+from nodelease.client.client import Client
 from nodelease.client.runs import RunOptions, has_ended
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.resources import Job, Run
@@ -65,16 +83,54 @@ NoticeOption = Annotated[
 QuietOption = Annotated[bool, typer.Option("--quiet", help="With --wait: do not print the command's output.")]
 
 
-def parse_run_options(labels: list[str] | None, signal_name: str | None, notice: str | None) -> RunOptions:
+def _parse_run_options(
+    *,
+    priority: PriorityOption = 0,
+    label: LabelOption = None,
+    gpus: NodeGpusOption = None,
+    memory_mb: NodeMemoryOption = None,
+    same_label: SameLabelOption = None,
+    ranks_per_node: RanksPerNodeOption = 1,
+    is_once: OnceOption = False,
+    kill_on_failure: KillOnFailureOption = False,
+    restarts: RestartsOption = 0,
+    signal_name: SignalOption = None,
+    notice: NoticeOption = None,
+) -> RunOptions:
     if signal_name is not None and notice is None:
         raise InvalidInputError(
             f"--signal={signal_name} needs --notice, its time before the end of the walltime"
         )
     return RunOptions(
-        labels=parse_assignments("--label", labels),
+        priority=priority,
+        labels=parse_assignments("--label", label),
+        gpus=gpus,
+        memory_mb=memory_mb,
+        same_label=same_label,
+        ranks_per_node=ranks_per_node,
+        is_once=is_once,
+        kill_on_failure=kill_on_failure,
+        restarts=restarts,
         signal_number=None if signal_name is None else parse_signal_option(signal_name),
         notice_s=parse_duration_option("--notice", notice),
     )
+
+
+def expand_run_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Show Typer the parameters of `_parse_run_options` in place of the `options` parameter of `command`."""
+    shared_parameters = inspect.signature(_parse_run_options).parameters
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        options = _parse_run_options(**{name: arguments.pop(name) for name in shared_parameters})
+        command(options=options, **arguments)
+
+    parameters = list(inspect.signature(command).parameters.values())
+    index = [parameter.name for parameter in parameters].index("options")
+    parameters[index : index + 1] = shared_parameters.values()
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
 
 
 def print_runs(runs: Iterable[Run]) -> None:
@@ -133,7 +189,26 @@ def print_run_state(run: Run) -> None:
     print_result(run, print_text)
 
 
-def print_run_logs(
+def add_logs_verb(
+    noun_app: typer.Typer, bind_readers: Callable[[Client], tuple[Callable[[str], Run], ChunkReader]]
+) -> None:
+    """`bind_readers` returns the client's methods that get a run and that read its logs."""
+
+    @noun_app.command("logs")
+    def print_logs(
+        run_id: IdArgument,
+        rank: RankOption = None,
+        all_ranks: AllRanksOption = False,
+        follow: FollowOption = False,
+        restart: RestartOption = None,
+        config: ConfigOption = None,
+    ) -> None:
+        """Print the output of one rank, or of all."""
+        with open_client(config) as client:
+            _print_run_logs(run_id, *bind_readers(client), rank, restart, all_ranks=all_ranks, follow=follow)
+
+
+def _print_run_logs(
     run_id: str,
     get_run: Callable[[str], Run],
     read_log_chunks: ChunkReader,

@@ -5,13 +5,11 @@ from typing import Annotated, Any
 
 import typer
 
-from nodelease.cli.common import ConfigOption, LabelOption, parse_assignments, print_fields, print_result
+from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, print_result
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
     ExportOption,
-    FollowOption,
-    PriorityOption,
     TimeoutOption,
     create_command_argument,
     create_duration_option,
@@ -29,26 +27,14 @@ from nodelease.cli.display import (
 from nodelease.cli.exec import add_exec_verb
 from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
-    AllRanksOption,
     IdArgument,
     IdOption,
-    KillOnFailureOption,
-    NodeGpusOption,
-    NodeMemoryOption,
-    NoticeOption,
-    OnceOption,
     QuietOption,
-    RankOption,
-    RanksPerNodeOption,
-    RestartOption,
-    RestartsOption,
-    SameLabelOption,
-    SignalOption,
     WalltimeOption,
+    add_logs_verb,
     describe_replay,
-    parse_run_options,
+    expand_run_options,
     print_run_details,
-    print_run_logs,
     print_run_state,
     print_runs,
     report_ended_run,
@@ -62,6 +48,7 @@ app = typer.Typer()
 
 
 @app.command("request")
+@expand_run_options
 def request_nodes(
     nodes: Annotated[int, create_node_count_option("The number of nodes.")],
     deadline: Annotated[str, create_duration_option("The command starts by this time from now, or never.")],
@@ -77,17 +64,8 @@ def request_nodes(
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Refuse at once if it fits only when running work ends early.")
     ] = False,
-    priority: PriorityOption = 0,
-    label: LabelOption = None,
-    gpus: NodeGpusOption = None,
-    memory_mb: NodeMemoryOption = None,
-    same_label: SameLabelOption = None,
-    ranks_per_node: RanksPerNodeOption = 1,
-    is_once: OnceOption = False,
-    kill_on_failure: KillOnFailureOption = False,
-    restarts: RestartsOption = 0,
-    signal_name: SignalOption = None,
-    notice: NoticeOption = None,
+    *,
+    options: RunOptions,
     environment: EnvironmentOption = None,
     export: ExportOption = "ALL",
     working_directory: DirectoryOption = None,
@@ -103,16 +81,6 @@ def request_nodes(
     config: ConfigOption = None,
 ) -> None:
     """Start a command on N nodes by a deadline. Exit codes: 0 granted, 3 refused, 4 unavailable."""
-    options = parse_run_options(label, signal_name, notice) | RunOptions(
-        priority=priority,
-        gpus=gpus,
-        memory_mb=memory_mb,
-        same_label=same_label,
-        ranks_per_node=ranks_per_node,
-        is_once=is_once,
-        kill_on_failure=kill_on_failure,
-        restarts=restarts,
-    )
     demand: dict[str, Any] = {
         "nodes": nodes,
         "deadline_s": parse_duration_option("--deadline", deadline),
@@ -214,28 +182,7 @@ def extend_request(
 
 
 add_exec_verb(app, Client.get_urgent_access)
-
-
-@app.command("logs")
-def print_logs(
-    request_id: IdArgument,
-    rank: RankOption = None,
-    all_ranks: AllRanksOption = False,
-    follow: FollowOption = False,
-    restart: RestartOption = None,
-    config: ConfigOption = None,
-) -> None:
-    """Print the output of one rank, or of all."""
-    with open_client(config) as client:
-        print_run_logs(
-            request_id,
-            client.get_urgent,
-            client.read_urgent_log_chunks,
-            rank,
-            restart,
-            all_ranks=all_ranks,
-            follow=follow,
-        )
+add_logs_verb(app, lambda client: (client.get_urgent, client.read_urgent_log_chunks))
 
 
 def _describe_answer(answer: UrgentRequest) -> str:
