@@ -3,7 +3,7 @@
 A round kills the tasks of every node, waits until all are reaped, and starts one command on each node. There
 is no namespace, TLS, commit, client, pilot, output or other busy node. The floor runs the storm's probes,
 until the last start record. The sleep floor runs `sleep`, until its exec. With --node-memory-mb, tasks are
-heavy_storm.py's, and the floor is measured with and without process_mrelease. It needs a C compiler.
+heavy_storm.py's, in huge pages, as the agent leaves them. It needs a C compiler.
 """
 
 import argparse
@@ -38,11 +38,16 @@ def compile_floor(directory: Path) -> Path:
 
 
 def measure_rounds(
-    argv: Sequence[object], round_count: int, wait_for_starts: Callable[[str], None]
+    argv: Sequence[object],
+    round_count: int,
+    wait_for_starts: Callable[[str], None],
+    has_huge_pages: bool = False,
 ) -> list[list[float]]:
     """Return when each round began, had all proofs and had all execs, after one round of warm-up."""
     rounds = []
     environment = {"LANG": os.environ.get("LANG", "C.UTF-8")}  # As an agent sets it.
+    if has_huge_pages:
+        environment["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
     with subprocess.Popen(
         list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment
     ) as process:
@@ -58,10 +63,14 @@ def measure_rounds(
 
 
 def measure_probe_floor(
-    program_path: Path, options: argparse.Namespace, name: str, release_thread_count: int = 0
+    program_path: Path,
+    options: argparse.Namespace,
+    name: str,
+    release_thread_count: int = 0,
+    has_huge_pages: bool = False,
 ) -> Samples:
     node_count, slots, memory_mb = options.request_nodes, options.slots, options.node_memory_mb
-    large_count = round(LARGE_NODE_FRACTION * node_count) if memory_mb else 0
+    large_count = round(options.large_fraction * node_count) if memory_mb else 0
     expected_counts = {"prepare": large_count + (node_count - large_count) * slots, "measure": node_count}
     with (
         tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory()) as directory,
@@ -83,7 +92,7 @@ def measure_probe_floor(
             task_memory_mb = compute_task_memory_mb(memory_mb, task_slots, slots)
             argv += [*evidence.create_command("tasks", DURATION_S, memory_mb=task_memory_mb), "--"]
         argv += evidence.create_command("command", DURATION_S)
-        rounds = measure_rounds(argv, options.count, wait_for_starts)
+        rounds = measure_rounds(argv, options.count, wait_for_starts, has_huge_pages)
     if any(record.kind == "overlap" for record in evidence.records):
         raise NodeleaseError("the floor has started a command beside a task")
     samples: Samples = {f"{name}, kill and proof": [], f"{name}, start": [], name: []}
@@ -101,10 +110,10 @@ def print_floors(options: argparse.Namespace) -> bool:
     with tempfile.TemporaryDirectory(prefix="nodelease-") as directory:
         program_path = compile_floor(Path(directory))
         if options.node_memory_mb:
-            samples = measure_probe_floor(program_path, options, "heavy floor")
-            samples |= measure_probe_floor(
-                program_path, options, "heavy floor with mrelease", RELEASE_THREAD_COUNT
-            )
+            samples = measure_probe_floor(program_path, options, "heavy floor", has_huge_pages=True)
+            if options.small_pages:
+                samples |= measure_probe_floor(program_path, options, "small pages")
+                samples |= measure_probe_floor(program_path, options, "mrelease", RELEASE_THREAD_COUNT)
         else:
             sleep = [shutil.which("sleep"), DURATION_S]
             argv = [
@@ -131,6 +140,12 @@ if __name__ == "__main__":
     parser.add_argument("--request-nodes", type=parse_count, default=300, help="agent processes")
     parser.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
     parser.add_argument("--node-memory-mb", type=parse_count, default=0, help="of heavy_storm.py's nodes")
+    parser.add_argument(
+        "--large-fraction", type=float, default=LARGE_NODE_FRACTION, help="as in heavy_storm.py"
+    )
+    parser.add_argument(
+        "--small-pages", action="store_true", help="also without huge pages, and with process_mrelease"
+    )
     parser.add_argument("--count", type=parse_count, default=10, help="rounds")
     parser.add_argument("--samples", type=Path, help="a file to which the samples are appended for report.py")
     run_main(lambda: print_floors(parser.parse_args()))

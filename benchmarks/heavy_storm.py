@@ -37,7 +37,7 @@ MAX_MEMORY_FRACTION = 0.8  # Of the machine's, for the memory of all nodes.
 
 def measure_heavy_storm(options: argparse.Namespace) -> bool:
     """Print the figures, and return whether every request was granted."""
-    task_duration_s = parse_duration("--task-duration", options.task_duration)
+    task_age_s = parse_duration("--task-age", options.task_age)
     grace_s = None if options.grace == "default" else parse_duration("--grace", options.grace)
     machine_memory_mb = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
     if options.nodes * options.node_memory_mb > MAX_MEMORY_FRACTION * machine_memory_mb:
@@ -61,14 +61,13 @@ def measure_heavy_storm(options: argparse.Namespace) -> bool:
         config_path = cluster.client_config_path
         if file_system is not None:
             file_system.replace_directory(StateDirectory(config_path.parent).output_directory)
-        if options.huge_pages:  # Tasks inherit it, and the daemons have started without it.
-            os.environ["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
-        workload = HeavyWorkload(config_path, evidence_directory, options.node_memory_mb, task_duration_s)
+        workload = HeavyWorkload(config_path, evidence_directory, options.node_memory_mb)
         stack.enter_context(workload).fill_cluster(options.pilots, large_fraction=options.large_fraction)
         if file_system is not None and options.hung:
             file_system.pause_server()
             stack.callback(file_system.resume_server)
         for _ in range(options.count):
+            workload.wait_for_task_age(list(workload.evidence.executions_by_node), task_age_s)
             call = workload.request_urgent(
                 options.request_nodes, deadline_s=DEADLINE_S, grace_s=grace_s, duration_s=COMMAND_DURATION_S
             )
@@ -90,17 +89,16 @@ def measure_heavy_storm(options: argparse.Namespace) -> bool:
 
 if __name__ == "__main__":
     parser = create_cluster_parser(__doc__)
-    parser.set_defaults(nodes=5, slots=5, pilots=2, request_nodes=2)
+    parser.set_defaults(nodes=5, slots=5, pilots=2, request_nodes=5)
     parser.add_argument("--node-memory-mb", type=parse_count, default=8192, help="tasks touch 3/4 of it")
     parser.add_argument(
         "--operation-ms", type=float, default=20.0, help="the file system's delay; 0: local disk"
     )
     parser.add_argument("--hung", action="store_true", help="stop the file system during the requests")
-    parser.add_argument("--huge-pages", action="store_true", help="have the tasks' malloc ask for them")
+    parser.add_argument("--task-age", default="15", help="of the youngest task at each request")
     parser.add_argument(
         "--large-fraction", type=float, default=LARGE_NODE_FRACTION, help="of nodes with one large task"
     )
-    parser.add_argument("--count", type=parse_count, default=30, help="requests")
+    parser.add_argument("--count", type=parse_count, default=10, help="requests")
     parser.add_argument("--grace", default="default", help="the most time before victims get SIGKILL")
-    parser.add_argument("--task-duration", default="120", help="of each task")
     run_benchmark(measure_heavy_storm, parser)
