@@ -69,6 +69,9 @@ class NodeSettings(Section, frozen=True, kw_only=True):
     min_user_id: Annotated[int, Meta(ge=1)] = 1000
     # With cgroups, what commands cannot use. Default: 3% of the memory, and at least 256.
     reserved_memory_mb: Annotated[int, Meta(ge=0)] | None = None
+    # Both shorten the exit of tasks that hold much memory; see journal/heavy-victims.md.
+    huge_pages: bool = True  # Moves the memory that a task has fully written into huge pages.
+    parallel_release: bool = True  # Frees the memory of a large, killed process on several cores.
 
     def __post_init__(self) -> None:
         for name in ("private_directories", "shared_paths"):

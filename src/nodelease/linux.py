@@ -68,16 +68,16 @@ def _check_result(call_name: str, result: int) -> int:
     return result
 
 
-def _call_kernel(call_name: str, *arguments: int) -> int:
+def call_kernel(call_name: str, *arguments: int) -> int:
     return _check_result(call_name, _libc.syscall(*map(ctypes.c_long, arguments)))
 
 
 def open_pidfd(pid: int) -> int:
-    return _call_kernel("pidfd_open", _SYS_PIDFD_OPEN, pid, 0)
+    return call_kernel("pidfd_open", _SYS_PIDFD_OPEN, pid, 0)
 
 
 def signal_pidfd(pidfd: int, signal_number: int) -> None:
-    _call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
+    call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
 
 
 def open_signalfd(signal_number: int) -> int:

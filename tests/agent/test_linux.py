@@ -7,6 +7,7 @@ import pytest
 
 from nodelease import linux
 from nodelease.agent.containment import init_handle
+from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
 
 
@@ -24,6 +25,6 @@ def test_unexpected_error_in_the_first_spare_is_raised(monkeypatch):
         raise AttributeError("missing function")
 
     monkeypatch.setattr(init_handle, "KeeperHandle", raise_error)
-    pool = ContainmentPool(None, None, None, lambda _: None)
+    pool = ContainmentPool(ContainmentSettings(0, None, ""), None, None, lambda _: None)
     with pytest.raises(AttributeError, match="missing function"):
         asyncio.run(pool.create_first_spare())

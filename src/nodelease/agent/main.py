@@ -29,6 +29,7 @@ from nodelease.agent.service import AgentService
 from nodelease.agent.shared_paths import list_real_paths, relay_log, require_writable_directory
 from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
+from nodelease.agent.teardown.manager import TeardownSettings
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
@@ -179,6 +180,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
             requires_init_exit=bool(config.hook) or options.is_dedicated,
             namespaces=namespaces,
             cgroups=cgroups,
+            teardown=TeardownSettings(daemon_tag, config.node.huge_pages, config.node.parallel_release),
         )
         service = AgentService(
             options.name,

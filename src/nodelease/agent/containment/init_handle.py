@@ -16,6 +16,7 @@ from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.effects import CloseContainment, StartProcess
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
+from nodelease.agent.teardown.manager import TeardownManager
 
 
 class Containment:
@@ -34,7 +35,9 @@ class Containment:
     ) -> None:
         self.error = ""  # Why it could not be created.
         self.is_settled = asyncio.Event()  # It is ready, or `error` is set.
-        self._on_messages = on_messages
+        self._teardown = TeardownManager(
+            settings.teardown, lambda: self.init_pid, self._send_now, on_messages
+        )
         self._on_end = on_end
         self._loop = asyncio.get_running_loop()
         self._keeper = keeper
@@ -56,6 +59,9 @@ class Containment:
         if isinstance(command, CloseContainment):
             self._is_closing = True
             self._loop.call_later(CLOSE_TIMEOUT_S, self.kill)
+        self._teardown.submit_command(command)
+
+    def _send_now(self, command: AgentToInit) -> None:
         if self._channel is None:
             self._early_commands.append(command)
             return
@@ -93,6 +99,7 @@ class Containment:
         else:
             with init_socket:
                 await self._serve_init(init_socket, init_pidfd)
+        await self._teardown.close()
         if self.error or not self._is_closing:
             self.kill()
         if self._keeper is not None:
@@ -156,7 +163,7 @@ class Containment:
                 del messages[-1]
                 self._handle_strict_mode()
             if messages:
-                self._on_messages(messages)
+                self._teardown.submit_messages(messages)
 
     def _handle_strict_mode(self) -> None:
         keeper = self._keeper

@@ -20,6 +20,7 @@ from nodelease.agent.containment.namespaces import Namespaces, NamespaceSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.spool import Spool
+from nodelease.agent.teardown.manager import TeardownSettings
 
 # The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
 # the latter with the init's pid in decimal, or with an error message.
@@ -36,6 +37,7 @@ class ContainmentSettings:
     requires_init_exit: bool = False  # As the proof. A site's hook may look for processes of the former user.
     namespaces: NamespaceSettings = field(default_factory=NamespaceSettings)
     cgroups: CgroupTree | None = None
+    teardown: TeardownSettings = field(default_factory=TeardownSettings)
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:

@@ -1,0 +1,69 @@
+"""A short-lived child of the agent that acts on the memory of an owner's processes."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from collections.abc import Callable
+
+from nodelease import linux
+from nodelease.agent.forking import fork_detached_child
+from nodelease.agent.process_tags import has_daemon_tag, set_daemon_tag
+from nodelease.agent.succession import wait_until_readable
+
+
+class Child:
+    """Calls `function` in a new process, with a function by which it reports that it is ready.
+
+    The child dies with the agent, whose successor waits for its exit. Creating it may raise OSError.
+    """
+
+    def __init__(self, name: bytes, daemon_tag: int, function: Callable[[Callable[[], None]], None]) -> None:
+        agent_pid, (reader, writer) = os.getpid(), os.pipe()
+
+        def run_child() -> None:
+            linux.bind_to_parent(agent_pid)
+            set_daemon_tag(daemon_tag)
+            function(lambda: os.close(writer))
+
+        try:
+            self._pid = fork_detached_child(name, writer, run_child)
+        except OSError:
+            os.close(reader)
+            raise
+        finally:
+            os.close(writer)
+        self._is_reaped = False
+        self.ready = asyncio.create_task(_wait_for_close(reader))  # Also done after its exit.
+        self.exited = asyncio.create_task(self._reap())
+
+    def kill(self) -> None:
+        if not self._is_reaped:
+            os.kill(self._pid, signal.SIGKILL)
+
+    async def _reap(self) -> None:
+        await self.ready  # The pidfd can then reuse the pipe's descriptor, also at the descriptor limit.
+        pidfd = linux.open_pidfd(self._pid)
+        try:
+            await wait_until_readable(pidfd)
+        finally:
+            os.close(pidfd)
+        self._is_reaped = True
+        os.waitpid(self._pid, 0)
+
+
+async def _wait_for_close(reader: int) -> None:
+    try:
+        await wait_until_readable(reader)
+    finally:
+        os.close(reader)
+
+
+def open_tagged_process(pid: int, daemon_tag: int) -> int | None:
+    """Return a pidfd, unless the process has gone and `pid` is free or belongs to another node's process."""
+    with contextlib.suppress(OSError):
+        pidfd = linux.open_pidfd(pid)
+        if has_daemon_tag(pid, daemon_tag):
+            return pidfd
+        os.close(pidfd)
+    return None

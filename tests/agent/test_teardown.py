@@ -1,0 +1,296 @@
+"""Huge pages and the parallel release, on real processes. The tests check what happens, and not how fast."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from nodelease import linux
+from nodelease.agent.containment.channel import RankStarted
+from nodelease.agent.containment.process_table import iterate_descendants, read_proc_file
+from nodelease.agent.effects import CloseContainment, KillAttempt, OpenContainment, SignalProcesses
+from nodelease.agent.teardown import kernel, manager, parallel_release
+from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
+from nodelease.agent.teardown.manager import TeardownManager, TeardownSettings
+from nodelease.agent.teardown.memory import COLLAPSE_PERIOD_S, MemoryTable
+from nodelease.agent.teardown.parallel_release import allocate_threads, release_at_exit
+from nodelease.protocol.attempts import AttemptId
+from tests.agent.harness import open_site, wait_until
+
+MIB, GIB = 2**20, 2**30
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+needs_collapse = pytest.mark.skipif(
+    not is_collapse_allowed() or KERNEL_VERSION < (6, 1), reason="needs root, Linux 6.1 and huge pages"
+)
+needs_release = pytest.mark.skipif(
+    os.geteuid() != 0 or KERNEL_VERSION < (5, 15), reason="needs root and Linux 5.15"
+)
+
+# PR_SET_THP_DISABLE gives it small pages in each mode of the kernel.
+VICTIM_SCRIPT = """
+import ctypes, hashlib, mmap, os, signal, sys
+size = 128 << 20
+ctypes.CDLL(None).prctl(41, 1, 0, 0, 0)
+memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+def write_pages(stride=4096):
+    for offset in range(0, size, stride):
+        memory[offset] = offset // 4096 % 251
+exec(sys.argv[1])
+digest = hashlib.md5(memory[:: 1 << 20]).digest()
+ctypes.CDLL(None).prctl(41, 0, 0, 0, 0)
+print(flush=True)
+sys.stdin.read() if len(sys.argv) == 2 else signal.pause()
+sys.exit(digest != hashlib.md5(memory[:: 1 << 20]).digest())
+"""
+
+
+def run_in_event_loop(test):
+    return functools.wraps(test)(lambda **arguments: asyncio.run(test(**arguments)))
+
+
+@contextlib.contextmanager
+def start_victim(statement):
+    argv = [sys.executable, "-c", VICTIM_SCRIPT, statement]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as victim:
+        victim.stdout.readline()
+        pidfd = linux.open_pidfd(victim.pid)
+        try:
+            yield victim, pidfd
+        finally:
+            os.close(pidfd)
+            victim.kill()
+
+
+def read_memory_mib(pid, name):
+    match = re.search(rb"\n%b: +(\d+)" % name, read_proc_file(f"{pid}/smaps_rollup"))
+    return int(match[1]) / 1024 if match else 0
+
+
+COLLAPSE_CASES = {  # Test id: (statement, whether the memory moves into huge pages)
+    "dense": ("write_pages()", True),
+    "sparse": ("write_pages(8192)", False),
+    "one_hole_in_each": (
+        "write_pages()\nfor at in range(0, size, 2 << 20): memory.madvise(mmap.MADV_DONTNEED, at, 4096)",
+        False,
+    ),
+    "half_only_read": ("write_pages(8192); memory[::4096]", False),
+    "shared_with_a_child": ("write_pages()\nif not os.fork(): sys.stdin.read(); os._exit(0)", False),
+    "opted_out": ("memory.madvise(mmap.MADV_NOHUGEPAGE); write_pages()", False),
+}
+
+
+@needs_collapse
+@pytest.mark.parametrize(("statement", "is_collapsed"), COLLAPSE_CASES.values(), ids=COLLAPSE_CASES)
+def test_only_fully_written_memory_is_collapsed_and_none_is_added(statement, is_collapsed):
+    with start_victim(statement) as (victim, pidfd):
+        size_mib = read_memory_mib(victim.pid, b"Anonymous")
+        collapse_memory(victim.pid, pidfd)
+        assert (read_memory_mib(victim.pid, b"AnonHugePages") > 0) == is_collapsed
+        assert read_memory_mib(victim.pid, b"Anonymous") == pytest.approx(size_mib, abs=1)
+        victim.stdin.close()
+        assert victim.wait() == 0
+
+
+def test_process_is_collapsed_once_it_is_steady_and_again_after_growth():
+    table = MemoryTable(100 * GIB, 0.0)
+    sizes_mib = [1000, 2000, 2010, 2010, 2100, 3000, 3000, 100, 3000, 3000]
+    collapse_indices = []
+    for index, size_mib in enumerate(sizes_mib):
+        table.record_sample({7: size_mib * MIB, 8: 10 * MIB}, index)
+        while pid := table.take_next_collapse(()):
+            collapse_indices.append((pid, index))
+    assert collapse_indices == [(7, 2), (7, 6), (7, 9)]
+
+
+def test_short_tasks_are_collapsed_only_at_the_rate_of_the_budget():
+    table, collapsed_bytes = MemoryTable(8 * GIB, 0.0), 0
+    for now_s in range(round(10 * COLLAPSE_PERIOD_S)):
+        table.record_sample({1 + now_s // 3: 6 * GIB}, now_s)
+        collapsed_bytes += 6 * GIB * bool(table.take_next_collapse(()))
+    assert 10 * 8 * GIB <= collapsed_bytes <= 12 * 8 * GIB
+
+
+@pytest.mark.parametrize(
+    ("sizes_gib", "core_count", "expected_counts"),
+    [
+        ([24], 8, {0: 4}),
+        ([6], 2, {0: 1}),
+        ([6], 1, {}),
+        ([3] * 7, 8, {}),
+        ([20, 1, 0.2], 8, {0: 4}),
+        ([0.2], 8, {}),
+        ([0], 8, {}),
+    ],
+)
+def test_threads_go_to_processes_with_more_than_one_core(sizes_gib, core_count, expected_counts):
+    sizes_bytes = {pid: size_gib * GIB for pid, size_gib in enumerate(sizes_gib)}
+    assert allocate_threads(sizes_bytes, core_count, GIB // 2) == expected_counts
+
+
+@contextlib.contextmanager
+def start_tracer(victim, pidfd, timeout_s=60.0):
+    """Yield the tracer's pid, and a file that gets a line for each successful process_mrelease."""
+    reader, writer = os.pipe()
+    if (pid := os.fork()) == 0:
+        try:
+            release_memory = kernel.release_memory
+            kernel.release_memory = lambda pidfd: (release_memory(pidfd), os.write(writer, b"released\n"))
+            parallel_release.TRACE_TIMEOUT_S, parallel_release._ENTRY_DELAY_S = timeout_s, 0.5
+            release_at_exit({victim.pid: (pidfd, 2)}, lambda: os.write(writer, b"\n"))
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with open(reader, "rb") as lines:
+        lines.readline()
+        yield pid, lines
+    os.waitpid(pid, 0)
+
+
+RELEASE_CASES = {  # Test id: (statement, signal, exit code)
+    "killed": ("", signal.SIGKILL, -signal.SIGKILL),
+    "default_action": ("", signal.SIGTERM, -signal.SIGTERM),
+    "exit_in_handler": ("signal.signal(signal.SIGTERM, lambda *_: os._exit(5))", signal.SIGTERM, 5),
+    "threads": (
+        "import threading; threading.Thread(target=signal.pause, daemon=True).start()",
+        signal.SIGTERM,
+        -signal.SIGTERM,
+    ),
+}
+
+
+@needs_release
+@pytest.mark.parametrize(
+    ("statement", "signal_number", "exit_code"), RELEASE_CASES.values(), ids=RELEASE_CASES
+)
+def test_release_precedes_the_exit_and_the_parent_sees_no_difference(statement, signal_number, exit_code):
+    with (
+        start_victim(f"write_pages(); {statement}") as (victim, pidfd),
+        start_tracer(victim, pidfd) as (_, lines),
+    ):
+        os.kill(victim.pid, signal.SIGSTOP)  # As the init does before a notice.
+        assert os.WIFSTOPPED(os.waitpid(victim.pid, os.WUNTRACED)[1])
+        os.kill(victim.pid, signal_number)
+        os.kill(victim.pid, signal.SIGCONT)
+        assert victim.wait() == exit_code
+        assert lines.readlines() == [b"released\n"] * 2
+
+
+@needs_release
+def test_stopped_tracer_neither_keeps_its_tracee_alive_nor_loses_a_signal():
+    with start_victim("") as (victim, pidfd), start_tracer(victim, pidfd, timeout_s=0.5) as (tracer_pid, _):
+        os.kill(tracer_pid, signal.SIGSTOP)
+        victim.terminate()
+        assert victim.wait(timeout=60) == -signal.SIGTERM
+
+
+class FakeChild:
+    def __init__(self, name, *_):
+        self.name, self.is_killed = name, False
+        self.ready, self.exited = asyncio.Future(), asyncio.Future()
+
+    def kill(self):
+        self.is_killed = True
+
+
+@contextlib.asynccontextmanager
+async def open_manager(monkeypatch, sizes_bytes):
+    """Yield a manager whose first collapse is running, its children, and all that it has passed on."""
+    children, passed = [], []
+    for name, value in {
+        "Child": lambda *arguments: children.append(child := FakeChild(*arguments)) or child,
+        "SAMPLE_INTERVAL_S": 0.001,
+        "MAX_SIGNAL_DELAY_S": 60.0,
+        "is_collapse_allowed": lambda: True,
+        "iterate_descendants": lambda _: list(sizes_bytes),
+        "read_anonymous_bytes": sizes_bytes.get,
+        "read_small_page_bytes": lambda: 100 * GIB,
+    }.items():
+        monkeypatch.setattr(manager, name, value)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
+    teardown = TeardownManager(TeardownSettings(0, True, True), lambda: 1, passed.append, passed.extend)
+    teardown.submit_command(OpenContainment(1, "user", "queue"))
+    await wait_until(lambda: children)
+    passed.clear()
+    yield teardown, children, passed
+
+
+@pytest.mark.parametrize(
+    ("command", "is_traced"),
+    [
+        (CloseContainment("reclaimed"), True),
+        (SignalProcesses(signal.SIGTERM), True),
+        (SignalProcesses(signal.SIGTERM, "main"), False),
+        (SignalProcesses(signal.SIGUSR1), False),
+    ],
+)
+@run_in_event_loop
+async def test_signal_waits_for_the_collapse_and_the_tracer(monkeypatch, command, is_traced):
+    async with open_manager(monkeypatch, {7: 100 * GIB}) as (teardown, children, passed):
+        commands = [command, KillAttempt(AttemptId(1, 1), "lost")]
+        for each in commands:
+            teardown.submit_command(each)
+        assert children[0].is_killed
+        assert [child.name for child in children[1:]] == [b"nl-release"] * is_traced
+        for future in [children[0].exited, *(child.ready for child in children[1:])]:
+            await asyncio.sleep(0.01)
+            assert not passed
+            future.set_result(None)
+        assert await wait_until(lambda: passed) == commands
+
+
+@run_in_event_loop
+async def test_blocked_child_delays_no_signal_but_does_delay_the_proof(monkeypatch):
+    async with open_manager(monkeypatch, {7: 100 * GIB}) as (teardown, children, passed):
+        monkeypatch.setattr(manager, "MAX_SIGNAL_DELAY_S", 0.001)
+        teardown.submit_command(CloseContainment("reclaimed"))
+        await wait_until(lambda: passed)
+        closing = asyncio.create_task(teardown.close())
+        assert not (await asyncio.wait([closing], timeout=0.01))[0]
+        children[0].exited.set_result(None)
+        await closing
+
+
+@run_in_event_loop
+async def test_outcome_waits_while_a_collapse_holds_the_memory_of_an_ended_process(monkeypatch):
+    async with open_manager(monkeypatch, sizes_bytes := {7: 100 * GIB}) as (teardown, children, passed):
+        messages = [RankStarted(True), RankStarted(False), RankStarted(True)]
+        teardown.submit_messages(messages[:1])
+        sizes_bytes[7] = 0
+        teardown.submit_messages(messages[1:2])
+        teardown.submit_messages(messages[2:])
+        await asyncio.sleep(0.01)
+        assert passed == messages[:1]
+        children[0].exited.set_result(None)
+        await wait_until(lambda: passed == messages)
+        await teardown.close()
+
+
+@needs_collapse
+@pytest.mark.parametrize("grace_s", [0.0, 30.0])
+@run_in_event_loop
+async def test_agent_collapses_the_memory_of_a_task_and_reclaims_it(grace_s):
+    async with open_site() as site:
+        await site.start_daemon()
+        pilot = await site.grant_to_pilot(1)
+        pilot.launch(
+            1, (sys.executable, "-c", VICTIM_SCRIPT.replace("128 <<", "640 <<"), "write_pages()", "pause")
+        )
+
+        def read_huge_page_mib():
+            return max(
+                read_memory_mib(pid, b"AnonHugePages") for pid in iterate_descendants(site.process.pid)
+            )
+
+        await wait_until(lambda: read_huge_page_mib() > 0, interval_s=0.2)
+        await site.revoke(2, grace_s)
+        outcome = await pilot.receive_outcome(1)
+        assert (outcome.kind, outcome.exit_code) == (
+            "reclaimed",
+            -signal.SIGTERM if grace_s else -signal.SIGKILL,
+        )
