@@ -180,16 +180,18 @@ def test_refused_and_excess_connections_do_not_use_up_a_gateway(start_cluster, p
 
 
 SLOW_LOAD_PATCH = """
-import time
-from nodelease.scheduler.service.driver import LeaderDriver
+import asyncio, time
+from nodelease.scheduler.service.follower import Follower
 
-def load_slowly(self, term, values, load_ledger=LeaderDriver._load_ledger):
-    end_s = time.monotonic() + self._config.timeouts.authority_timeout_s + 1
-    load_ledger(self, term, values)
-    while values and time.monotonic() < end_s:  # It holds the GIL, as a load does.
-        pass
+async def catch_up_slowly(self, *arguments, catch_up=Follower.catch_up):
+    standby = await catch_up(self, *arguments)
+    end_s = time.monotonic() + 4  # Above `authority_timeout_s`.
+    while standby.node_index.nodes and time.monotonic() < end_s:
+        time.sleep(0.005)  # A slice of a load.
+        await asyncio.sleep(0)
+    return standby
 
-LeaderDriver._load_ledger = load_slowly
+Follower.catch_up = catch_up_slowly
 """
 
 

@@ -1,20 +1,25 @@
 import asyncio
-from types import SimpleNamespace
-from unittest.mock import MagicMock, Mock
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
-from nodelease.protocol.allocation import PilotHello
+from nodelease.protocol.allocation import PilotHello, Renew
+from nodelease.protocol.message import LeaderAnnouncement
 from nodelease.protocol.node import AgentHello, NodeDescription
-from nodelease.scheduler.core import Output
+from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ownership.invariants import check_invariants
+from nodelease.scheduler.service import peers as peers_module
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.peers import (
-    ALLOCATED_NODES_PER_ANNOUNCEMENT,
-    GATEWAY_ANNOUNCEMENT_BATCH_SIZE,
-    Peers,
-)
+from nodelease.scheduler.service.ledger_codec import LedgerCodec
+from nodelease.scheduler.service.peers import Peers
 from nodelease.transport.connection import Connection
 from nodelease.transport.tls import Identity
+from tests.scheduler.harness import COMMAND, Cluster
+
+NODE_COUNT = 40
+TIMEOUT_S = 12.0
 
 
 @pytest.mark.parametrize("hello_order", [(0, 1), (1, 0)])
@@ -33,31 +38,91 @@ def test_later_connection_of_an_agent_stays_whichever_hello_arrives_first(hello_
     assert [connection.close.called for connection in connections] == [True, False]
 
 
-@pytest.mark.parametrize(("has_gateways", "expected_counts"), [(False, [3, 3, 3]), (True, [1, 2, 3])])
-def test_new_leader_greets_large_pilots_in_separate_steps_before_agents(has_gateways, expected_counts):
-    peers, leader = Peers(ClusterClock(), has_gateways=has_gateways), MagicMock()
-    scheduler, node_count = (
-        leader.scheduler,
-        GATEWAY_ANNOUNCEMENT_BATCH_SIZE * ALLOCATED_NODES_PER_ANNOUNCEMENT,
-    )
-    scheduler.ledger.pilots = {name: Mock(nodes=range(node_count)) for name in "abc"}
-    for name in scheduler.ledger.pilots:
-        peers.handle_message(Mock(peer=Identity("service", "host")), PilotHello(name, 1, "host:1"))
-    peers.handle_message(Mock(peer=Identity("agent", "node1")), AgentHello("boot", NodeDescription("", 1)))
-    peers.set_leader(leader)
-    for expected_count in expected_counts:
-        assert scheduler.handle_pilot_message.call_count == expected_count
-        assert scheduler.handle_agent_message.called != has_gateways
-        peers.deliver(Output([], [], [], [], []))
-    assert scheduler.handle_agent_message.call_count == 1
+class Failover:
+    """A follower of `cluster` with connections to its peers. It greets one agent a second."""
+
+    def __init__(self, cluster):
+        self.cluster, self.greeted_names, self._inbox = cluster, [], []
+        self.clock = Mock(read_time_s=lambda: cluster.now_s)
+        self.peers = Peers(self.clock)
+        self.standby = self.peers.create_standby()
+        self.standby.replace_values(cluster.store)
+        self.standby.apply_pending_changes(len(cluster.store))
+        self.connections = {}
+        for name, agent in cluster.agents.items():
+            self._connect_peer("agent", name, AgentHello(agent.boot_id, agent.description))
+        for name, process in cluster.processes.items():
+            self._connect_peer("service", name, PilotHello(name, process.incarnation, "https://pilot"))
+
+    def _connect_peer(self, role, name, hello):
+        connection = self.connections[name] = Mock(peer=Identity(role, name))
+        connection.send = lambda message, *_: self._inbox.append((name, message))
+        self.peers.handle_message(connection, hello)
+
+    def start_term(self):
+        config, records = self.cluster.config, self.standby.list_records(LedgerCodec())
+        timeouts = replace(config.timeouts, node_timeout_s=TIMEOUT_S, pilot_lease_s=TIMEOUT_S)
+        self.scheduler = Scheduler(
+            replace(config, timeouts=timeouts), 9, records, self.cluster.now_s, 0, self.standby.node_index
+        )
+        self.peers.set_leader(Mock(scheduler=self.scheduler, clock=self.clock))
+        return self.scheduler.ledger
+
+    def run_steps(self, count, interval_s):
+        for _ in range(count):
+            self.cluster.now_s += interval_s
+            self.peers.deliver(self.scheduler.run_step(self.cluster.now_s))
+            check_invariants(self.scheduler.ledger)
+            inbox, self._inbox = self._inbox, []
+            for name, message in inbox:
+                if isinstance(message, LeaderAnnouncement):
+                    self.greeted_names.append(name)
+                elif name in self.cluster.agents:
+                    self.cluster.agents[name].apply_message(message)
+            for name in self.greeted_names:
+                agent = self.cluster.agents.get(name)
+                message = agent.build_report(self.cluster.now_s) if agent else Renew(0.0, 0)
+                self.peers.handle_message(self.connections[name], message)
 
 
-def test_new_leader_with_gateways_greets_the_nodes_of_runs_before_free_and_pilots_nodes():
-    peers, leader = Peers(ClusterClock(), has_gateways=True), MagicMock()
-    ledger, names = leader.scheduler.ledger, ["job_node", "free_node", "pilot_node"]
-    ledger.open_runs = {"job:a": Mock(nodes=["job_node"], starting_rank_count=0)}
-    ledger.iterate_unowned_nodes.return_value = [SimpleNamespace(name="free_node")]
-    for name in names:
-        peers.handle_message(Mock(peer=Identity("agent", name)), AgentHello("boot", NodeDescription("", 1)))
-    peers.set_leader(leader)
-    assert [call.args[0] for call in leader.scheduler.handle_agent_message.call_args_list] == names
+@pytest.fixture
+def cluster(monkeypatch):
+    for name in ("GREETINGS_PER_SECOND", "MIN_GREETING_BATCH_SIZE", "MAX_GREETING_BATCH_SIZE"):
+        monkeypatch.setattr(peers_module, name, 1)
+    return Cluster(NODE_COUNT)
+
+
+def test_new_leader_greets_the_nodes_of_a_request_at_once(cluster):
+    cluster.start_pilot("a", NODE_COUNT)
+    failover = Failover(cluster)
+    failover.start_term()
+    spec = UrgentSpec(id="u", nodes=5, command=COMMAND, deadline_s=5, walltime_s=9, grace_s=0)
+    failover.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
+    failover.run_steps(3, 0.001)
+    assert len(cluster.list_nodes_of("urgent:u")) == 5
+    assert sorted(failover.greeted_names) == ["a", *cluster.list_nodes_of("urgent:u")]
+
+
+def test_no_timeout_runs_for_a_connected_peer_before_its_greeting(cluster):
+    job_nodes = cluster.get_run(cluster.submit_job(4, 1000, kill_on_failure=True)).nodes
+    cluster.start_pilot("a", 16)
+    free_nodes = [name for name, agent in cluster.agents.items() if agent.grant is None]
+    failover = Failover(cluster)
+    ledger, event_count = failover.start_term(), len(cluster.scheduler.ledger.events)
+    failover.run_steps(2 * NODE_COUNT, 1.0)
+    assert len(free_nodes) > TIMEOUT_S
+    assert failover.greeted_names[: len(free_nodes) + 5] == [*free_nodes, "a", *job_nodes]
+    assert sorted(failover.greeted_names) == ["a", *cluster.agents]
+    assert list(ledger.events)[event_count:] == []
+    assert not ledger.quarantined_nodes
+
+
+def test_only_a_node_whose_agent_is_unchanged_and_connected_is_usable_before_its_report(cluster):
+    cluster.start_pilot("a", NODE_COUNT)
+    cluster.agents["n00"].boot_id = "boot2"
+    cluster.agents["n01"].description = NodeDescription("host:2", slots=1)
+    failover = Failover(cluster)
+    failover.peers.handle_close(failover.connections["n02"])
+    ledger = failover.start_term()
+    failover.peers.handle_close(failover.connections["n03"])
+    assert [node.name for node in ledger.quarantined_nodes] == ["n00", "n01", "n02", "n03"]

@@ -26,6 +26,7 @@ from nodelease.scheduler import drains, handoff, nodes
 from nodelease.scheduler.batch_pool import pool, transfers
 from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.outbox import Outbox, PeerRole
 from nodelease.scheduler.owners import (
     incarnations,
@@ -40,7 +41,7 @@ from nodelease.scheduler.owners import (
     runs,
     submissions,
 )
-from nodelease.scheduler.ownership.invariants import check_invariants
+from nodelease.scheduler.ownership.invariants import check_nodes
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
@@ -67,12 +68,19 @@ class Scheduler:
     """One leader's term. After any call, and at `get_next_step_time`, the caller runs `run_step`."""
 
     def __init__(
-        self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float, clock_id: int = 0
+        self,
+        config: SiteConfig,
+        term: int,
+        records: Iterable[Record],
+        now_s: float,
+        clock_id: int = 0,
+        node_index: NodeIndex | None = None,
     ) -> None:
-        self.ledger = ledger = Ledger(config, term, records, now_s, clock_id)
+        node_index = node_index or NodeIndex()
+        self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
         self._planner = Planner(ledger)
         pilots.recover_pilots(ledger)
-        check_invariants(ledger)
+        check_nodes(ledger, node_index.list_representative_nodes())
         runs.recover_runs(ledger)
         handoff.recover_handoffs(ledger)
         reservations.recover_reservations(ledger)
@@ -80,9 +88,15 @@ class Scheduler:
             drains.set_fault_timer(ledger, node)
         for run in ledger.open_runs.values():
             transfers.set_transfer_timer(ledger, run)
-        recovery_end_s = now_s + config.timeouts.node_timeout_s
-        ledger.timers.set("recovery", recovery_end_s, lambda: nodes.quarantine_unreported_nodes(ledger))
+        self.record_greeting(now_s)
         ledger.replan_cause = "the leader has changed"
+
+    def record_greeting(self, now_s: float) -> None:
+        """A peer that had connected before the term is greeted only now, so its timeouts start now."""
+        ledger = self._set_time(now_s)
+        ledger.greeted_time_s = ledger.now_s
+        recovery_end_s = ledger.now_s + ledger.timeouts.node_timeout_s
+        ledger.timers.set("recovery", recovery_end_s, lambda: nodes.quarantine_unreported_nodes(ledger))
 
     def get_next_step_time(self) -> float:
         return min(self.ledger.timers.get_next_time(), self._planner.get_next_time())

@@ -49,7 +49,7 @@ def remove_selected_nodes(ledger: Ledger, selection: NodeSelection) -> list[str]
     """Return the names of the removed nodes. An unknown name is skipped, so that a retry succeeds."""
     nodes = [ledger.nodes[name] for name in dict.fromkeys(selection.nodes) if name in ledger.nodes]
     for node in nodes:
-        if node.boot_id is not None:
+        if node.boot_id is not None or node.quarantine is None:  # Its greeting may be outstanding.
             raise ConflictError(
                 f"node {node.name!r} has a connected agent; drain the node and stop the agent"
             )

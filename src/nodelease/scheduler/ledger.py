@@ -18,11 +18,10 @@ from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot, Run, ServiceHost
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.losses import LossMeter
+from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.outbox import Outbox, PeerRole
-from nodelease.scheduler.ownership.node_records import load_node
 from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Granted, Quarantine
-from nodelease.scheduler.planning.availability import Availability
 from nodelease.scheduler.planning.demands import (
     Demand,
     DemandKind,
@@ -55,11 +54,20 @@ TRANSITION_LOG_LENGTH = 10_000
 
 class Ledger:
     def __init__(
-        self, config: SiteConfig, term: int, records: Iterable[Record], now_s: float, clock_id: int
+        self,
+        config: SiteConfig,
+        term: int,
+        records: Iterable[Record],
+        now_s: float,
+        clock_id: int,
+        node_index: NodeIndex,
     ) -> None:
+        """The ledger has the nodes of `node_index` and those of `records`."""
         self.config, self.timeouts, self.policy = config, config.timeouts, config.policy
         self.term, self.generation_base = term, get_generation_base(term)
         self.now_s = self.elected_time_s = now_s
+        # When the leader last greeted a peer that had connected before the term. No silence counts before it.
+        self.greeted_time_s = now_s
         self.clock_id = clock_id
         self.step = 1
         self.outbox = Outbox()
@@ -68,7 +76,7 @@ class Ledger:
         self.loss_meter = LossMeter(self._save_retained_run)
         # Stored.
         self.counters = CounterRecord()
-        self.nodes: dict[str, Node] = {}
+        self.nodes = node_index.nodes
         self.pilots: dict[str, Pilot] = {}
         self.runs: dict[str, Run] = {}  # By owner.
         self.reservations: dict[str, ReservationRecord] = {}
@@ -86,7 +94,7 @@ class Ledger:
         self.run_summaries: dict[tuple[str, str], RunSummary] = {}  # By owner and user.
         self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         # Planning.
-        self.availability = Availability()
+        self.availability = node_index.availability
         self.demands: dict[DemandKind, dict[str, Demand]] = {"urgent": {}, "reservation": {}, "entry": {}}
         self.handoffs: dict[str, Handoff] = {}  # By demand id.
         self.plan: Plan | None = None  # The latest of `Scope.ALL`.
@@ -102,21 +110,22 @@ class Ledger:
         self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.quarantined_nodes: dict[Node, None] = {}
-        self.unreported_names: set[str] = set()  # Of the nodes without a report in this term.
+        self.unreported_names = node_index.names  # Of the nodes without a report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
         self.has_reached_majority = False
         self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
         self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
         self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
-        self._load_records(records)
+        self._load_records(records, node_index)
+        self._link_nodes(node_index)
 
-    def _load_records(self, records: Iterable[Record]) -> None:
+    def _load_records(self, records: Iterable[Record], node_index: NodeIndex) -> None:
         ordered_records = sorted(records, key=lambda record: getattr(record, "sequence", math.inf))
         for record in ordered_records:
             match record:
                 case NodeRecord():
-                    self._load_node(load_node(record))
+                    node_index.put_record(record)
                 case CounterRecord():
                     self.counters = record
                 case PilotRecord():
@@ -138,16 +147,22 @@ class Ledger:
         self._changed_owners = dict.fromkeys(self.owners)
         self.planned_entries = {o: e for o, e in self.owners.items() if e.record.due_time_s is not None}
 
-    def _load_node(self, node: Node) -> None:
-        self.add_node(node)
-        self.unreported_names.add(node.name)
-        self.node_sizes = add_node_size(self.node_sizes, node.description)
-        if node.owner:
-            self.owners[node.owner].nodes[node.name] = node
-        if node.preferred_pilot:
-            self.pilots[node.preferred_pilot].preferred_nodes[node] = None
-        if node.demand_id:
-            self.get_handoff(node.demand_id).nodes[node.name] = node
+    def _link_nodes(self, node_index: NodeIndex) -> None:
+        """It delays the first request of a term, so it reads no node that is connected and only owned."""
+        for owner, nodes in node_index.nodes_by_owner.items():
+            self.owners[owner].nodes = nodes
+        for node in node_index.disconnected_nodes:
+            self.add_node(node)
+        for node in node_index.linked_nodes:
+            if node.preferred_pilot:
+                self.pilots[node.preferred_pilot].preferred_nodes[node] = None
+            if node.demand_id:
+                self.get_handoff(node.demand_id).nodes[node.name] = node
+            if node.loan and (pilot := self.get_pilot_of(node)):
+                pilot.loaned_nodes[node.name] = node
+        self.availability.refresh()
+        for nodes_of_kind in self.availability.all_nodes.by_kind.values():
+            self.node_sizes = add_node_size(self.node_sizes, next(iter(nodes_of_kind)).description)
 
     def add_node(self, node: Node) -> None:
         self.nodes[node.name], node.quarantine = node, None
@@ -279,8 +294,8 @@ class Ledger:
         )
 
     def count_unreported_nodes(self) -> int:
-        """Return how many nodes have not reported in this term, or 0 after its first `node_timeout_s`."""
-        if self.now_s >= self.elected_time_s + self.timeouts.node_timeout_s:
+        """Return how many nodes have not reported in this term, or 0 after `node_timeout_s`."""
+        if self.now_s >= self.greeted_time_s + self.timeouts.node_timeout_s:
             return 0
         return len(self.unreported_names)
 

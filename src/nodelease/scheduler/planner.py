@@ -31,7 +31,7 @@ class Planner:
         ledger = self._ledger
         time_s = ledger.now_s if scope in ledger.due_scopes else self._next_times_s[scope]
         if scope == Scope.ALL and ledger.plan is None and ledger.count_unreported_nodes():
-            recovery_end_s = ledger.elected_time_s + ledger.timeouts.node_timeout_s
+            recovery_end_s = ledger.greeted_time_s + ledger.timeouts.node_timeout_s
             time_s = max(time_s, min(ledger.first_report_time_s + REPORT_GAP_S, recovery_end_s))
         return time_s
 

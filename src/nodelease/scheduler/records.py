@@ -21,6 +21,7 @@ from nodelease.protocol.resources import (
 )
 
 LEDGER_PREFIX = "ledger/"
+NODE_PREFIX = f"{LEDGER_PREFIX}nodes/"
 # A leader loads these prefixes. Release 0.3.1 loads only the first, all of whose records it must decode.
 RUN_SUMMARY_PREFIX = "ledger-summaries/"
 RESERVATION_PREFIX = "ledger-reservations/"
@@ -85,7 +86,7 @@ class NodeRecord(StoredRecord):
 
     @property
     def key(self) -> str:
-        return f"{LEDGER_PREFIX}nodes/{self.name}"
+        return NODE_PREFIX + self.name
 
 
 class Incarnation(Struct, frozen=True):

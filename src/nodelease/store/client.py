@@ -61,6 +61,7 @@ class MemberChannel:
         self.kv = rpc.KVStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
+        self.watch = rpc.WatchStub(self.channel)
 
     async def get_status(self, timeout_s: float = 1.0) -> Any | None:
         """Return the member's StatusResponse, which needs no quorum, or None if it does not respond."""
@@ -104,7 +105,7 @@ class StoreClient:
 
     async def get(self, key: str) -> bytes | None:
         """Return a value on which two members agree."""
-        return (await self._read_range(key.encode(), b"")).get(key)
+        return (await self._read_range(key.encode(), b""))[0].get(key)
 
     async def get_entry(self, key: bytes, timeout_s: float = CALL_TIMEOUT_S) -> Any | None:
         """Return the KeyValue message of `key`, which includes its `mod_revision`."""
@@ -112,12 +113,13 @@ class StoreClient:
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return all keys that start with `prefix`, sorted, as of one revision. Two members agree on them."""
-        start = prefix.encode()
-        # UTF-8 contains no byte 0xff, so the increment cannot overflow.
-        end = start[:-1] + bytes([start[-1] + 1]) if start else b"\0"
-        return await self._read_range(start or b"\0", end)
+        return (await self.get_snapshot(prefix))[0]
 
-    async def _read_range(self, start: bytes, end: bytes) -> dict[str, bytes]:
+    async def get_snapshot(self, prefix: str) -> tuple[dict[str, bytes], int]:
+        """Return the result of `get_prefix`, and its revision."""
+        return await self._read_range(*get_prefix_range(prefix))
+
+    async def _read_range(self, start: bytes, end: bytes) -> tuple[dict[str, bytes], int]:
         """etcd has no checksum on its database, so a second member confirms each page meanwhile."""
         for _ in self.channels:
             entries: list[Any] = []
@@ -125,13 +127,14 @@ class StoreClient:
             try:
                 async for request, page in self._iterate_pages(start, end):
                     entries += page.kvs
+                    revision = request.revision or page.header.revision
                     if len(self.channels) > 1:
                         confirmation = self._confirm_page(
                             request, page, self._preferred_index, not confirmations
                         )
                         confirmations.append(asyncio.create_task(confirmation))
                 if all(await asyncio.gather(*confirmations)):
-                    return {entry.key.decode(): entry.value for entry in entries}
+                    return {entry.key.decode(): entry.value for entry in entries}, revision
             finally:
                 for task in confirmations:
                     task.cancel()
@@ -348,6 +351,12 @@ def _raise_if_permanent(method: str, error: Any) -> None:
         raise CompactedError(f"the store rejected {method}: {details}")
     if error.code() == grpc.StatusCode.INVALID_ARGUMENT or "larger than max" in details:
         raise NodeleaseError(f"the store rejected {method}: {details}")
+
+
+def get_prefix_range(prefix: str) -> tuple[bytes, bytes]:
+    """UTF-8 contains no byte 0xff, so the increment cannot overflow."""
+    start = prefix.encode()
+    return (start, start[:-1] + bytes([start[-1] + 1])) if start else (b"\0", b"\0")
 
 
 def get_first_entry(range_response: Any) -> Any | None:

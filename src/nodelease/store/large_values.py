@@ -15,6 +15,11 @@ def split_value(key: str, value: bytes) -> dict[str, bytes]:
     return parts
 
 
+def is_part(key: str, value: bytes) -> bool:
+    """Return whether `value` may be only a part of a split value."""
+    return _PART_SEPARATOR in key or len(value) == MAX_VALUE_BYTES
+
+
 def join_values(parts: Mapping[str, bytes]) -> tuple[dict[str, bytes], dict[str, list[str]]]:
     """Return the whole values, and the further keys of each key whose value is split."""
     values, part_keys = dict(parts), dict[str, list[str]]()

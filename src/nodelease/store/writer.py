@@ -82,6 +82,11 @@ class FencedWriter:
         self._lock = asyncio.Lock()
         self._is_usable = True
 
+    @property
+    def revision(self) -> int:
+        """That of the latest commit."""
+        return self._revision
+
     async def commit(
         self,
         puts: Mapping[str, bytes],

@@ -56,6 +56,10 @@ class ReplicaProcess(Process):
         timeouts = self.site.config.timeouts
         detector = FailureDetector(timeouts.leader_timeout_s)
         tracked_at_s = -TRACKING_INTERVAL_S
+        # The term starts from this copy, and from the changes of keys and connections since.
+        self.standby, self.mirrored_values = self.peers.create_standby(), store.get_prefix(LOADED_PREFIX)
+        self.standby.replace_values(self.mirrored_values)
+        self.standby.apply_pending_changes(self.loop.random.choice([0, 5, len(self.mirrored_values)]))
         while True:
             sent_at_s = read_clock_s()
             guard = await store.call(self, lambda: store.get_guard(LEADER_KEY))
@@ -97,7 +101,13 @@ class SimulatedLeader(LeaderDriver):
     async def run(self) -> None:
         replica, store, term = self._replica, self._site.store, self._writer.term
         await self._commit({}, [])
-        self._load_ledger(term, await store.call(replica, lambda: store.get_prefix(LOADED_PREFIX)))
+        values = await store.call(replica, lambda: store.get_prefix(LOADED_PREFIX))
+        earlier_values = replica.mirrored_values
+        replica.standby.add_changes(
+            {key: None for key in earlier_values if key not in values}
+            | {key: value for key, value in values.items() if earlier_values.get(key) != value}
+        )
+        self._load_ledger(term, replica.standby)
         now_s = self.clock.read_time_s()
         replica.loop.log(replica.name, "leads term", term, "at cluster time", now_s)
         self._site.checker.record_term(now_s)

@@ -84,11 +84,14 @@ def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
 
 
 def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:
-    """While agents still reach a new leader, a pilot that has not reached it may be queued behind them."""
+    """While peers still reach a new leader or await its greeting, a pilot may be queued behind them."""
     if pilot.endpoint is not None or pilot.renewed_time_s >= ledger.elected_time_s:
         return ledger.now_s
     lease_s = ledger.timeouts.pilot_lease_s
-    return min(ledger.first_report_time_s + lease_s, ledger.elected_time_s + STARTUP_LEASE_COUNT * lease_s)
+    report_time_s = min(
+        ledger.first_report_time_s, ledger.elected_time_s + (STARTUP_LEASE_COUNT - 1) * lease_s
+    )
+    return max(report_time_s, ledger.greeted_time_s) + lease_s
 
 
 def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceReport) -> None:

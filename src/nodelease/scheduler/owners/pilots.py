@@ -143,8 +143,8 @@ def recover_pilots(ledger: Ledger) -> None:
             _track_running_pilot(ledger, pilot)
         if pilot.record.incarnation is not None:
             set_lease_timer(ledger, pilot)
-        for node in pilot.nodes.values():
-            if isinstance(node.state, Granted) and node.state.loan:
+        for node in pilot.loaned_nodes.values():
+            if isinstance(node.state, Granted):
                 track_loan(ledger, node, node.state)
 
 

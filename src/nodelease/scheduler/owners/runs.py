@@ -154,7 +154,7 @@ def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
         raise InvalidInputError(
             f"$walltime_s is less than the current total, {record.spec.walltime_s:g} s", walltime_s=walltime_s
         )
-    is_new_term = ledger.now_s < ledger.elected_time_s + ledger.timeouts.node_timeout_s
+    is_new_term = ledger.now_s < ledger.greeted_time_s + ledger.timeouts.node_timeout_s
     if is_new_term and any(node.description.holder and node.report is None for node in run.nodes.values()):
         raise UnavailableError(f"holder jobs of {run.owner} have not yet reported their end to this leader")
     end_time_s = (record.end_time_s or 0.0) + walltime_s - record.spec.walltime_s

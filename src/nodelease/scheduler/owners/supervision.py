@@ -215,7 +215,7 @@ def _set_silence_timer(ledger: Ledger, run: Run, time_s: float) -> None:
 
 def _get_silence_start(ledger: Ledger, name: str) -> float:
     node = ledger.nodes.get(name)  # A stopping rank's node may have been removed.
-    return max(ledger.elected_time_s, node.last_report_time_s if node else -math.inf)
+    return max(ledger.greeted_time_s, node.last_report_time_s if node else -math.inf)
 
 
 def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
@@ -252,7 +252,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     for name in lost_names:
         run.unconfirmed_names.discard(name)
         # A node that this leader has never heard may have been lost before the election.
-        is_unheard = since_times_s[name] == ledger.elected_time_s
+        is_unheard = since_times_s[name] == ledger.greeted_time_s
         _close_rank(ledger, run, name, "lost", since_times_s[name] - is_unheard * timeouts.node_timeout_s)
     if lost_names:
         ledger.mark_run(run)

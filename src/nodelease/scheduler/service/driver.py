@@ -11,6 +11,7 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
+from nodelease.scheduler.service.standby import Standby
 
 HEARTBEATS_PER_TIMEOUT = 10
 MIN_STEP_DELAY_S = 0.001
@@ -65,9 +66,11 @@ class LeaderDriver(ABC):
         self._commit_callbacks.append(callback)
         self.request_step()
 
-    def _load_ledger(self, term: int, values: dict[str, bytes]) -> None:
-        records, clock = self.codec.decode_values(values), self.clock
-        self.scheduler = Scheduler(self._config, term, records, clock.read_time_s(), clock.clock_id)
+    def _load_ledger(self, term: int, standby: Standby) -> None:
+        records, clock = standby.list_records(self.codec), self.clock
+        self.scheduler = Scheduler(
+            self._config, term, records, clock.read_time_s(), clock.clock_id, standby.node_index
+        )
 
     async def _run_steps(self, deliver: Callable[[Output], None]) -> None:
         """Lead until the term ends, which raises `UnavailableError`."""

@@ -3,11 +3,9 @@
 import asyncio
 import contextlib
 import logging
-import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from nodelease.config import SiteConfig
@@ -15,18 +13,14 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
-from nodelease.scheduler.records import LOADED_PREFIX, EventRecord
+from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
+from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.views import LedgerView
-from nodelease.store.client import StoreClient
+from nodelease.store.mirror import BARRIER_KEY
 from nodelease.store.writer import FencedWriter
-
-# The event loop waits this long for the GIL after each system call. Python's default is 5 ms.
-LOAD_SWITCH_INTERVAL_S = 0.0002
-
-ResultT = TypeVar("ResultT")
 
 _logger = logging.getLogger(__name__)
 
@@ -40,32 +34,16 @@ class Leader(LeaderDriver):
         self._resumption_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By topic.
         self._command_quotas: dict[OwnerKind, CommandQuota] = {}
 
-    async def recover(self, client: StoreClient) -> None:
-        """Read the whole ledger before anything is allocated."""
-        values = await self._commit_until_done(asyncio.ensure_future(client.get_prefix(LOADED_PREFIX)))
-        if not self._config.gateway.process_count:
-            self._load_ledger(self._writer.term, values)
-            return
-        # The load takes 3 s for 100,000 nodes, so on the event loop it would end the term. Nothing else uses
-        # the ledger or `codec` before this method returns.
-        switch_interval_s = sys.getswitchinterval()
-        sys.setswitchinterval(LOAD_SWITCH_INTERVAL_S)
+    async def recover(self, follower: Follower) -> None:
+        """Take over the ledger of `follower`, once it has every commit of the earlier terms."""
+        await self._commit({BARRIER_KEY: b""}, [])
+        catch_up = asyncio.ensure_future(follower.catch_up(self._writer.term, self._writer.revision))
         try:
-            await self._commit_until_done(
-                asyncio.ensure_future(asyncio.to_thread(self._load_ledger, self._writer.term, values))
-            )
-        finally:
-            sys.setswitchinterval(switch_interval_s)
-
-    async def _commit_until_done(self, work: asyncio.Future[ResultT]) -> ResultT:
-        """Write the leader's heartbeats until `work` has a result."""
-        try:
-            await self._commit({}, [])
-            while not (await asyncio.wait([work], timeout=self._heartbeat_interval_s))[0]:
+            while not (await asyncio.wait([catch_up], timeout=self._heartbeat_interval_s))[0]:
                 await self._commit({}, [])
         finally:
-            work.cancel()
-        return work.result()
+            catch_up.cancel()
+        self._load_ledger(self._writer.term, catch_up.result())
 
     async def run(self, deliver: Callable[[Output], None]) -> None:
         """Lead until a commit fails, which raises `UnavailableError`."""

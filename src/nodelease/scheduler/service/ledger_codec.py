@@ -9,9 +9,10 @@ from collections.abc import Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
 from nodelease.scheduler.records import LEDGER_PREFIX, Record, RunRecord, decode_records, encode_record
-from nodelease.store.large_values import MAX_VALUE_BYTES, join_values, split_value
+from nodelease.store.large_values import MAX_VALUE_BYTES, is_part, join_values, split_value
 
 COMMAND_PREFIX = f"{LEDGER_PREFIX}commands/"
 MAX_INLINE_COMMAND_BYTES = 4096
@@ -72,6 +73,17 @@ class LedgerCodec:
             self._stored_commands[key] = command
             puts[_get_command_key(key)] = _COMMAND_VERSION_BYTE + encoded_command
         return _replace_command(record, command, _COMMAND_REFERENCE)
+
+
+def decode_single_value(key: str, value: bytes) -> Record | None:
+    """Return None if only `LedgerCodec.decode_values` can decode `value`, or report why it is invalid."""
+    if key.startswith(COMMAND_PREFIX) or is_part(key, value):
+        return None
+    try:
+        [record] = decode_records({key: value})
+    except (NodeleaseError, msgspec.DecodeError):
+        return None
+    return None if isinstance(record, RunRecord) and record.spec.command == _COMMAND_REFERENCE else record
 
 
 def _get_command_key(run_key: str) -> str:

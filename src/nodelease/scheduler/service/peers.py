@@ -2,7 +2,7 @@
 
 import itertools
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -11,6 +11,7 @@ from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, NodeReport, ProgramAnswer
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
+from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.scheduler.service.read_limits import (
@@ -18,15 +19,17 @@ from nodelease.scheduler.service.read_limits import (
     SERVICE_READ_BUDGET,
     create_agent_handler,
 )
+from nodelease.scheduler.service.standby import Standby
 from nodelease.transport.connection import Handler, PeerConnection
 from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
 
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
-# Agents that a new leader greets in one step. All at once would delay its heartbeat and its first requests.
-ANNOUNCEMENT_BATCH_SIZE = 200
-GATEWAY_ANNOUNCEMENT_BATCH_SIZE = 500  # With 300 pilots, 200 are slow and 2,000 can outlast the timeout.
-ALLOCATED_NODES_PER_ANNOUNCEMENT = 5  # A pilot is sent its whole allocation, at about this relative cost.
+# A new leader greets the agents of a handoff at once, and its other peers with about a third of its time.
+GREETINGS_PER_SECOND = 12_000
+MIN_GREETING_BATCH_SIZE = 100
+MAX_GREETING_BATCH_SIZE = 400
+ALLOCATED_NODES_PER_GREETING = 2  # A pilot gets its allocation and states its costs, at this relative cost.
 # In this time a peer's estimate of cluster time drifts by at most 0.12 s.
 ANNOUNCEMENT_INTERVAL_S = 600.0
 REPEATED_ANNOUNCEMENT_BATCH_SIZE = 10
@@ -35,14 +38,18 @@ PeerKey = tuple[str, str]  # (role, name)
 
 
 class Peers:
-    def __init__(self, clock: ClusterClock, *, has_gateways: bool = False) -> None:
-        """With `has_gateways`, a new leader greets its peers as a very large cluster needs it."""
-        self._clock, self._has_gateways = clock, has_gateways
+    def __init__(self, clock: ClusterClock) -> None:
+        self._clock = clock
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         self._leader: LeaderDriver | None = None
         self._hellos: dict[PeerConnection, Hello] = {}
-        self._unannounced: dict[PeerConnection, Hello] = {}  # The leader gets these next, the last first.
+        self._agent_hellos: dict[str, AgentHello] = {}  # By name.
+        self._other_hellos: dict[PeerConnection, Hello] = {}
+        self._standby: Standby | None = None
+        self._ungreeted: dict[PeerConnection, Hello] = {}  # The leader has not had these hellos yet.
+        self._greeting_order: Iterator[PeerConnection | None] = iter(())
+        self._greeting_credit, self._credit_time_s = 0.0, 0.0  # How many agents the leader may greet.
         self._connections: dict[PeerKey | PilotProcess, PeerConnection] = {}
         self._unsent_grants: list[tuple[PeerConnection, Grant, int]] = []  # With the size of the command.
         callbacks = (lambda _: None, self.handle_message, self.handle_close)
@@ -62,43 +69,70 @@ class Peers:
     def send_to_agent(self, name: str, message: Message) -> None:
         """Send a message that changes no state, and so waits for no commit."""
         if connection := self._connections.get(("agent", name)):
+            self._greet_peer(connection)
             connection.send(message)
 
-    def set_leader(self, leader: LeaderDriver | None) -> None:
-        self._leader, self._unannounced, self._unsent_grants = leader, {}, []
-        self._announced_times_s.clear()
-        pilot_hellos: dict[PeerConnection, Hello] = {}
-        for connection, hello in self._hellos.items():
-            if leader is not None and isinstance(hello, AgentHello):
-                self._unannounced[connection] = hello
-            elif leader is not None and self._has_gateways and isinstance(hello, PilotHello):
-                pilot_hellos[connection] = hello
-            else:
-                self._dispatch_message(connection, hello, hello)
-        if leader is not None:  # Handoffs that are in progress need their nodes first.
-            ledger = leader.scheduler.ledger
-            groups = [
-                (node.name for node in ledger.iterate_unowned_nodes()),
-                # Greeting all nodes can take `node_timeout_s`, after which a run's silent node is lost.
-                *(run.nodes for run in ledger.open_runs.values() if self._has_gateways),
-                *(run.nodes for run in ledger.open_runs.values() if run.starting_rank_count),
-            ]
-            for name in itertools.chain(*groups, *(handoff.nodes for handoff in ledger.handoffs.values())):
-                if (agent := self._connections.get(("agent", name))) in self._unannounced:
-                    self._unannounced[agent] = self._unannounced.pop(agent)
-        self._unannounced |= pilot_hellos
-        self._announce_leader()
+    def create_standby(self) -> Standby:
+        """Return an empty standby, which follows the agents' connections until `set_leader`."""
+        self._standby = Standby(self._agent_hellos)
+        return self._standby
 
-    def _announce_leader(self) -> None:
-        remaining_count = GATEWAY_ANNOUNCEMENT_BATCH_SIZE if self._has_gateways else ANNOUNCEMENT_BATCH_SIZE
-        while self._leader is not None and self._unannounced and remaining_count > 0:
-            connection, hello = self._unannounced.popitem()
-            remaining_count -= 1
-            if isinstance(hello, PilotHello) and (
-                pilot := self._leader.scheduler.ledger.pilots.get(hello.name)
-            ):
-                remaining_count -= len(pilot.nodes) // ALLOCATED_NODES_PER_ANNOUNCEMENT
+    def set_leader(self, leader: LeaderDriver | None) -> None:
+        self._leader, self._standby, self._unsent_grants = leader, None, []
+        self._announced_times_s.clear()
+        self._ungreeted, self._greeting_order = {}, iter(())
+        if leader is None:
+            return
+        self._ungreeted = self._hellos.copy()
+        self._greeting_order = self._iterate_by_urgency(leader.scheduler.ledger)
+        self._greeting_credit, self._credit_time_s = MAX_GREETING_BATCH_SIZE, self._clock.read_time_s()
+        for connection, hello in list(self._other_hellos.items()):
+            if not isinstance(hello, PilotHello):
+                self._greet_peer(connection)
+        self._greet_next_peers(leader)
+
+    def _iterate_by_urgency(self, ledger: Ledger) -> Iterator[PeerConnection | None]:
+        """Yield each connection at least once. Each list is a copy, because steps run between two items."""
+        runs = list(ledger.open_runs.values())
+        names = [name for run in runs if run.starting_rank_count for name in run.nodes]
+        names += [node.name for node in ledger.iterate_unowned_nodes()]
+        yield from (self._connections.get(("agent", name)) for name in names)
+        yield from list(self._other_hellos)
+        yield from (self._connections.get(("agent", name)) for run in runs for name in list(run.nodes))
+        yield from list(self._ungreeted)
+
+    def _greet_next_peers(self, leader: LeaderDriver) -> None:
+        if not self._ungreeted:
+            self._greeting_order = iter(())
+            return
+        ledger, now_s = leader.scheduler.ledger, self._clock.read_time_s()
+        leader.scheduler.record_greeting(now_s)
+        for name in [name for handoff in ledger.handoffs.values() for name in handoff.awaited]:
+            self._greet_peer(self._connections.get(("agent", name)))
+        credit = self._greeting_credit + (now_s - self._credit_time_s) * GREETINGS_PER_SECOND
+        credit = min(credit, MAX_GREETING_BATCH_SIZE)
+        if credit >= MIN_GREETING_BATCH_SIZE:
+            for connection in self._greeting_order:
+                hello = self._greet_peer(connection)
+                credit -= hello is not None
+                if isinstance(hello, PilotHello) and (pilot := ledger.pilots.get(hello.name)):
+                    credit -= len(pilot.nodes) / ALLOCATED_NODES_PER_GREETING
+                if credit <= 0:
+                    break
+        self._greeting_credit, self._credit_time_s = credit, now_s
+        if self._ungreeted:  # The timer only causes a step.
+            delay_s = (MIN_GREETING_BATCH_SIZE + 1 - credit) / GREETINGS_PER_SECOND
+            ledger.timers.set("greetings", now_s + delay_s, lambda: None)
+
+    def _greet_peer(self, connection: PeerConnection | None) -> Hello | None:
+        """Give the leader the hello of a connection from before its term, and return it, only once."""
+        if self._leader is None or connection is None:
+            return None
+        if (hello := self._ungreeted.pop(connection, None)) is not None:
             self._dispatch_message(connection, hello, hello)
+            if isinstance(hello, AgentHello) and self._leader.has_authority:  # It need not wait for a commit.
+                self._send_announcement(connection, self._leader.scheduler.ledger.term)
+        return hello
 
     def deliver(self, output: Output) -> None:
         if self._leader is None:
@@ -111,7 +145,8 @@ class Peers:
                 key = PilotProcess(name, ledger.pilots[name].record.incarnation_number)
             connection = self._connections.get(key)
             if connection and isinstance(message, LeaderAnnouncement):
-                self._send_announcement(connection, ledger.term)
+                if role != "agent" or connection not in self._announced_times_s:
+                    self._send_announcement(connection, ledger.term)
             elif connection and isinstance(message, Grant) and message.rank_command is not None:
                 if id(command := message.rank_command.command) not in command_sizes:
                     command_sizes[id(command)] = len(msgspec.msgpack.encode(command))
@@ -124,7 +159,7 @@ class Peers:
         for process in output.fenced_pilots:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
-        self._announce_leader()
+        self._greet_next_peers(self._leader)
         oldest = list(itertools.islice(self._announced_times_s.items(), REPEATED_ANNOUNCEMENT_BATCH_SIZE))
         for connection, announced_time_s in oldest:
             if ledger.now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
@@ -157,13 +192,18 @@ class Peers:
             self._clock.record_hello(message)
             self._hellos[connection] = message
             self._connections[_get_key(connection, message)] = connection
+            if isinstance(message, AgentHello):
+                self._agent_hellos[connection.peer.name] = message
+                self._update_standby(connection.peer.name)
+            else:
+                self._other_hellos[connection] = message
             self._dispatch_message(connection, message, message)
         elif hello is None or isinstance(message, Hello):
             connection.close()
         elif isinstance(message, ProgramAnswer):
             if handle_answer := self.program_answer_handlers.get(message.query_id):
                 handle_answer(connection.peer.name, message)
-        elif connection not in self._unannounced:  # Otherwise the peer reports again after the announcement.
+        elif connection not in self._ungreeted:  # Otherwise the peer reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 
     def handle_heartbeats(self, heartbeats: list[tuple[PeerConnection, NodeReport]]) -> None:
@@ -173,7 +213,7 @@ class Peers:
             return
         scheduler, now_s = leader.scheduler, leader.clock.read_time_s()
         for connection, report in heartbeats:
-            if connection not in self._unannounced:
+            if connection not in self._ungreeted:
                 scheduler.handle_agent_message(connection.peer.name, report, now_s)
         if scheduler.ledger.has_pending_work:
             leader.request_step()
@@ -182,8 +222,20 @@ class Peers:
         if (hello := self._hellos.pop(connection, None)) is not None:
             self._announced_times_s.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
-            if self._unannounced.pop(connection, None) is None:
+            is_known = self._ungreeted.pop(connection, None) is None
+            if isinstance(hello, AgentHello):
+                del self._agent_hellos[connection.peer.name]
+                self._update_standby(connection.peer.name)
+                # A node can be usable before its greeting.
+                is_known |= bool(self._leader and connection.peer.name in self._leader.scheduler.ledger.nodes)
+            else:
+                del self._other_hellos[connection]
+            if is_known:
                 self._dispatch_message(connection, hello, None)
+
+    def _update_standby(self, agent_name: str) -> None:
+        if self._standby is not None:
+            self._standby.node_index.update_connection(agent_name)
 
     def _dispatch_message(self, connection: PeerConnection, hello: Hello, message: Message | None) -> None:
         """Give the leader a message, or None for the end of the connection."""

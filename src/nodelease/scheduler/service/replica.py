@@ -10,6 +10,7 @@ from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import PartitionedError
+from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.service.gateways.pool import GatewayPool
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.peers import Peers
@@ -31,7 +32,7 @@ class Replica:
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
         self._clock = ClusterClock()
-        self.peers = Peers(self._clock, has_gateways=bool(config.gateway.process_count))
+        self.peers = Peers(self._clock)
         self.handshakes = HandshakePool()
         self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self.election = Election(
@@ -40,6 +41,7 @@ class Replica:
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.log_read_slots = asyncio.Semaphore(LOG_READ_THREAD_COUNT)
+        self._follower: Follower | None = None
         self._started_at_s = read_clock_s()
 
     def _get_min_silence_s(self) -> float:
@@ -47,7 +49,7 @@ class Replica:
         if self._clock.needs_witness:  # By then a task has ended, unless its pilot is alive and a witness.
             return self.config.timeouts.node_lease_s
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
-        is_cold |= self.gateways.is_cold
+        is_cold |= self.gateways.is_cold or self._follower is None or self._follower.is_cold
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
 
     def _handle_gateway_loss(self, cause: str) -> None:
@@ -62,26 +64,29 @@ class Replica:
 
     async def run(self) -> None:
         while True:
-            async with asyncio.TaskGroup() as group:
-                tracking = group.create_task(self._clock.track_leader(self.store_client))
-                leadership = await self.election.campaign()
-                tracking.cancel()
             is_partitioned = False
             try:
-                await self._lead(leadership)
+                async with asyncio.TaskGroup() as group:
+                    self._follower = follower = Follower(
+                        self.store_client, self.peers.create_standby(), group
+                    )
+                    tracking = group.create_task(self._clock.track_leader(self.store_client))
+                    leadership = await self.election.campaign()
+                    tracking.cancel()
+                    await self._lead(leadership, follower)
             except* UnavailableError as errors:
                 is_partitioned = errors.subgroup(PartitionedError) is not None
-                _logger.warning("term %d ended: %s", leadership.writer.term, errors.exceptions[0])
+                _logger.warning("term %d ended: %s", leadership.writer.term, _get_first_error(errors))
             finally:
                 self.leader = None
                 self.peers.set_leader(None)
             if is_partitioned:  # Another replica wins meanwhile.
                 await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
-    async def _lead(self, leadership: Leadership) -> None:
+    async def _lead(self, leadership: Leadership, follower: Follower) -> None:
         self._clock.start_term(leadership)
         leader = Leader(self.config, leadership.writer, self._clock)
-        await leader.recover(self.store_client)
+        await leader.recover(follower)
         _logger.info("term %d started", leadership.writer.term)
         self.event_log = EventLog(
             leader.scheduler.ledger, self.store_client, self._clock.read_time_s, leader.wait_for_commit
@@ -94,3 +99,7 @@ class Replica:
             group.create_task(delete_pilot_data(leader, self.store_client, self.config))
             group.create_task(apply_retention(leader, self.config))
             await leader.run(self.peers.deliver)
+
+
+def _get_first_error(error: BaseException) -> BaseException:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error

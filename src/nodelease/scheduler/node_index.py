@@ -1,0 +1,84 @@
+"""The stored nodes with their indexes. A follower keeps one current, so that a term starts without a load."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from nodelease.protocol.node import AgentHello
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.ownership.node_records import load_node
+from nodelease.scheduler.ownership.states import DISCONNECTED, Granted
+from nodelease.scheduler.planning.availability import Availability
+from nodelease.scheduler.records import NodeRecord
+
+
+class NodeIndex:
+    """A `Ledger` takes over its collections, after which the index must not be used.
+
+    A node whose agent is connected to this replica starts the term without a quarantine, so that a plan can
+    choose it before its first report. Only a report can prove it clean.
+    """
+
+    def __init__(self, hellos: Mapping[str, AgentHello] = {}) -> None:
+        """`hellos` has the connected agents. The caller passes each later change to `update_connection`."""
+        self.nodes: dict[str, Node] = {}
+        self.names: set[str] = set()  # Building it from `nodes` would delay the start of the term.
+        self.availability = Availability()
+        self.nodes_by_owner: dict[str, dict[str, Node]] = defaultdict(dict)
+        self.disconnected_nodes: dict[Node, None] = {}
+        self.linked_nodes: dict[Node, None] = {}  # Those with a handoff, a preferred pilot or a loan.
+        self._hellos = hellos
+        self._newest_node: Node | None = None  # Of the highest epoch that was loaded.
+
+    def put_record(self, record: NodeRecord) -> None:
+        if previous := self.nodes.get(record.name):
+            self._remove_from_indexes(previous)
+        node = self.nodes[record.name] = load_node(record)
+        self.names.add(node.name)
+        if record.owner is not None:
+            self.nodes_by_owner[record.owner][node.name] = node
+        if node.demand_id or node.preferred_pilot or record.loan_id is not None:
+            self.linked_nodes[node] = None
+        if self._newest_node is None or record.epoch >= self._newest_node.state.epoch:
+            self._newest_node = node
+        self.update_connection(node.name)
+
+    def remove_node(self, name: str) -> None:
+        if node := self.nodes.pop(name, None):
+            self.names.remove(name)
+            self._remove_from_indexes(node)
+
+    def update_connection(self, name: str) -> None:
+        if (node := self.nodes.get(name)) is None:
+            return
+        if _is_hello_consistent(node, self._hellos.get(name)):
+            node.quarantine, node.may_rejoin = None, False
+            self.disconnected_nodes.pop(node, None)
+        else:
+            node.quarantine, node.may_rejoin = DISCONNECTED, True
+            self.disconnected_nodes[node] = None
+        self.availability.mark_node_dirty(node)
+
+    def list_representative_nodes(self) -> list[Node]:
+        """Return nodes such that, if the records contradict each other, one of them violates an invariant."""
+        nodes = [*self.linked_nodes, *(next(iter(nodes.values())) for nodes in self.nodes_by_owner.values())]
+        newest_node = self._newest_node and self.nodes.get(self._newest_node.name)
+        return [*nodes, newest_node] if newest_node else nodes
+
+    def _remove_from_indexes(self, node: Node) -> None:
+        self.availability.remove_node(node)
+        self.disconnected_nodes.pop(node, None)
+        self.linked_nodes.pop(node, None)
+        if (owner := node.owner) is not None:
+            del self.nodes_by_owner[owner][node.name]
+            if not self.nodes_by_owner[owner]:
+                del self.nodes_by_owner[owner]
+
+
+def _is_hello_consistent(node: Node, hello: AgentHello | None) -> bool:
+    """Return whether a plan needs no report of `node`. Only a report states when a holder job ends."""
+    return (
+        hello is not None
+        and hello.description == node.description
+        and node.description.holder is None
+        and (not isinstance(node.state, Granted) or node.state.boot_id == hello.boot_id)
+    )
