@@ -91,27 +91,36 @@ def run_async_sdk(run: Run) -> int:
     return asyncio.run(run_tasks())
 
 
-def run_http(run: Run) -> int:
-    """Only the standard library sends the requests."""
-    config = load_client_config(None)
-    context = ssl.create_default_context(cafile=config.ca_file)
-    connection = http.client.HTTPSConnection(urlsplit(config.endpoints[0]).netloc, context=context)
+class HttpClient:
+    """A connection that uses only the standard library, and follows redirects."""
 
-    def send_request(method: str, path: str, body: object = None) -> Any:
-        nonlocal connection
+    def __init__(self) -> None:
+        self._config = load_client_config(None)
+        self._context = ssl.create_default_context(cafile=self._config.ca_file)
+        self._connect(self._config.endpoints[0])
+
+    def _connect(self, url: str) -> None:
+        self._connection = http.client.HTTPSConnection(urlsplit(url).netloc, context=self._context)
+
+    def send_request(self, method: str, path: str, body: object = None) -> Any:
         content = None if body is None else json.dumps(body)
         while True:
-            headers = {"Authorization": f"Bearer {config.token}"}
-            connection.request(method, f"/v1/pilots/{run.pilot}/tasks{path}", content, headers)
-            response = connection.getresponse()
+            self._connection.request(method, path, content, {"Authorization": f"Bearer {self._config.token}"})
+            response = self._connection.getresponse()
             answer = response.read()
             if response.status == http.HTTPStatus.OK:
                 return json.loads(answer)
             if response.status == http.HTTPStatus.TEMPORARY_REDIRECT:
-                address = urlsplit(response.headers["Location"]).netloc
-                connection = http.client.HTTPSConnection(address, context=context)
+                self._connect(response.headers["Location"])
             elif response.status != http.HTTPStatus.SERVICE_UNAVAILABLE:
                 raise RuntimeError(f"{method} {path} got status {response.status}: {answer!r}")
+
+
+def run_http(run: Run) -> int:
+    client = HttpClient()
+
+    def send_request(method: str, path: str, body: object = None) -> Any:
+        return client.send_request(method, f"/v1/pilots/{run.pilot}/tasks{path}", body)
 
     send_request("GET", "/summary")  # Finds the pilot, so that the large body is sent once.
     send_request(
