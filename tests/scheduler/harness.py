@@ -6,7 +6,15 @@ import math
 from nodelease.config import Policy, SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Allocation, NodeCost, OfferOutcome, PilotHello, Renew
 from nodelease.protocol.message import Command, LeaderAnnouncement
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, Revoke
+from nodelease.protocol.node import (
+    AgentHello,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    Probe,
+    ProbeUnacknowledged,
+    Revoke,
+)
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
@@ -32,9 +40,12 @@ class ModelAgent:
         self.epoch = self.version = 0
         self.grant = self.exit_code = None
         self.is_muted = self.has_unkillable_process = False
+        self.is_unreachable = False  # Nothing arrives, so TCP acknowledges nothing either.
+        self.nonce = 0.0
         self.revocations = []
 
     def apply_message(self, message):
+        self.nonce = max(self.nonce, getattr(message, "nonce", 0.0))
         if isinstance(message, Revoke):
             self.decommissioned_holder_id = message.decommissioned_holder_id
         if isinstance(message, Revoke) and message.epoch > self.epoch:
@@ -57,7 +68,7 @@ class ModelAgent:
         state = "owned" if self.grant else "draining" if self.has_unkillable_process else "clean"
         is_started = bool(self.grant and self.grant.rank_command)
         report = NodeReport(self.epoch, state, now_s, self.version, None, is_started, self.exit_code)
-        report.leave_at_s = self.leave_at_s
+        report.leave_at_s, report.nonce = self.leave_at_s, self.nonce
         if now_s >= self.end_time_s:
             report.state, report.end_reason = "ended", "end_time"
         return report
@@ -147,7 +158,16 @@ class Cluster:
 
     def _deliver_to_agent(self, name, message):
         agent = self.agents[name]
-        if not agent.is_muted and isinstance(message, LeaderAnnouncement | Grant | Revoke | Probe):
+        if agent.is_unreachable:
+            if isinstance(message, Probe) and message.ack_timeout_s:
+                notice = ProbeUnacknowledged(message.nonce)
+                self.scheduler.ledger.timers.set(
+                    f"acknowledgement/{next(self._ids)}",
+                    self.now_s + message.ack_timeout_s,
+                    lambda: self.scheduler.handle_agent_message(name, notice, self.now_s),
+                )
+        elif not agent.is_muted and isinstance(message, LeaderAnnouncement | Grant | Revoke | Probe):
+            agent.nonce = self.now_s if isinstance(message, LeaderAnnouncement) else agent.nonce
             agent.apply_message(message)
             self.send_report(name)
 

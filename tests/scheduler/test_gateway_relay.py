@@ -7,7 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.protocol.message import Command, LeaderAnnouncement
-from nodelease.protocol.node import Grant, NodeReport, Probe, ProgramQuery, RankCommand, RenewNode, Revoke
+from nodelease.protocol.node import (
+    Grant,
+    NodeReport,
+    Probe,
+    ProbeUnacknowledged,
+    ProgramQuery,
+    RankCommand,
+    RenewNode,
+    Revoke,
+)
 from nodelease.scheduler.service.gateways.messages import GatewayStatus, GatewayToReplica, ReplicaToGateway
 from nodelease.scheduler.service.gateways.relay import GatewayEnd, ReplicaEnd
 from nodelease.transport.tls import Identity
@@ -26,6 +35,9 @@ class QueueConnection:
     def send(self, message, collapse_key=None):
         self.queue.pop(collapse_key, None)
         self.queue[collapse_key or object()] = message
+
+    def send_probe(self, probe):
+        self.watched_probe = probe
 
     def flush(self):
         pass
@@ -75,6 +87,15 @@ class Relay:
 
     def list_reports(self):
         return [report for _, report in self.received]
+
+
+def test_gateway_reports_an_unacknowledged_probe():
+    relay, probe = Relay(), Probe(nonce=5.0, ack_timeout_s=0.1)
+    relay.replica.agents[0].send_probe(probe)
+    relay.transfer_frames()
+    assert relay.agents[0].watched_probe == probe
+    relay.send_report(ProbeUnacknowledged(5.0))
+    assert relay.list_reports() == [ProbeUnacknowledged(5.0)]
 
 
 def test_unchanged_report_waits_for_the_status_and_arrives_whole():

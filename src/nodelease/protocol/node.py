@@ -4,6 +4,9 @@ Every `*_s` time is a reading of the agent's own clock. Each message states a co
 state, so a duplicate or a late message is harmless. The agent answers each `LeaderAnnouncement`, `Grant`,
 `Revoke` and `Probe` with one `NodeReport`. It also reports each change of state, and every
 `heartbeat_interval_s`.
+
+A `nonce` is the cluster time at which the leader sent a message. That of an announcement is its
+`cluster_time_s`. A report repeats the highest one of its term, which proves a round trip after that time.
 """
 
 from typing import Literal
@@ -97,6 +100,7 @@ class NodeReport(Message):
     failure: str = ""  # The first one, such as "rank 5 on n3: exit code 3". It may precede `exit_code`.
     health_error: str = ""  # A health hook fails, so the node must get no new owner.
     step_count: Count = 0  # Of the steps that run besides the Grant's command.
+    nonce: FiniteFloat | None = None  # `LeaderLink` sets it. Before 0.4.0 it is None.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:
@@ -158,6 +162,7 @@ class Revoke(Message):
     kill_at_s: float
     signal_number: int = 15  # Not sent if `signal_at_s >= kill_at_s`.
     decommissioned_holder_id: str = ""  # The agent of this holder exits when the node is clean.
+    nonce: float = 0.0
 
 
 class RenewNode(Message):
@@ -181,6 +186,14 @@ class Probe(Message):
     """Requests a `NodeReport` or, with `program_query`, a `ProgramAnswer`."""
 
     program_query: ProgramQuery | None = None
+    nonce: float = 0.0
+    ack_timeout_s: float = 0.0  # If set, the sender's end of the connection reports `ProbeUnacknowledged`.
+
+
+class ProbeUnacknowledged(Message):
+    """No agent sends it. The agent's kernel has not acknowledged the `Probe` with `nonce` in time."""
+
+    nonce: float
 
 
 class ProgramAnswer(Message):
@@ -188,5 +201,5 @@ class ProgramAnswer(Message):
     error: str  # Why the program cannot start; empty if it can.
 
 
-AgentToScheduler = AgentHello | NodeReport
+AgentToScheduler = AgentHello | NodeReport | ProbeUnacknowledged
 SchedulerToAgent = LeaderAnnouncement | Grant | Revoke | RenewNode | Probe

@@ -8,7 +8,7 @@ from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, 
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler
+from nodelease.protocol.node import AgentHello, AgentToScheduler, ProbeUnacknowledged
 from nodelease.protocol.pool import PoolReport
 from nodelease.protocol.resources import (
     JobSpec,
@@ -22,7 +22,7 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import drains, handoff, nodes
+from nodelease.scheduler import drains, handoff, isolation, nodes
 from nodelease.scheduler.batch_pool import pool, transfers
 from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
 from nodelease.scheduler.ledger import Ledger
@@ -134,6 +134,8 @@ class Scheduler:
         if isinstance(message, AgentHello):
             nodes.connect_agent(ledger, name, message)
             ledger.send("agent", name, LeaderAnnouncement(ledger.term))
+        elif isinstance(message, ProbeUnacknowledged):
+            isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
         elif message.term in (None, ledger.term):  # An earlier one may be from an agent that has a successor.
             nodes.apply_report(ledger, ledger.nodes[name], message)
 

@@ -38,6 +38,8 @@ class Node:
     report: NodeReport | None = None  # The latest.
     new_description: NodeDescription | None = None  # Of the latest hello, until it replaces `description`.
     last_report_time_s: float = -math.inf
+    question_time_s: float = -math.inf  # When a handoff last began to await its report.
+    answered_time_s: float = -math.inf  # When the leader sent the latest message that the agent has answered.
     clock: PeerClock = field(default_factory=PeerClock)
     sent_version: tuple[int, int] | None = None  # The (epoch, version) that the agent was sent.
     refresh_time_s: float = math.inf  # When the agent is sent the end of its grant again.

@@ -4,6 +4,7 @@ A node that answers is never taken for dead, however long it needs to empty. The
 only when the deadline is at risk.
 """
 
+import itertools
 import math
 
 from nodelease.protocol.allocation import Propose
@@ -11,12 +12,12 @@ from nodelease.protocol.host_lists import get_sort_key
 from nodelease.protocol.node import NodeReport, Probe
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
-from nodelease.scheduler.isolation import suspect_isolation
+from nodelease.scheduler.isolation import quarantine_silent_nodes, start_isolation_check
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
-from nodelease.scheduler.ownership.states import SILENT, Owned, Reclaiming
+from nodelease.scheduler.ownership.states import Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Plan, Scope
 from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_victim
@@ -25,7 +26,12 @@ from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_vic
 # third of the stall timeout, and a second third covers a retransmission.
 READY_NODES_PER_SILENT_NODE = 4
 ANSWER_TIMEOUT_FRACTION = 2 / 3
-MAX_PROOF_AGE_S = 1.0  # A node that has been silent for longer is probed again before the commit.
+# Of `substitution_timeout_s`: after this time without progress, an urgent request's silent nodes are probed,
+REACHABILITY_DELAY_FRACTION = 0.04
+ACK_TIMEOUT_FRACTION = 0.1  # and their kernels have this time to acknowledge. Linux can delay that by 40 ms.
+MIN_TESTED_NODE_COUNT = 16
+START_TIMEOUT_FRACTION = 1 / 3  # After a commit. If a rank has not started, the leader may be cut off.
+MAX_PROOF_AGE_S = 1.0  # A node whose latest round trip is older is probed again before the commit.
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
 
@@ -34,13 +40,15 @@ def recover_handoffs(ledger: Ledger) -> None:
     for demand_id, handoff in ledger.handoffs.items():
         for node in handoff.nodes.values() if demand_id in ledger.owners else ():
             ledger.set_quarantine(node, None)
-            handoff.await_report(node, ledger.step)
+            handoff.await_report(node, ledger.step, ledger.now_s)
 
 
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     """Apply the report of a node that has a `demand_id`."""
     handoff, name = ledger.handoffs[node.demand_id or ""], node.name
     if not node.is_usable or report.epoch < node.state.epoch or name in handoff.ready:
+        return
+    if node.answered_time_s < node.question_time_s:  # A heartbeat does not show that a Grant would arrive.
         return
     ledger.outbox.has_handoff_report = True
     if handoff.awaited.pop(name, None) or node.is_clean:
@@ -73,6 +81,8 @@ def detect_silent_nodes(ledger: Ledger) -> None:
             handoff.progress_time_s = handoff.report_request_time_s = now_s
         elif handoff.awaited and now_s >= _compute_stall_time(handoff):
             _quarantine_awaited_nodes(ledger, handoff)
+        elif handoff.awaited and now_s >= _compute_reachability_test_time(ledger, handoff):
+            _test_reachability(ledger, handoff)
         elif not handoff.awaited and now_s >= _compute_probe_time(ledger, handoff):
             handoff.report_request_time_s = now_s
             _probe_nodes(ledger, handoff, _list_unconfirmed_nodes(ledger, handoff))
@@ -82,7 +92,7 @@ def set_handoff_timer(ledger: Ledger) -> None:
     times_s = (
         ledger.now_s
         if handoff.report_request_step == ledger.step
-        else _compute_stall_time(handoff)
+        else min(_compute_stall_time(handoff), _compute_reachability_test_time(ledger, handoff))
         if handoff.awaited
         else _compute_probe_time(ledger, handoff)
         for handoff in _list_committing_handoffs(ledger)
@@ -99,6 +109,25 @@ def _compute_stall_time(handoff: Handoff) -> float:
             handoff.progress_time_s + (1 - ANSWER_TIMEOUT_FRACTION) * handoff.stall_timeout_s,
         )
     return handoff.progress_time_s + handoff.stall_timeout_s
+
+
+def _compute_reachability_test_time(ledger: Ledger, handoff: Handoff) -> float:
+    if not handoff.untested_nodes or not handoff.assignment or handoff.assignment.demand.kind != "urgent":
+        return math.inf
+    delay_s = REACHABILITY_DELAY_FRACTION * ledger.timeouts.substitution_timeout_s
+    return max(handoff.progress_time_s, handoff.reachability_test_time_s) + delay_s
+
+
+def _test_reachability(ledger: Ledger, handoff: Handoff) -> None:
+    """While few nodes have answered or failed, the others are probably busy, so only some are probed."""
+    handoff.reachability_test_time_s = ledger.now_s
+    untested = {name: node for name, node in handoff.awaited.items() if name in handoff.untested_nodes}
+    count = MIN_TESTED_NODE_COUNT + len(handoff.nodes) - len(handoff.awaited) + handoff.failure_count
+    ack_timeout_s = ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+    for name in list(itertools.islice(untested, count)):
+        ledger.send("agent", name, Probe(nonce=ledger.now_s, ack_timeout_s=ack_timeout_s))
+        del untested[name]
+    handoff.untested_nodes = untested
 
 
 def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
@@ -123,8 +152,8 @@ def _list_unconfirmed_nodes(ledger: Ledger, handoff: Handoff) -> list[Node]:
 
 def _probe_nodes(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> None:
     for node in nodes:
-        handoff.await_report(node, ledger.step)
-        ledger.send("agent", node.name, Probe())
+        handoff.await_report(node, ledger.step, ledger.now_s)
+        ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
 
 
 def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
@@ -132,12 +161,10 @@ def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
     if len(nodes) > len(handoff.nodes) - len(nodes):
         # Most nodes are late, so the cause may be overload, which more victims would only add to.
         handoff.stall_timeout_s *= 2
-    for node in nodes:
-        ledger.set_quarantine(node, node.quarantine or SILENT)
+    quarantine_silent_nodes(ledger, nodes, handoff.demand_id)
     handoff.awaited.clear()
-    suspect_isolation(ledger, handoff.report_request_time_s)
-    ledger.request_plan(due_scope=Scope.URGENT)
-    ledger.record_event("quarantined", handoff.demand_id, nodes, detail=SILENT.reason)
+    if handoff.progress_time_s <= handoff.report_request_time_s:
+        start_isolation_check(ledger)
 
 
 def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
@@ -194,9 +221,7 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
     """Ask the nodes whose proof is old whether they are still alive, once, and return True if any is."""
     if handoff.is_reprobed or ledger.now_s + 2 * handoff.stall_timeout_s >= demand.cutoff_time_s:
         return False
-    nodes = [
-        node for node in handoff.ready.values() if node.last_report_time_s < ledger.now_s - MAX_PROOF_AGE_S
-    ]
+    nodes = [node for node in handoff.ready.values() if node.answered_time_s < ledger.now_s - MAX_PROOF_AGE_S]
     handoff.is_reprobed = bool(nodes)
     _probe_nodes(ledger, handoff, nodes)
     return bool(nodes)
@@ -216,6 +241,19 @@ def _commit_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
         event_kind = "transferred"
     else:
         start_run(ledger, recipient, nodes, epoch)
+        if demand.kind == "urgent":
+            _watch_start(ledger, recipient)
     ledger.record_event(event_kind, recipient.owner, nodes, epoch)
     if demand.kind == "urgent":
         ledger.request_plan(f"{demand.id} has started")
+
+
+def _watch_start(ledger: Ledger, run: Run) -> None:
+    """A leader that is cut off after the proofs resigns, so that its successor sends the Grants in time."""
+
+    def check_start() -> None:
+        if run.starting_rank_count and run.record.state == "running":
+            start_isolation_check(ledger)
+
+    timeout_s = START_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+    ledger.timers.set(f"start/{run.owner}", ledger.now_s + timeout_s, check_start)

@@ -23,18 +23,34 @@ class Handoff:
     report_request_step: int = -1  # The step whose output carries the latest question.
     report_request_time_s: float = -math.inf  # When that output was sent.
     is_reprobed: bool = False
+    # The awaited nodes whose reachability is not tested yet. It can also have nodes that have since answered.
+    untested_nodes: dict[str, Node] = field(default_factory=dict)
+    reachability_test_time_s: float = -math.inf
 
     @property
     def is_complete(self) -> bool:
         return self.assignment is not None and 0 < self.assignment.commit_node_count <= len(self.ready)
 
-    def await_report(self, node: Node, step: int) -> None:
+    def await_report(self, node: Node, step: int, now_s: float) -> None:
+        """The caller has the agent sent a message whose nonce is at least `now_s`."""
         self.ready.pop(node.name, None)
-        self.awaited[node.name] = node
-        self.report_request_step = step
+        self.awaited[node.name] = self.untested_nodes[node.name] = node
+        self.report_request_step, node.question_time_s = step, now_s
 
     def remove_node(self, node: Node) -> None:
         node.demand_id = None
         del self.nodes[node.name]
         self.awaited.pop(node.name, None)
         self.ready.pop(node.name, None)
+
+
+@dataclass(slots=True)
+class IsolationCheck:
+    """The probes of a sample of all nodes, which show whether the leader itself is cut off."""
+
+    probe_time_s: float
+    sample: dict[Node, None]
+    reachable_nodes: set[Node] = field(default_factory=set)
+    unreachable_nodes: set[Node] = field(default_factory=set)
+    # The unreachable nodes of handoffs, each with the nonce of its probe. The check's end quarantines them.
+    suspects: dict[Node, float] = field(default_factory=dict)

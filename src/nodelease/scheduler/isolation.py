@@ -1,40 +1,98 @@
-"""Finds out early that the leader is cut from all nodes, while a request still has time for a failover."""
+"""Tells unreachable nodes from a leader that is cut from the nodes, while a request has time for a failover.
+
+The evidence is TCP's: the kernel of a slow or stopped agent acknowledges a `Probe`, and a machine that is
+down or cut off does not. A sample of all nodes then shows which side of the cut the leader is on.
+"""
 
 import functools
 import itertools
 
 from nodelease.protocol.node import Probe
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.handoff_state import IsolationCheck
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import SILENT
+from nodelease.scheduler.planning.results import Scope
 
-PROBED_NODE_COUNT = 16
+SAMPLE_NODE_COUNT = 16
+ISOLATED_FRACTION = 3 / 4  # The leader resigns if this part of the sample is unreachable.
+# Of `substitution_timeout_s`. It covers a retransmission, because a failover costs more than a substitute.
+SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3
 TIMER_KEY = "isolation"
 
 
-def suspect_isolation(ledger: Ledger, question_time_s: float) -> None:
-    """A handoff's nodes are silent. If no agent has reported since `question_time_s`, probe a sample."""
-    nodes = ledger.reporting_nodes
-    if TIMER_KEY in ledger.timers or not ledger.has_reached_majority or _has_report(ledger, question_time_s):
+def handle_unacknowledged_probe(ledger: Ledger, node: Node, nonce: float) -> None:
+    check = ledger.isolation_check
+    if node.answered_time_s >= nonce:
         return
-    for name in itertools.islice(nodes, 0, None, max(1, len(nodes) // PROBED_NODE_COUNT)):
-        ledger.send("agent", name, Probe())
-    _schedule_check(ledger, ledger.now_s, remaining_count=2)
+    if _is_awaited(ledger, node):
+        check = start_isolation_check(ledger)
+        check.suspects[node] = nonce
+    if check and node in check.sample and nonce == check.probe_time_s:
+        check.unreachable_nodes.add(node)
+        if len(check.unreachable_nodes) >= ISOLATED_FRACTION * len(check.sample):
+            ledger.is_partitioned = True
+            _end_check(ledger, check)
 
 
-def _has_report(ledger: Ledger, since_s: float) -> bool:
-    latest_node = next(reversed(ledger.reporting_nodes.values()), None)
-    return latest_node is not None and latest_node.last_report_time_s >= since_s
+def record_answer(ledger: Ledger, check: IsolationCheck, node: Node) -> None:
+    if node in check.sample and node.answered_time_s >= check.probe_time_s:
+        check.reachable_nodes.add(node)
+        if len(check.reachable_nodes) > (1 - ISOLATED_FRACTION) * len(check.sample):
+            _end_check(ledger, check)
 
 
-def _schedule_check(ledger: Ledger, probe_time_s: float, remaining_count: int) -> None:
+def start_isolation_check(ledger: Ledger) -> IsolationCheck:
+    """Return the check in progress, or a new one. Only nodes that have reported in this term are in its
+    sample, so the replicas do not take turns while the nodes are down.
+    """
+    if ledger.isolation_check is None:
+        nodes = ledger.reporting_nodes.values()
+        sample = itertools.islice(nodes, 0, None, max(1, len(nodes) // SAMPLE_NODE_COUNT))
+        check = ledger.isolation_check = IsolationCheck(ledger.now_s, dict.fromkeys(sample))
+        ack_timeout_s = SAMPLE_ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+        for node in check.sample:
+            ledger.send("agent", node.name, Probe(nonce=ledger.now_s, ack_timeout_s=ack_timeout_s))
+        _set_check_timer(ledger, check, remaining_count=2)
+    return ledger.isolation_check
+
+
+def quarantine_silent_nodes(ledger: Ledger, nodes: list[Node], demand_id: str | None) -> None:
+    for node in nodes:
+        ledger.set_quarantine(node, node.quarantine or SILENT)
+    ledger.request_plan(due_scope=Scope.URGENT)
+    ledger.record_event("quarantined", demand_id, nodes, detail=SILENT.reason)
+
+
+def _is_awaited(ledger: Ledger, node: Node) -> bool:
+    return node.demand_id is not None and node.name in ledger.handoffs[node.demand_id].awaited
+
+
+def _set_check_timer(ledger: Ledger, check: IsolationCheck, remaining_count: int) -> None:
     """The wait has two halves, because a slow commit can delay the probes beyond the first."""
-    callback = functools.partial(_check_answers, ledger, probe_time_s, remaining_count - 1)
+    callback = functools.partial(_handle_check_timer, ledger, check, remaining_count - 1)
     ledger.timers.set(TIMER_KEY, ledger.now_s + ledger.timeouts.substitution_timeout_s / 2, callback)
 
 
-def _check_answers(ledger: Ledger, probe_time_s: float, remaining_count: int) -> None:
-    if _has_report(ledger, probe_time_s):
-        return
+def _handle_check_timer(ledger: Ledger, check: IsolationCheck, remaining_count: int) -> None:
     if remaining_count:
-        _schedule_check(ledger, probe_time_s, remaining_count)
-    else:
-        ledger.is_partitioned = True
+        _set_check_timer(ledger, check, remaining_count)
+        return
+    latest_node = next(reversed(ledger.reporting_nodes.values()), None)
+    has_report = latest_node is not None and latest_node.last_report_time_s >= check.probe_time_s
+    ledger.is_partitioned |= ledger.has_reached_majority and not has_report
+    _end_check(ledger, check)
+
+
+def _end_check(ledger: Ledger, check: IsolationCheck) -> None:
+    """An isolated leader takes no substitutes: its successor would empty them for nobody."""
+    ledger.isolation_check, ledger.outbox.has_handoff_report = None, True
+    ledger.timers.cancel(TIMER_KEY)
+    if ledger.is_partitioned and len(ledger.config.scheduler) > 1:
+        return
+    nodes_by_demand: dict[str | None, list[Node]] = {}
+    for node, nonce in check.suspects.items():
+        if node.answered_time_s < nonce and _is_awaited(ledger, node):
+            nodes_by_demand.setdefault(node.demand_id, []).append(node)
+    for demand_id, nodes in nodes_by_demand.items():
+        quarantine_silent_nodes(ledger, nodes, demand_id)

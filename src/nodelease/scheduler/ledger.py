@@ -16,7 +16,7 @@ from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import Work
 from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot, Run, ServiceHost
-from nodelease.scheduler.handoff_state import Handoff
+from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
@@ -115,6 +115,7 @@ class Ledger:
         self.has_reached_majority = False
         self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
         self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
+        self.isolation_check: IsolationCheck | None = None
         self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
         self._load_records(records, node_index)

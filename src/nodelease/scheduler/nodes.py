@@ -3,8 +3,8 @@
 import math
 
 from nodelease.protocol.clock import PeerClock
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, RenewNode, Revoke
-from nodelease.scheduler import handoff
+from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, RenewNode, Revoke
+from nodelease.scheduler import handoff, isolation
 from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
@@ -112,8 +112,11 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
         _quarantine_node(ledger, node, SILENT)
 
 
-def _record_liveness(ledger: Ledger, node: Node) -> None:
+def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
     node.last_report_time_s = ledger.now_s
+    node.answered_time_s = ledger.now_s if nonce is None or nonce > ledger.now_s else nonce
+    if ledger.isolation_check is not None:
+        isolation.record_answer(ledger, ledger.isolation_check, node)
     if node.name in ledger.unreported_names:
         ledger.unreported_names.remove(node.name)
         ledger.first_report_time_s = ledger.now_s
@@ -129,7 +132,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         _apply_description(ledger, node, node.new_description)
     node.report = report
     node.clock.record_reading(report.clock_s, ledger.now_s)
-    _record_liveness(ledger, node)
+    _record_liveness(ledger, node, report.nonce)
     apply_leave_time(ledger, node, report)
     if isinstance(node.state, Revoked):
         _apply_proof(ledger, node, report)
@@ -140,6 +143,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         _quarantine_node(ledger, node, Quarantine("faulty", report.detail or NOT_CLEAN))
     elif _is_running_lost_command(ledger, node):
         ledger.set_quarantine(node, LOST_COMMAND)
+    elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.
+        ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
     elif node.quarantine is not None:
         ledger.set_quarantine(node, None)
     if report.health_error or node.drain:
@@ -232,6 +237,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             convert_time(state.kill_time_s),
             state.signal_number,
             holder.id if holder and isinstance(node.drain, Decommission) else "",
+            ledger.now_s,
         )
     owner, end_time_s = ledger.owners[state.owner], state.end_time_s
     if state.loan is not None and state.loan.clock_id not in (None, ledger.clock_id):

@@ -95,10 +95,10 @@ def _add_node(ledger: Ledger, handoff: Handoff, node: Node) -> None:
     ledger.outbox.stored_nodes[node] = None
     if handoff.assignment is None or handoff.assignment.demand.kind not in HANDOFF_KINDS:
         return
-    if node.is_clean and node.last_report_time_s > handoff.opened_time_s:
+    if node.is_clean and node.answered_time_s > handoff.opened_time_s:
         handoff.ready[node.name] = node
     else:
-        handoff.await_report(node, ledger.step)
+        handoff.await_report(node, ledger.step, ledger.now_s)
         handoff.unprobed_nodes.append(node)
 
 
@@ -140,8 +140,8 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
         ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
     for node in handoff.unprobed_nodes:
-        if not node.needs_terms:  # Otherwise the agent answers those.
-            ledger.send("agent", node.name, Probe())
+        if not node.needs_terms or node.owner:  # Otherwise the agent answers the nonce of its Revoke.
+            ledger.send("agent", node.name, Probe(nonce=now_s))
     handoff.unprobed_nodes.clear()
     run = ledger.open_runs.get(demand.id)
     if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:

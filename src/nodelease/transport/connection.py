@@ -19,6 +19,7 @@ from typing import Any, Protocol, cast
 import msgspec
 
 from nodelease.protocol.message import PROTOCOL_VERSION, Message
+from nodelease.protocol.node import Probe, ProbeUnacknowledged
 from nodelease.transport.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 256 * 2**20
@@ -30,6 +31,7 @@ SERIAL_NUMBERS = itertools.count()
 
 _PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
 _LENGTH = struct.Struct("!I")
+_TCP_INFO_BYTES_ACKED = struct.Struct("=120xQ")  # `struct tcp_info` up to `tcpi_bytes_acked`.
 _ENCODER = msgspec.msgpack.Encoder()
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +47,12 @@ def enable_keepalive(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, UNACKNOWLEDGED_TIMEOUT_S // 2)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+
+
+def _read_acknowledged_bytes(transport: asyncio.Transport) -> int:
+    tcp_socket = transport.get_extra_info("socket")
+    tcp_info = tcp_socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO_BYTES_ACKED.size)
+    return int(_TCP_INFO_BYTES_ACKED.unpack(tcp_info)[0])
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +75,8 @@ class PeerConnection(Protocol):
     serial_number: int
 
     def send(self, message: Message, collapse_key: str | None = None) -> None: ...
+
+    def send_probe(self, probe: Probe) -> None: ...
 
     def flush(self) -> None: ...
 
@@ -119,6 +129,22 @@ class Connection(asyncio.Protocol):
         else:
             self._queue.pop(collapse_key, None)
             self._queue[collapse_key] = message
+
+    def send_probe(self, probe: Probe) -> None:
+        """The handler gets `ProbeUnacknowledged` if TCP has no acknowledgement in `probe.ack_timeout_s`."""
+        if (transport := self._transport) is None or transport.is_closing():
+            return
+        byte_count = _read_acknowledged_bytes(transport)
+
+        def check_acknowledgement() -> None:
+            is_open = self._transport is not None and not transport.is_closing()
+            if is_open and self._handler and _read_acknowledged_bytes(transport) == byte_count:
+                self._handler.on_message(self, ProbeUnacknowledged(probe.nonce))
+
+        self.send(probe)
+        self.flush()
+        # The event loop may write only at the end of this iteration, however long that takes.
+        self._loop.call_soon(self._loop.call_later, probe.ack_timeout_s, check_acknowledgement)
 
     def flush(self) -> None:
         """Write the queued messages now, unless the peer has stopped reading."""

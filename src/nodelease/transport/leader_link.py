@@ -11,7 +11,7 @@ from nodelease.config import SchedulerReplica
 from nodelease.protocol.allocation import PilotFenced, PilotHello
 from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, NodeReport
+from nodelease.protocol.node import AgentHello, NodeReport, Probe, Revoke
 from nodelease.protocol.service_host import ServiceHello
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
@@ -32,7 +32,7 @@ class LeaderLink:
         self._cluster_clock: PeerClock | None = None
         self._server_name = None if isinstance(hello, AgentHello) else SERVICE_SERVER_NAME
         self._handler = Handler(message_type, self._send_hello, self._handle_message, lambda _: None)
-        self._term = 0
+        self._term, self._nonce = 0, 0.0
         self._leader: Connection | None = None
 
     async def run(self, replicas: Sequence[SchedulerReplica], context: ssl.SSLContext) -> None:
@@ -48,7 +48,7 @@ class LeaderLink:
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Send `message` to the leader, or drop it if there is none."""
         if isinstance(message, NodeReport):
-            message.term = self._term
+            message.term, message.nonce = self._term, self._nonce
         if self._leader is not None:
             self._leader.send(message, collapse_key)
 
@@ -62,11 +62,14 @@ class LeaderLink:
             if message.term < self._term:
                 return
             if message.term > self._term:
-                self._cluster_clock = None
+                self._cluster_clock, self._nonce = None, 0.0
             if message.cluster_time_s is not None:
                 self._cluster_clock = self._cluster_clock or PeerClock()
                 self._cluster_clock.record_reading(message.cluster_time_s, self._read_clock_s())
+                self._nonce = max(self._nonce, message.cluster_time_s)
             self._term, self._leader = message.term, connection
+        elif connection is self._leader and isinstance(message, Probe | Revoke):
+            self._nonce = max(self._nonce, message.nonce)
         # A fenced pilot never gets an announcement, and its fencing is final whichever leader says so.
         if connection is self._leader or isinstance(message, PilotFenced):
             self._on_message(message)

@@ -8,7 +8,7 @@ from typing import Any, Literal, cast
 import msgspec
 
 from nodelease.protocol.message import Message
-from nodelease.protocol.node import Grant, RenewNode, Revoke
+from nodelease.protocol.node import Grant, Probe, ProbeUnacknowledged, RenewNode, Revoke
 from nodelease.transport.connection import SERIAL_NUMBERS, Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, MIN_BACKOFF_S
 from nodelease.transport.leader_link import LeaderLink
@@ -63,6 +63,7 @@ class Socket:
         self._in_flight: deque[tuple[float, Segment]] = deque()  # To `remote`, with arrival times.
         self._received: deque[Segment] = deque()
         self._timeout_time_s: float | None = None
+        self._acknowledged_count = 0  # Of segments.
         process.exit_callbacks[self.close] = None
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
@@ -80,6 +81,17 @@ class Socket:
             self._network.duplicate_probability
         ):
             loop.call_later(loop.random.uniform(0, 10), lambda: self.transmit(data))
+
+    def send_probe(self, probe: Probe) -> None:
+        segment_count = self._acknowledged_count
+
+        def check_acknowledgement() -> None:
+            if not self.is_closed and self._acknowledged_count == segment_count:
+                self._report_fault(0.0)
+                self._handler.on_message(self._connection, ProbeUnacknowledged(probe.nonce))
+
+        self.send(probe)
+        self.process.call_later(probe.ack_timeout_s, check_acknowledgement)
 
     def close(self) -> None:
         """Reset the connection. Any suffix of the data in flight may be lost."""
@@ -121,6 +133,9 @@ class Socket:
                 loop.call_later(RETRANSMISSION_INTERVAL_S, self._deliver_segment)
             return
         self._timeout_time_s = None
+        self._acknowledged_count += not self._network.is_blocked(
+            remote.process.machine.name, self.process.machine.name
+        )
         remote._received.append(self._in_flight.popleft()[1])
         remote.process.call_later(0, remote._read_segment)
         if self._in_flight:

@@ -190,7 +190,7 @@ def fence_node(
         ledger, node, FenceNode(Fenced(ledger.issue_epoch(), 0, signal_time_s, kill_time_s, signal_number))
     )
     if node.demand_id is not None:
-        ledger.handoffs[node.demand_id].await_report(node, ledger.step)
+        ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
 
 
 def resend_terms(ledger: Ledger, node: Node, end_time_s: float = 0.0) -> None:

@@ -8,7 +8,7 @@ import msgspec
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, NodeReport, ProgramAnswer
+from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, NodeReport, Probe, ProgramAnswer
 from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.ledger import Ledger
@@ -151,6 +151,8 @@ class Peers:
                 if id(command := message.rank_command.command) not in command_sizes:
                     command_sizes[id(command)] = len(msgspec.msgpack.encode(command))
                 self._unsent_grants.append((connection, message, command_sizes[id(command)]))
+            elif connection and isinstance(message, Probe) and message.ack_timeout_s:
+                connection.send_probe(message)
             elif connection:
                 connection.send(message, "allocation" if isinstance(message, Allocation) else None)
         self._send_grants()

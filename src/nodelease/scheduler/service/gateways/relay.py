@@ -96,8 +96,11 @@ class GatewayEnd:
             self._reports.pop(agent.serial_number, None)
         if isinstance(message, Probe) and message.program_query is None:  # An earlier heartbeat is no answer.
             self._heartbeats.pop(agent.serial_number, None)
-        agent.send(message)
-        agent.flush()
+        if isinstance(message, Probe) and message.ack_timeout_s:
+            agent.send_probe(message)
+        else:
+            agent.send(message)
+            agent.flush()
 
 
 class RelayedConnection:
@@ -114,6 +117,9 @@ class RelayedConnection:
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         if not self.is_closed:
             self._end.send_to_agent(self.serial_number, cast(SchedulerToAgent, message))
+
+    def send_probe(self, probe: Probe) -> None:
+        self.send(probe)  # The gateway waits for the acknowledgement.
 
     def flush(self) -> None:
         self._end.link.flush()

@@ -1,0 +1,125 @@
+"""Nodes that are cut off in one or both directions, and a leader that is cut from the nodes."""
+
+import pytest
+from msgspec.structs import replace
+
+from nodelease.config import SchedulerReplica
+from tests.scheduler.harness import Cluster
+
+
+def create_cluster(node_count, pilot_node_count):
+    cluster = Cluster(node_count)
+    replicas = [SchedulerReplica(name=name, address=f"{name}:1", http_address=f"{name}:2") for name in "abc"]
+    cluster.config = replace(cluster.config, scheduler=replicas)
+    cluster.elect_leader()
+    if pilot_node_count:
+        cluster.start_pilot("a", pilot_node_count)
+    cluster.advance_time(2)
+    return cluster
+
+
+def cut_off_nodes(cluster, names):
+    for name in names:
+        cluster.agents[name].is_unreachable = True
+
+
+def count_victims(cluster, request_id):
+    return sum(cluster.get_run(request_id).reclaimed_node_counts.values())
+
+
+@pytest.mark.parametrize("fault", ["is_unreachable", "is_muted"])
+@pytest.mark.parametrize("pilot_node_count", [0, 4])
+def test_node_that_only_sends_is_not_granted_until_it_answers(fault, pilot_node_count):
+    cluster = create_cluster(4, pilot_node_count)
+    setattr(cluster.agents["n00"], fault, True)
+    request_id = cluster.request_urgent(4, deadline_s=10)
+    for _ in range(30):
+        cluster.send_report("n00")
+        cluster.advance_time(0.1)
+    assert cluster.get_run(request_id).status == "pending"
+    assert not cluster.scheduler.ledger.nodes["n00"].is_usable
+    setattr(cluster.agents["n00"], fault, False)
+    cluster.connect_agent("n00")
+    cluster.advance_time(0.1)
+    assert len(cluster.list_nodes_of(f"urgent:{request_id}")) == 4
+
+
+def test_quarantined_node_is_probed_again_after_its_heartbeat():
+    cluster = create_cluster(2, 0)
+    cut_off_nodes(cluster, ["n00"])
+    cluster.request_urgent(1)
+    cluster.advance_time(1)
+    assert not cluster.scheduler.ledger.nodes["n00"].is_usable
+    cluster.agents["n00"].is_unreachable = False
+    cluster.send_report("n00")
+    cluster.advance_time(0)
+    assert cluster.scheduler.ledger.nodes["n00"].is_usable
+
+
+def test_late_proof_of_a_node_that_no_longer_receives_is_not_enough():
+    cluster = create_cluster(2, 2)
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = True
+    request_id = cluster.request_urgent(1, deadline_s=60)
+    cluster.advance_time(7)
+    (name,) = cluster.scheduler.ledger.handoffs[f"urgent:{request_id}"].nodes
+    cut_off_nodes(cluster, [name])
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = False
+    assert cluster.agents[name].nonce < cluster.now_s - 1
+    cluster.send_report(name)
+    cluster.advance_time(1)
+    assert cluster.get_run(request_id).nodes == sorted(cluster.agents.keys() - {name})
+
+
+def test_report_of_an_earlier_release_counts_without_a_nonce():
+    cluster = create_cluster(1, 0)
+    cluster.agents["n00"].is_muted = True
+    request_id = cluster.request_urgent(1)
+    report = replace(cluster.agents["n00"].build_report(cluster.now_s), nonce=None)
+    cluster.scheduler.handle_agent_message("n00", report, cluster.now_s)
+    cluster.advance_time(0)
+    assert cluster.get_run(request_id).status == "granted"
+
+
+@pytest.mark.parametrize(("node_count", "lost_count"), [(1, 1), (20, 1), (20, 20)])
+def test_unreachable_victims_get_substitutes_before_the_stall_timeout(node_count, lost_count):
+    cluster = create_cluster(60, 60)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    cut_off_nodes(cluster, list(cluster.agents)[:lost_count])
+    request_id = cluster.request_urgent(node_count)
+    cluster.advance_time(0.3 if lost_count > 1 else 0.11)
+    assert len(cluster.list_nodes_of(f"urgent:{request_id}")) == node_count
+    assert not cluster.scheduler.ledger.is_partitioned
+
+
+def test_stalled_agent_whose_kernel_acknowledges_keeps_its_timeout():
+    cluster = create_cluster(20, 20)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    cluster.agents["n00"].is_muted = True
+    request_id = cluster.request_urgent(10)
+    cluster.advance_time(0.45)
+    assert count_victims(cluster, request_id) == 10
+
+
+def test_isolated_leader_resigns_and_takes_no_substitutes():
+    cluster = create_cluster(40, 40)
+    cut_off_nodes(cluster, cluster.agents)
+    request_id = cluster.request_urgent(12, deadline_s=5)
+    cluster.advance_time(0.4)
+    assert cluster.scheduler.ledger.is_partitioned
+    assert count_victims(cluster, request_id) == 12
+
+
+def test_leader_that_is_cut_off_after_the_proofs_resigns():
+    cluster = create_cluster(4, 0)
+    for agent in cluster.agents.values():
+        agent.is_muted = True
+    request_id = cluster.request_urgent(2, deadline_s=5)
+    cut_off_nodes(cluster, cluster.agents)
+    for name, agent in cluster.agents.items():
+        agent.nonce = cluster.now_s
+        cluster.send_report(name)
+    cluster.advance_time(0.55)
+    assert cluster.get_run(request_id).status == "granted"
+    assert cluster.scheduler.ledger.is_partitioned
