@@ -6,13 +6,17 @@ stock preemption is measured afterwards. A run that fails the gate prints no oth
 
 import argparse
 import json
+import re
 import sys
 import time
+from datetime import datetime
 from pathlib import Path
 
 from command_line import create_parser, parse_count
 from slurm_preemption import CONFIG_LINES, SLOTS, measure_preemption
 
+from nodelease.protocol.clock import read_clock_s
+from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import measure_start_latency
 
 sys.path.append(str(Path(__file__).parent.parent))
@@ -37,17 +41,38 @@ def read_epochs(site: SlurmSite) -> dict[str, int]:
     return {node: executions[-1].epoch for node, executions in evidence.executions_by_node.items()}
 
 
+def measure_slurm_steps(site: SlurmSite, call: UrgentCall, job_id: str | None) -> dict[str, float]:
+    """Return the seconds from the first send to each step in Slurm, from slurmctld's log and the probes."""
+    sent_at = call.sent_at_s + time.time() - read_clock_s()  # Unix time.
+    steps_s: dict[str, float] = {}
+    for timestamp, text in re.findall(r"^\[(\S+)\] (.*)", site.slurm.controller_log_path.read_text(), re.M):
+        if (time_s := datetime.fromisoformat(timestamp).timestamp() - sent_at) < 0:
+            continue
+        if text.startswith("_slurm_rpc_update_job: complete"):
+            steps_s["released"] = time_s
+        elif re.match(r"_job_complete: JobId=\d+_", text):
+            steps_s.setdefault("first_exit", time_s)
+            steps_s["last_exit"] = time_s
+        elif re.search(rf"(Allocate|Started) JobId={job_id} ", text):
+            steps_s["allocated"] = time_s
+            break
+    if ranks := site.workload.evidence.executions_by_owner.get(call.owner):
+        steps_s["first_rank"] = min(rank.started_at_s for rank in ranks) - call.sent_at_s
+    return steps_s
+
+
 def measure_request(site: SlurmSite, node_count: int) -> dict[str, object]:
     workload, holder_ids, epochs = site.workload, list_holder_ids(), read_epochs(site)
     call = workload.request_urgent(node_count, deadline_s=DEADLINE_S)
     request = site.client.wait_for_urgent(call.id, timeout_s=2 * DEADLINE_S)
     workload.wait_until_busy(FILL_TIMEOUT_S)
+    steps_s = request.timeline | measure_slurm_steps(site, call, request.batch_job_id)
     return {
         "status": call.status,
         "latency_s": round(measure_start_latency(workload.evidence, call), 2),
         "ended_holders": len(holder_ids - list_holder_ids()),
         "disturbed_nodes": sum(epoch != epochs[node] for node, epoch in read_epochs(site).items()),
-        "steps_s": " ".join(f"{step}={time_s:.2f}" for step, time_s in request.timeline.items()),
+        "steps_s": " ".join(f"{step}={time_s:.2f}" for step, time_s in steps_s.items()),
     }
 
 
