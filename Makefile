@@ -80,8 +80,10 @@ benchmark: install
 	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/waste.py equal $(CLUSTER_OPTIONS) > $(RESULTS)/waste.txt
-	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) > $(RESULTS)/slurm.json
-	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl --slurm $(RESULTS)/slurm.json
+	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
+	-$(BIN)/python benchmarks/slurm_heavy_storm.py --samples $(RESULTS)/samples.jsonl
+	-$(BIN)/python benchmarks/slurm_transfer.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
+	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl
 	@tail -n +1 $(RESULTS)/*.txt
 
 check-install:

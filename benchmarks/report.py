@@ -1,7 +1,6 @@
 """Prints each pooled latency figure beside its target, the floor and stock Slurm's figure."""
 
 import argparse
-import json
 import math
 import statistics
 from pathlib import Path
@@ -26,21 +25,26 @@ TARGETS_S = {  # Of the p99, or of the maximum of fewer than `MIN_P99_SAMPLE_COU
     "service-host-death": 1.0,
     "refusal": 0.05,
     "regrowth": 1.0,
+    "through the bridge": 2.5,
 }
 # They hand over the floor's nodes.
-STORM_FIGURES = {*TARGETS_S, "no-fault", "concurrent"} - {"refusal", "regrowth"}
+STORM_FIGURES = {*TARGETS_S, "no-fault", "concurrent"} - {"refusal", "regrowth", "through the bridge"}
 MAX_FLOOR_RATIO = 2.0
-MIN_SLURM_RATIO = 10.0
+# By figure: Slurm's figures for the same work, and the target for the best of their medians over its median.
+SLURM_COMPARISONS = {
+    "start latency": (("Slurm, multi-node pilots", "Slurm, single-node pilots"), 15.0),
+    "heavy storm": (("Slurm, heavy storm",), 2.0),
+}
 
 
 def compute_tail(values_s: list[float]) -> float:
     return compute_percentile(values_s, 0.99) if len(values_s) >= MIN_P99_SAMPLE_COUNT else max(values_s)
 
 
-def read_slurm_latency(path: Path | None) -> float:
-    """Return the median of the faster kind of pilot in the output of slurm_preemption.py, or NaN."""
-    lines = path.read_text().splitlines() if path is not None and path.exists() else []
-    return min(result["p50_s"] for result in json.loads(lines[-1]).values()) if lines else math.nan
+def compute_slurm_latency(samples: Samples, figure: str) -> float:
+    """Return Slurm's best median for the work of `figure`, or NaN."""
+    names = samples.keys() & SLURM_COMPARISONS[figure][0]
+    return min((compute_percentile(samples[name], 0.5) for name in names), default=math.nan)
 
 
 def format_verdict(is_met: bool) -> str:
@@ -51,7 +55,14 @@ def format_ratio(ratio: float) -> str:
     return "" if math.isnan(ratio) else f"{ratio:.1f}x"
 
 
-def print_report(samples: Samples, slurm_s: float) -> None:
+def print_ratio(description: str, ratio: float, is_met: bool) -> None:
+    print(
+        f"{description}: {'not measured' if math.isnan(ratio) else f'{ratio:.2f}, {format_verdict(is_met)}'}"
+    )
+
+
+def print_report(samples: Samples) -> None:
+    slurm_s = compute_slurm_latency(samples, "start latency")
     floor_s = statistics.median(samples.get("floor", [math.nan]))
     table = Table("Figure, in seconds", "Count", "p50", "p99", "Max", "Target", box=None)
     table.add_column("p50 / floor")
@@ -66,32 +77,22 @@ def print_report(samples: Samples, slurm_s: float) -> None:
         cells = (str(len(values_s)), f"{p50_s:.3f}", p99, f"{max(values_s):.3f}", target)
         table.add_row(name, *cells, *map(format_ratio, ratios))
     Console(width=120).print(table)
-    if "start latency" not in samples:
-        return
-    floor_ratio = compute_tail(samples["start latency"]) / floor_s
-    slurm_ratio = slurm_s / compute_percentile(samples["start latency"], 0.5)
-    for description, ratio, is_met in (
-        (
-            f"tail / floor ({floor_s:.3f} s) <= {MAX_FLOOR_RATIO:g}",
-            floor_ratio,
-            floor_ratio <= MAX_FLOOR_RATIO,
-        ),
-        (
-            f"Slurm ({slurm_s:.2f} s) / p50 >= {MIN_SLURM_RATIO:g}",
-            slurm_ratio,
-            slurm_ratio >= MIN_SLURM_RATIO,
-        ),
-    ):
-        result = "not measured" if math.isnan(ratio) else f"{ratio:.2f}, {format_verdict(is_met)}"
-        print(f"start latency, {description}: {result}")
+    if "start latency" in samples:
+        ratio = compute_tail(samples["start latency"]) / floor_s
+        description = f"start latency, tail / floor ({floor_s:.3f} s) <= {MAX_FLOOR_RATIO:g}"
+        print_ratio(description, ratio, ratio <= MAX_FLOOR_RATIO)
+    for name, (_, min_ratio) in SLURM_COMPARISONS.items():
+        if name in samples:
+            slurm_s = compute_slurm_latency(samples, name)
+            ratio = slurm_s / compute_percentile(samples[name], 0.5)
+            print_ratio(f"{name}, Slurm ({slurm_s:.2f} s) / p50 >= {min_ratio:g}", ratio, ratio >= min_ratio)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("samples", type=Path, help="the file that the benchmarks got as --samples")
-    parser.add_argument("--slurm", type=Path, help="the output of slurm_preemption.py")
     options = parser.parse_args()
     try:
-        print_report(read_samples(options.samples), read_slurm_latency(options.slurm))
+        print_report(read_samples(options.samples))
     except (OSError, ValueError) as error:
         parser.error(f"cannot read the results: {error}")

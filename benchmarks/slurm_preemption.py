@@ -5,15 +5,14 @@ nodes), nothing is encrypted or replicated, and `srun` starts the urgent command
 """
 
 import itertools
-import json
 import random
-import statistics
 import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from command_line import create_parser, parse_count, run_main
+from figures import publish_samples
 
 from nodelease.verify.waiting import wait_until
 
@@ -29,6 +28,7 @@ from tests.slurm.private_slurm import (
 
 SLOTS = 7
 TIMEOUT_S = 300.0
+PILOT_KINDS = ("multi-node", "single-node")
 CONFIG_LINES = [
     "ProctrackType=proctrack/pgid",
     "SelectType=select/linear",
@@ -63,19 +63,25 @@ def split_nodes(node_count: int, pilot_count: int, generator: random.Random) -> 
     return [end - start for start, end in itertools.pairwise(bounds)]
 
 
+def wait_for_idle_nodes() -> list[str]:
+    """Return the idle nodes once no job is ending."""
+    states: dict[str, str] = {}
+
+    def is_settled() -> bool:
+        output = run_slurm_command("sinfo", "--noheader", "--Node", "--partition=pilot", "--format=%N %t")
+        states.update(line.split() for line in output.splitlines())
+        if any("drain" in state for state in states.values()):
+            run_slurm_command("scontrol", "update", "NodeName=ALL", "State=RESUME")
+        return set(states.values()) <= {"idle", "alloc"}
+
+    wait_until(is_settled, TIMEOUT_S, "the end of the preempted pilots")
+    return [name for name, state in states.items() if state == "idle"]
+
+
 def fill_cluster(slurm: PrivateSlurm, pilot_count: int | None, generator: random.Random) -> None:
     """Start pilots on all idle nodes: one for each node, or as many as make `pilot_count` in all."""
     node_count = len(slurm.node_names)
-
-    def is_settled() -> bool:
-        states = run_slurm_command(
-            "sinfo", "--noheader", "--Node", "--partition=pilot", "--format=%t"
-        ).split()
-        if any("drain" in state for state in states):
-            run_slurm_command("scontrol", "update", "NodeName=ALL", "State=RESUME")
-        return set(states) <= {"idle", "alloc"}
-
-    wait_until(is_settled, TIMEOUT_S, "the end of the preempted pilots")
+    wait_for_idle_nodes()
     running = list_pilot_nodes()
     submit = ["sbatch", "--exclusive", "--output=/dev/null"]
     if pilot_count is None:
@@ -104,19 +110,16 @@ def measure_preemption(
     pilot_count: int | None,
     request_count: int,
     config_lines: Sequence[str],
-) -> dict[str, object]:
+) -> list[float]:
+    """Return the latency of each request, and print it with the number of nodes that lost their pilot."""
     generator = random.Random()
     samples = []
     with start_private_slurm(node_count, SLOTS, replace_config_lines(CONFIG_LINES, config_lines)) as slurm:
         for _ in range(request_count):
             fill_cluster(slurm, pilot_count, generator)
             samples.append(measure_request(request_node_count))
-    latencies_s = [round(latency_s, 2) for latency_s, _ in samples]
-    return {
-        "p50_s": statistics.median(latencies_s),
-        "latencies_s": latencies_s,
-        "killed_node_counts": [count for _, count in samples],
-    }
+    print(", ".join(f"{latency_s:.2f} s for {count} nodes" for latency_s, count in samples))
+    return [latency_s for latency_s, _ in samples]
 
 
 def main() -> bool:
@@ -125,21 +128,17 @@ def main() -> bool:
     parser.add_argument("--request-nodes", type=parse_count, default=300, help="nodes in each request")
     parser.add_argument("--pilots", type=parse_count, default=25, help="the number of multi-node pilots")
     parser.add_argument("--count", type=parse_count, default=5, help="requests for each kind of pilot")
-    parser.add_argument("--kind", choices=("multi_node", "single_node"), action="append")
+    parser.add_argument("--kind", choices=PILOT_KINDS, action="append", help="of pilots; default: both")
     parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")
+    parser.add_argument("--samples", type=Path, help="a file to which the samples are appended for report.py")
     options = parser.parse_args()
     enter_namespaces()
-    results = {
-        kind: measure_preemption(
-            options.nodes,
-            options.request_nodes,
-            options.pilots if kind == "multi_node" else None,
-            options.count,
-            options.set,
+    for kind in options.kind or PILOT_KINDS:
+        pilot_count = options.pilots if kind == "multi-node" else None
+        latencies_s = measure_preemption(
+            options.nodes, options.request_nodes, pilot_count, options.count, options.set
         )
-        for kind in options.kind or ("multi_node", "single_node")
-    }
-    print(json.dumps(results))
+        publish_samples({f"Slurm, {kind} pilots": latencies_s}, options.samples)
     return True
 
 

@@ -1,7 +1,7 @@
 """The storm through the bridge: an urgent request gives busy nodes to a job of a real Slurm. Needs root.
 
-Every node has a slurmd and a holder job with an agent. Slurm has the tuning of slurm_preemption.py, whose
-stock preemption is measured afterwards. A run that fails the gate prints no other figure.
+Every node has a slurmd and a holder job with an agent. Slurm has the tuning of slurm_preemption.py.
+A run that fails the gate prints no other figure.
 """
 
 import argparse
@@ -11,9 +11,11 @@ import sys
 import time
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
-from command_line import create_parser, parse_count
-from slurm_preemption import CONFIG_LINES, SLOTS, measure_preemption
+from command_line import create_parser, parse_count, run_main
+from figures import publish_samples
+from slurm_preemption import CONFIG_LINES, SLOTS
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.history import UrgentCall
@@ -61,7 +63,7 @@ def measure_slurm_steps(site: SlurmSite, call: UrgentCall, job_id: str | None) -
     return steps_s
 
 
-def measure_request(site: SlurmSite, node_count: int) -> dict[str, object]:
+def measure_request(site: SlurmSite, node_count: int) -> dict[str, Any]:
     workload, holder_ids, epochs = site.workload, list_holder_ids(), read_epochs(site)
     call = workload.request_urgent(node_count, deadline_s=DEADLINE_S)
     request = site.client.wait_for_urgent(call.id, timeout_s=2 * DEADLINE_S)
@@ -97,10 +99,11 @@ def measure_transfers(options: argparse.Namespace) -> bool:
             *map(json.dumps, results),
             sep="\n",
         )
+        publish_samples({"through the bridge": [result["latency_s"] for result in results]}, options.samples)
     return verdict.is_passed and all(result["status"] == "granted" for result in results)
 
 
-def main() -> None:
+def main() -> bool:
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=parse_count, default=1000, help="slurmd processes")
     parser.add_argument("--slots", type=parse_count, default=SLOTS, help="tasks on each node")
@@ -110,17 +113,11 @@ def main() -> None:
     parser.add_argument("--pause", type=float, default=3.0, help="seconds before each request")
     parser.add_argument("--partition", choices=("pool", "loan"), default="pool", help="`pool` is preemptible")
     parser.add_argument("--set", action="append", default=[], metavar="LINE", help="a line of slurm.conf")
-    parser.add_argument("--no-stock", action="store_true", help="skip stock preemption")
+    parser.add_argument("--samples", type=Path, help="a file to which the samples are appended for report.py")
     options = parser.parse_args()
     enter_namespaces()
-    if not measure_transfers(options):
-        sys.exit(1)
-    for kind, pilot_count in () if options.no_stock else (("multi", options.pilots), ("single", None)):
-        result = measure_preemption(
-            options.nodes, options.request_nodes, pilot_count, options.count, options.set
-        )
-        print(f"stock, {kind}-node pilots: {json.dumps(result)}")
+    return measure_transfers(options)
 
 
 if __name__ == "__main__":
-    main()
+    run_main(main)
