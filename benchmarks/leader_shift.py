@@ -1,0 +1,245 @@
+"""The CPU time of the leader's state machine under the load of scale_shift.py, with the encoding of records.
+
+In-process and on virtual time, without sockets, HTTP, commits or garbage collections. The leader takes one
+step in each tick, and each message takes one tick. The phases are a shift, heartbeats, single large requests
+and a drain of all nodes.
+"""
+
+import argparse
+import cProfile
+import gc
+import heapq
+import itertools
+import math
+import pstats
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from command_line import create_parser, parse_count
+from scale_requests import Request, create_shift
+from scale_workload import BATCH_NODE_FRACTION, GROWTH_FACTOR, LONG_JOB_NODE_FRACTION
+
+from nodelease.config import Gateway, SiteConfig, Timeouts
+from nodelease.protocol.allocation import Accept, Allocation, AllocationDelta, NodeCost, PilotHello, Renew
+from nodelease.protocol.message import Command, Message
+from nodelease.protocol.node import Grant, NodeDescription
+from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, Principal, UrgentSpec
+from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
+from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.service.ledger_codec import LedgerCodec
+from nodelease.simulation.model_agent import ModelAgent
+from nodelease.verify.metrics import compute_percentile
+from nodelease.verify.workload import compute_pilot_sizes
+
+TICK_S = 0.015
+SLOT_COUNT = 7
+NEVER_S = 1e8
+REAL_NODE_FRACTION = 0.004
+COMMAND = Command(("perl", "probe.pl"))
+PRINCIPAL = Principal("user", "admin")
+
+
+class Site:
+    def __init__(self, options: argparse.Namespace) -> None:
+        timeouts = Timeouts(node_timeout_s=NEVER_S, pilot_lease_s=NEVER_S, outage_limit_s=NEVER_S)
+        config = SiteConfig(
+            store=[],
+            scheduler=[],
+            tls_directory="",
+            output_directory="/",
+            timeouts=timeouts,
+            gateway=Gateway(process_count=1),
+        )
+        self.now_s = 1000.0
+        self.scheduler, self.codec = Scheduler(config, 1, [], self.now_s), LedgerCodec()
+        self.agents: dict[str, ModelAgent] = {}
+        self.profile: cProfile.Profile | None = None
+        self.step_times_s: list[float] = []
+        self.counts: Counter[str] = Counter()
+        self._inbox: list[Callable[[float], object]] = []
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._numbers = itertools.count()
+        self._durations_s: dict[str, float] = {}
+        self._demands: dict[str, int] = {}
+        self._costs: dict[str, list[NodeCost]] = {}
+        self._connect_agents(options.nodes)
+        self._start_owners(options)
+
+    def _connect_agents(self, node_count: int) -> None:
+        for index in range(node_count):
+            kind = "model" if index % round(1 / REAL_NODE_FRACTION) else "real"
+            name, description = (
+                f"node{index:06}",
+                NodeDescription("host:1", SLOT_COUNT, labels={"agent": kind}),
+            )
+            self.agents[name] = agent = ModelAgent(description)
+            self._inbox.append(partial(self.scheduler.handle_agent_message, name, agent.build_hello()))
+        self._inbox.append(partial(self.scheduler.handle_service_message, "host", ServiceHello("boot")))
+        self.advance_time(5.0)
+
+    def _start_owners(self, options: argparse.Namespace) -> None:
+        batch_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
+        for index, size in enumerate(compute_pilot_sizes(options.nodes - batch_count, options.pilots)):
+            spec = PilotSpec(name=f"pilot{index}", nodes=size, max_nodes=math.ceil(GROWTH_FACTOR * size))
+            self._demands[spec.name] = size
+            self.scheduler.submit_pilot(spec, "user", bytes(16), self.now_s, is_admin=True)
+            self.advance_time(2 * TICK_S)
+        self.advance_time(2.0)
+        for index in range(options.jobs + 1):
+            node_count = batch_count if index % 2 else math.ceil(LONG_JOB_NODE_FRACTION * batch_count)
+            job = JobSpec(
+                id=f"job{index}",
+                nodes=node_count,
+                walltime_s=3600,
+                command=COMMAND,
+                labels={"agent": "model"},
+            )
+            self.scheduler.submit_job(job, "user", self.now_s, is_admin=True)
+        self.advance_time(2.0)
+        self._demands = {name: 2 * count for name, count in self._demands.items()}
+        self.advance_time(5.0)
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (self.now_s + delay_s, next(self._numbers), callback))
+
+    def send_request(self, request: Request) -> None:
+        spec = UrgentSpec(
+            id=f"scan{next(self._numbers)}",
+            nodes=request.node_count,
+            deadline_s=60,
+            walltime_s=60,
+            grace_s=0,
+            command=COMMAND,
+            labels={"agent": request.agent_kind},
+        )
+        self._durations_s[f"urgent:{spec.id}"] = request.duration_s
+        self._inbox.append(lambda now_s: self.scheduler.request_urgent(spec, PRINCIPAL, now_s))
+
+    def send_heartbeats(self) -> None:
+        """Each is the latest report again, as from a gateway."""
+        nodes = list(self.scheduler.ledger.nodes.values())
+        random.shuffle(nodes)
+        for node in nodes:
+            self._inbox.append(partial(self.scheduler.handle_agent_message, node.name, node.report))
+
+    def drain_all_nodes(self) -> None:
+        self._inbox.append(
+            partial(self.scheduler.drain_nodes, NodeSelection(nodes=list(self.agents), grace_s=0))
+        )
+
+    def advance_time(self, duration_s: float) -> None:
+        for _ in range(round(duration_s / TICK_S)):
+            self.now_s += TICK_S
+            while self._timers and self._timers[0][0] <= self.now_s:
+                heapq.heappop(self._timers)[2]()
+            if self._inbox or self.scheduler.get_next_step_time() <= self.now_s:
+                self._run_step()
+
+    def _run_step(self) -> None:
+        inbox, self._inbox, started_at_s = self._inbox, [], time.thread_time()
+        if self.profile:
+            self.profile.enable()
+        for call in inbox:
+            call(self.now_s)
+        output = self.scheduler.run_step(self.now_s)
+        puts, deleted_keys = self.codec.encode_changes(output.records, output.deleted_keys)
+        if self.profile:
+            self.profile.disable()
+        self.step_times_s.append(time.thread_time() - started_at_s)
+        self.counts.update(key.split("/")[1] for key in (*puts, *deleted_keys))
+        self.counts.update(received=len(inbox), sent=len(output.messages))
+        for role, name, message in output.messages:
+            getattr(self, f"_deliver_to_{role}")(name, message)
+
+    def _send_report(self, name: str) -> None:
+        report = self.agents[name].build_report(self.now_s)
+        self._inbox.append(partial(self.scheduler.handle_agent_message, name, report))
+
+    def _deliver_to_agent(self, name: str, message: Message) -> None:
+        agent = self.agents[name]
+        agent.apply_message(message, self.now_s)
+        self._send_report(name)
+        if isinstance(message, Grant) and message.owner in self._durations_s:
+            self.call_later(self._durations_s[message.owner], partial(self._end_command, name))
+
+    def _end_command(self, name: str) -> None:
+        self.agents[name].exit_code = 0
+        self._send_report(name)
+
+    def _deliver_to_service(self, name: str, message: Message) -> None:
+        processes = message.pilots if isinstance(message, RunPilots) else []
+        for process in processes:
+            if process.name not in self._costs:
+                self._costs[process.name] = []
+                self._send_as_pilot(process.name, PilotHello(process.name, 1, "https://pilot"))
+                self._renew_lease(process.name)
+        self._inbox.append(partial(self.scheduler.handle_service_message, name, ServiceReport(processes, [])))
+
+    def _send_as_pilot(self, name: str, message: Message) -> None:
+        process = PilotProcess(name, self.scheduler.get_pilot(name).record.incarnation_number)
+        self._inbox.append(partial(self.scheduler.handle_pilot_message, process, message))
+
+    def _renew_lease(self, name: str) -> None:
+        costs, self._costs[name] = self._costs[name], []
+        self._send_as_pilot(name, Renew(0.0, self._demands[name], costs, accepts_deltas=True))
+        self.call_later(random.uniform(0.9, 1.1), partial(self._renew_lease, name))
+
+    def _deliver_to_pilot(self, name: str, message: Message) -> None:
+        allocation = message.allocation if isinstance(message, AllocationDelta) else message
+        if isinstance(allocation, Allocation):
+            for grant in allocation.nodes:
+                start_time_s = self.now_s - random.random()
+                self._costs[name].append(NodeCost(grant.node, SLOT_COUNT, SLOT_COUNT * start_time_s))
+            for offer in allocation.offers:
+                self._send_as_pilot(name, Accept(offer.id, offer.nodes))
+
+
+def measure_phase(site: Site, title: str, duration_s: float, requests: Iterable[Request] = ()) -> None:
+    site.step_times_s, site.counts, started_at_s = [], Counter(), site.now_s
+    for request in requests:
+        site.call_later(request.delay_s, partial(site.send_request, request))
+    site.advance_time(duration_s)
+    times_s, ledger = site.step_times_s, site.scheduler.ledger
+    print(
+        f"{title}: {sum(times_s):.3f} s of CPU in {duration_s:g} s; steps: "
+        f"p50 {1000 * compute_percentile(times_s, 0.5):.1f} ms, max {1000 * max(times_s):.0f} ms"
+    )
+    runs = [run.record for run in ledger.runs.values() if run.record.submit_time_s > started_at_s]
+    if latencies_s := [run.urgent.timeline.get("committed", math.inf) for run in runs if run.urgent]:
+        print(f"  {len(runs)} requests, committed after at most {max(latencies_s) / TICK_S:.0f} ticks")
+    loan_count = sum(len(pilot.loaned_nodes) for pilot in ledger.pilots.values())
+    print(f"  {loan_count} loans; messages and writes: {dict(site.counts)}", flush=True)
+    if site.profile:
+        pstats.Stats(site.profile).sort_stats("cumulative").print_stats(70)
+        site.profile = cProfile.Profile()
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=100_000, help="model agents")
+    parser.add_argument("--pilots", type=parse_count, default=300, help="pilots, of uneven size")
+    parser.add_argument("--jobs", type=parse_count, default=1000, help="waiting jobs")
+    parser.add_argument("--rate", type=parse_count, default=100, help="requests a second in the shift")
+    parser.add_argument("--profile", action="store_true", help="print a profile of each phase")
+    options = parser.parse_args()
+    gc.disable()
+    site = Site(options)
+    site.profile = cProfile.Profile() if options.profile else None
+    measure_phase(site, "at rest", 5.0)
+    measure_phase(site, "shift", 12.0, create_shift(options.rate, 10.0, min(300, options.nodes // 10), 0.03))
+    site.send_heartbeats()
+    site.advance_time(TICK_S)
+    site.send_heartbeats()
+    measure_phase(site, "one heartbeat of each node", TICK_S)
+    storm = [Request(index, 300, "model", 0.2) for index in range(10)]
+    measure_phase(site, "10 requests for 300 nodes", 10.0, storm)
+    measure_phase(site, "a request for a tenth", 3.0, [Request(0.0, options.nodes // 10, "model", 1.0)])
+    site.drain_all_nodes()
+    measure_phase(site, "a drain of all nodes", 5.0)
+
+
+if __name__ == "__main__":
+    main()
