@@ -1,5 +1,7 @@
 """The state that the event log implies: each node's latest ownership, and the usage so far."""
 
+import asyncio
+import itertools
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -12,12 +14,14 @@ from msgspec.structs import replace
 from nodelease.protocol.history import Ownership, Usage, UsageReport
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.resources import Event, Work
+from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.records import OWNERSHIP_END_KINDS
 
 UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
 GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
 _AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
+_SLICE_NODE_COUNT = 1000
 _MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
 
 
@@ -45,9 +49,23 @@ class History:
 
     def encode(self) -> bytes:
         names_by_ownership: dict[Ownership, list[str]] = {}
-        for name, ownership in self.ownerships.items():
-            names_by_ownership.setdefault(ownership, []).append(name)
-        checkpoint = _Checkpoint(
+        _group_names(names_by_ownership, self.ownerships.items())
+        return _compress_checkpoint(self._create_checkpoint(names_by_ownership))
+
+    async def encode_paced(self) -> bytes:
+        """Do the work of `encode` in slices. No event may be applied meanwhile."""
+        names_by_ownership: dict[Ownership, list[str]] = {}
+        items = iter(self.ownerships.items())
+        async for _ in iterate_paced(range(0, len(self.ownerships), _SLICE_NODE_COUNT)):
+            _group_names(names_by_ownership, itertools.islice(items, _SLICE_NODE_COUNT))
+        return await asyncio.to_thread(_compress_checkpoint, self._create_checkpoint(names_by_ownership))
+
+    def has_offset(self, unix_offset_s: float) -> bool:
+        """Return whether events whose times are converted with `unix_offset_s` can be applied."""
+        return _is_same_offset(self._unix_offset_s, unix_offset_s)
+
+    def _create_checkpoint(self, names_by_ownership: dict[Ownership, list[str]]) -> _Checkpoint:
+        return _Checkpoint(
             1,
             self.sequence,
             self.time,
@@ -58,7 +76,6 @@ class History:
             self.work,
             self._unix_offset_s,
         )
-        return zlib.compress(msgspec.msgpack.encode(checkpoint), 1)
 
     @classmethod
     def decode(cls, data: bytes, unix_offset_s: float | None = None) -> Self:
@@ -137,11 +154,24 @@ class History:
             usage.node_s += len(group) * (self.time - ownership.start_time)
 
 
+def _group_names(groups: dict[Ownership, list[str]], ownerships: Iterable[tuple[str, Ownership]]) -> None:
+    for name, ownership in ownerships:
+        groups.setdefault(ownership, []).append(name)
+
+
+def _compress_checkpoint(checkpoint: _Checkpoint) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(checkpoint), 1)
+
+
+def _is_same_offset(stored_offset_s: float | None, unix_offset_s: float) -> bool:
+    return stored_offset_s is not None and abs(unix_offset_s - stored_offset_s) < _MIN_CLOCK_STEP_S
+
+
 def _convert_times(checkpoint: _Checkpoint, unix_offset_s: float) -> None:
     """Restate the times for another wall clock, so that a step or a failover changes no duration."""
-    step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
-    if checkpoint.unix_offset_s is not None and abs(step_s) < _MIN_CLOCK_STEP_S:
+    if _is_same_offset(checkpoint.unix_offset_s, unix_offset_s):
         return
+    step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
 
     def convert_time(time: float) -> float:
         return round(time + step_s, 3)

@@ -24,6 +24,9 @@ from nodelease.scheduler.views import LedgerView
 
 SEAL_INTERVAL_S = 1.0
 SEGMENT_EVENT_COUNT = 1000  # One commit deletes them, and a handoff may wait behind it.
+NODES_PER_SEGMENT_EVENT = (
+    10  # A large cluster has longer segments, because each has a checkpoint of all nodes.
+)
 MOVE_INTERVAL_S = 10.0  # Between attempts to move segments from the store to `archive_directory`.
 WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed slot-seconds.
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
@@ -46,6 +49,7 @@ class EventLog:
         self._ledger, self._read_time_s, self._wait_for_commit = ledger, read_time_s, wait_for_commit
         self._store, self._archive = store, EventArchive(ledger.config, store)
         self._checkpoint = b""  # The encoded `History` before the ledger's first event.
+        self._history: History | None = None  # The same decoded, from one seal until the next.
         ledger.max_event_count = math.inf
 
     async def load_checkpoint(self, decode_values: ValueDecoder) -> None:
@@ -83,7 +87,12 @@ class EventLog:
         await self._archive.move_stored_segments()
 
     async def record_work(self) -> None:
-        history = await self._replay_events(None)
+        view, history = self._create_view(), History(0, 0.0, None)
+        self._history = await self._take_history(view.unix_offset_s)
+        history.work = dict(self._history.work)
+        for record in self._ledger.events:
+            if record.work is not None and record.sequence > self._history.start_sequence:
+                history.apply_event(view.build_event(record))
         for pilot in self._ledger.pilots.values():
             if history.is_work_new(pilot.owner, work := _get_work(pilot)):
                 detail = (
@@ -98,23 +107,34 @@ class EventLog:
         if not (event_count := self._count_sealable_events()):
             return False
         view = self._create_view()
-        events = list(map(view.build_event, itertools.islice(ledger.events, event_count)))
+        records = list(itertools.islice(ledger.events, event_count))
         await self._wait_for_commit()
-        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s)
-        after_sequence, checkpoint = history.sequence, await asyncio.to_thread(history.encode)
+        events = [view.build_event(record) async for record in iterate_paced(records)]
+        history = await self._take_history(view.unix_offset_s)
+        after_sequence, checkpoint = history.sequence, self._checkpoint
         async for event in iterate_paced(events):
             history.apply_event(event)
         name = SegmentName(after_sequence, ledger.term, history.sequence, round(history.time * 1000))
         await self._archive.write_segment(name, Segment(1, checkpoint, events))
-        self._save_checkpoint(await asyncio.to_thread(history.encode))
+        self._save_checkpoint(await history.encode_paced())
+        self._history = history
         for _ in events:
             ledger.delete(ledger.events.popleft())
         await self._wait_for_commit()
         return True
 
+    async def _take_history(self, unix_offset_s: float) -> History:
+        """Return `_checkpoint` decoded, after restating both for `unix_offset_s`. The caller may change it."""
+        history, self._history = self._history, None
+        if history is None or not history.has_offset(unix_offset_s):
+            history = await asyncio.to_thread(History.decode, self._checkpoint, unix_offset_s)
+            self._checkpoint = await history.encode_paced()
+        return history
+
     def _count_sealable_events(self) -> int:
         events, kept_count = self._ledger.events, self._ledger.policy.history_event_count
-        event_count = min(SEGMENT_EVENT_COUNT, kept_count)
+        event_count = max(SEGMENT_EVENT_COUNT, len(self._ledger.nodes) // NODES_PER_SEGMENT_EVENT)
+        event_count = min(event_count, kept_count)
         name_counts = list(itertools.accumulate(len(event.nodes) for event in events))
         if len(events) < kept_count + event_count and max(name_counts, default=0) <= MAX_KEPT_NODE_NAME_COUNT:
             return 0

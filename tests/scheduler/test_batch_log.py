@@ -1,0 +1,90 @@
+"""The batches in the store always decode to the records that the leaders have committed."""
+
+import random
+
+import pytest
+
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.scheduler.records import decode_records
+from nodelease.scheduler.service import batch_log
+from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog
+
+
+def apply_changes(values, changes):
+    for key, value in changes.items():
+        if value is None:
+            values.pop(key, None)
+        else:
+            values[key] = value
+
+
+def start_leader(store, term, is_batching):
+    log = BatchLog()
+    log.decode_changes(store)
+    log.start_term(term, is_batching=is_batching)
+    return log
+
+
+def commit_changes(log, store, puts, deleted_keys=()):
+    stored_puts, stored_deletes = log.encode_changes(puts, list(deleted_keys))
+    changes = {key: None for key in stored_deletes if key in store} | stored_puts
+    apply_changes(store, changes)
+    return changes
+
+
+@pytest.fixture
+def small_limits(monkeypatch):
+    for name, value in (("BATCH_BYTES", 100), ("SPARE_BYTES", 50), ("SPARE_BATCH_COUNT", 5)):
+        monkeypatch.setattr(batch_log, name, value)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_new_leaders_and_lagging_followers_read_the_committed_values(seed, small_limits):
+    generator = random.Random(seed)
+    keys = [f"ledger/{index}" for index in range(30)]
+    store, expected, follower_values, unseen_changes = {}, {}, {}, {}
+    leader, follower = start_leader(store, 0, False), BatchLog()
+    for step in range(1, 600):
+        if generator.random() < 0.03:
+            leader = start_leader(store, step, is_batching=generator.random() < 0.8)
+        puts = {
+            key: bytes([generator.randrange(3)]) * 20
+            for key in generator.sample(keys, generator.randrange(6))
+        }
+        deleted_keys = generator.sample(keys, generator.randrange(3))
+        apply_changes(expected, dict.fromkeys(deleted_keys) | puts)
+        unseen_changes |= commit_changes(leader, store, puts, deleted_keys)
+        loaded_values = {}
+        apply_changes(loaded_values, BatchLog().decode_changes(store))
+        assert loaded_values == expected
+        if generator.random() < (0.5 if seed % 2 else 0.03):
+            apply_changes(follower_values, follower.decode_changes(unseen_changes))
+            unseen_changes = {}
+            assert follower_values == expected
+
+
+@pytest.mark.parametrize("changed_count", [1, 50, 1000])
+def test_the_stored_size_follows_the_current_values(changed_count, small_limits):
+    store, keys = {}, [f"ledger/{index:04}" for index in range(1000)]
+    leader = start_leader(store, 1, True)
+    commit_changes(leader, store, dict.fromkeys(keys, bytes(40)))
+    first_bytes = sum(map(len, store.values()))
+    for _ in range(20_000 // changed_count):
+        commit_changes(leader, store, dict.fromkeys(keys[:changed_count], bytes(40)))
+        assert sum(map(len, store.values())) < 6 * first_bytes
+
+
+def test_a_commit_of_many_records_writes_few_keys():
+    store = {}
+    puts = {f"ledger/nodes/{index}": bytes(190) for index in range(10_000)}
+    assert len(commit_changes(start_leader(store, 1, True), store, puts)) < 20
+
+
+def test_a_leader_without_batches_leaves_a_ledger_that_earlier_releases_read():
+    store, values = {}, {"ledger/a": b"1", "ledger/b": b"2"}
+    commit_changes(start_leader(store, 1, True), store, values)
+    assert all(key.startswith(BATCH_PREFIX) for key in store)
+    with pytest.raises(NodeleaseError, match="upgrade nodelease"):
+        decode_records(store)
+    commit_changes(start_leader(store, 2, False), store, {})
+    assert store == values
