@@ -22,7 +22,7 @@ from command_line import create_parser, parse_count
 from scale_requests import Request, create_shift
 from scale_workload import BATCH_NODE_FRACTION, GROWTH_FACTOR, LONG_JOB_NODE_FRACTION
 
-from nodelease.config import Gateway, SiteConfig, Timeouts
+from nodelease.config import SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Allocation, AllocationDelta, NodeCost, PilotHello, Renew
 from nodelease.protocol.message import Command, Message
 from nodelease.protocol.node import Grant, NodeDescription
@@ -51,10 +51,10 @@ class Site:
             tls_directory="",
             output_directory="/",
             timeouts=timeouts,
-            gateway=Gateway(process_count=1),
         )
         self.now_s = 1000.0
         self.scheduler, self.codec = Scheduler(config, 1, [], self.now_s), LedgerCodec()
+        self.codec.batch_log.start_term(1, is_batching=True)
         self.agents: dict[str, ModelAgent] = {}
         self.profile: cProfile.Profile | None = None
         self.step_times_s: list[float] = []
@@ -149,7 +149,8 @@ class Site:
         if self.profile:
             self.profile.disable()
         self.step_times_s.append(time.thread_time() - started_at_s)
-        self.counts.update(key.split("/")[1] for key in (*puts, *deleted_keys))
+        self.counts.update(type(record).__name__ for record in output.records)
+        self.counts.update(written_keys=len(puts) + len(deleted_keys))
         self.counts.update(received=len(inbox), sent=len(output.messages))
         for role, name, message in output.messages:
             getattr(self, f"_deliver_to_{role}")(name, message)

@@ -67,6 +67,9 @@ class LeaderDriver(ABC):
         self.request_step()
 
     def _load_ledger(self, term: int, standby: Standby) -> None:
+        self.codec.batch_log = standby.batch_log
+        # Only a site with gateways has no replica of a release that cannot read batches.
+        standby.batch_log.start_term(term, is_batching=self._config.gateway.process_count > 0)
         records, clock = standby.list_records(self.codec), self.clock
         self.scheduler = Scheduler(
             self._config, term, records, clock.read_time_s(), clock.clock_id, standby.node_index

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
 from nodelease.scheduler.records import LEDGER_PREFIX, Record, RunRecord, decode_records, encode_record
+from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.store.large_values import MAX_VALUE_BYTES, is_part, join_values, split_value
 
 COMMAND_PREFIX = f"{LEDGER_PREFIX}commands/"
@@ -25,6 +26,7 @@ class LedgerCodec:
     """It must see every value of the ledger that one term reads or writes."""
 
     def __init__(self) -> None:
+        self.batch_log = BatchLog()  # `decode_values` gets what it has decoded.
         self._stored_commands: dict[str, Command] = {}  # By the key of the run's record.
         self._part_keys: dict[str, list[str]] = {}
 
@@ -59,7 +61,7 @@ class LedgerCodec:
             parts = split_value(key, puts[key])
             puts |= parts
             self._part_keys[key] = list(parts)[1:]
-        return puts, deletes
+        return self.batch_log.encode_changes(puts, deletes)
 
     def _separate_command(self, record: RunRecord, puts: dict[str, bytes], deletes: list[str]) -> RunRecord:
         """Return what to store of `record`, and add the change of its command's key."""

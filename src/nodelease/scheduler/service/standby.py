@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from nodelease.protocol.node import AgentHello
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.records import NODE_PREFIX, NodeRecord, Record
+from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.ledger_codec import LedgerCodec, decode_single_value
 
 
@@ -25,11 +26,13 @@ class Standby:
         self.node_index = NodeIndex(self._hellos)
         self._records: dict[str, Record] = {}  # By key, without those of nodes.
         self._undecoded_values: dict[str, bytes] = {}  # Those that `decode_single_value` cannot decode.
-        self._pending_values: OrderedDict[str, bytes | None] = OrderedDict(values)
+        self._pending_values: OrderedDict[str, bytes | None] = OrderedDict()
+        self.batch_log = BatchLog()
+        self.add_changes(values)
 
     def add_changes(self, changes: Mapping[str, bytes | None]) -> None:
         """None stands for a deleted key."""
-        self._pending_values.update(changes)
+        self._pending_values.update(self.batch_log.decode_changes(changes))
 
     def apply_pending_changes(self, max_count: int) -> None:
         """The records can contradict each other until `pending_count` is 0."""
