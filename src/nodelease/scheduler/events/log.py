@@ -124,7 +124,7 @@ class EventLog:
         return True
 
     async def _take_history(self, unix_offset_s: float) -> History:
-        """Return `_checkpoint` decoded, after restating both for `unix_offset_s`. The caller may change it."""
+        """Restate `_checkpoint` for `unix_offset_s`, and return it decoded. The caller may change it."""
         history, self._history = self._history, None
         if history is None or not history.has_offset(unix_offset_s):
             history = await asyncio.to_thread(History.decode, self._checkpoint, unix_offset_s)
