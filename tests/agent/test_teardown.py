@@ -108,6 +108,15 @@ def test_process_is_collapsed_once_it_is_steady_and_again_after_growth():
     assert collapse_indices == [(7, 2), (7, 6), (7, 9)]
 
 
+@pytest.mark.parametrize(
+    ("size_gib", "small_page_gib", "expected_ms"), [(16, 20, 1024), (17, 20, 1024), (16, 0.5, 0), (0, 20, 0)]
+)
+def test_prediction_counts_the_small_pages_of_the_containment(size_gib, small_page_gib, expected_ms):
+    table = MemoryTable(100 * GIB, 0.0)
+    table.record_sample({7: size_gib * GIB}, 0.0)
+    assert table.predict_teardown_ms(small_page_gib * GIB) == expected_ms
+
+
 def test_short_tasks_are_collapsed_only_at_the_rate_of_the_budget():
     table, collapsed_bytes = MemoryTable(8 * GIB, 0.0), 0
     for now_s in range(round(10 * COLLAPSE_PERIOD_S)):

@@ -46,3 +46,19 @@ def test_request_does_not_wait_while_that_idles_many_free_nodes(free_node_count,
     cluster.start_pilot("a", 1, notice_s=0)
     cluster.publish_costs("a", {"n00": 50}, {"n00": 5})
     assert cluster.get_run(cluster.request_urgent(1 + free_node_count, grace_s=40)).status == expected_status
+
+
+@pytest.mark.parametrize("grace_s", [0, 30])
+@pytest.mark.parametrize(("teardown_ms", "expected_node"), [(0, "n00"), (128, "n00"), (8192, "n01")])
+def test_node_that_is_slow_to_empty_is_spared_unless_others_lose_much_more(
+    teardown_ms, expected_node, grace_s
+):
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2)
+    cluster.publish_costs("a", {"n00": 10, "n01": 100})
+    report = cluster.agents["n00"].build_report(cluster.now_s)
+    report.teardown_ms = teardown_ms
+    cluster.scheduler.handle_agent_message("n00", report, cluster.now_s)
+    request_id = cluster.request_urgent(1, grace_s=grace_s)
+    cluster.advance_time(5)
+    assert cluster.get_run(request_id).nodes == [expected_node]

@@ -395,6 +395,7 @@ class AgentService:
         if self._holder_exit is not None:
             report.leave_at_s = self._holder_exit.leave_at_s
         report.health_error = self._health.error
+        report.teardown_ms = 0 if self._containment is None else self._containment.teardown_ms
         self.launcher.complete_report(report)
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:

@@ -101,6 +101,7 @@ class NodeReport(Message):
     health_error: str = ""  # A health hook fails, so the node must get no new owner.
     step_count: Count = 0  # Of the steps that run besides the Grant's command.
     nonce: FiniteFloat | None = None  # `LeaderLink` sets it. Before 0.4.0 it is None.
+    teardown_ms: Count = 0  # The predicted time from SIGKILL until the pilot's tasks have freed their memory.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:

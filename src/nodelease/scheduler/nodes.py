@@ -75,6 +75,7 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
 
 def disconnect_agent(ledger: Ledger, node: Node) -> None:
     node.boot_id = node.report = node.sent_version = None
+    ledger.availability.mark_node_dirty(node)  # The report was part of its cost.
     if node.is_clean:
         apply_event(ledger, node, DiscardProof())
     if isinstance(node.drain, Decommission) and node.owner is None:
@@ -130,6 +131,8 @@ def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
 def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if node.new_description is not None:
         _apply_description(ledger, node, node.new_description)
+    if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
+        ledger.availability.mark_node_dirty(node)
     node.report = report
     node.clock.record_reading(report.clock_s, ledger.now_s)
     _record_liveness(ledger, node, report.nonce)

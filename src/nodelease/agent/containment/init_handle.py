@@ -55,6 +55,10 @@ class Containment:
     def init_pid(self) -> int:
         return 0 if self._keeper is None else self._keeper.init_pid
 
+    @property
+    def teardown_ms(self) -> int:
+        return self._teardown.predicted_ms
+
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
             self._is_closing = True

@@ -44,10 +44,6 @@ class TeardownSettings:
     collapses_memory: bool = False
     releases_in_parallel: bool = False
 
-    @property
-    def is_enabled(self) -> bool:
-        return self.collapses_memory or self.releases_in_parallel
-
 
 class TeardownManager:
     """Commands and messages pass through it in their order, to `send_command` and `on_messages`."""
@@ -59,6 +55,7 @@ class TeardownManager:
         send_command: Callable[[AgentToInit], None],
         on_messages: Callable[[list[InitToAgent]], None],
     ) -> None:
+        self.predicted_ms = 0  # As `NodeReport.teardown_ms`.
         self._settings, self._get_init_pid = settings, get_init_pid
         self._send_command, self._on_messages = send_command, on_messages
         self._table = MemoryTable(read_machine_bytes(), read_clock_s())
@@ -78,7 +75,7 @@ class TeardownManager:
                 self._held_commands.append(command)
                 self._call_after(awaited_tasks, MAX_SIGNAL_DELAY_S, self._send_held_commands)
                 return
-        elif isinstance(command, OpenContainment) and command.queue_id and self._settings.is_enabled:
+        elif isinstance(command, OpenContainment) and command.queue_id:
             self._sampler = asyncio.create_task(self._sample_memory())
         self._send_command(command)
 
@@ -134,6 +131,7 @@ class TeardownManager:
                 sizes_bytes[pid] = read_anonymous_bytes(pid)
                 await asyncio.sleep(0)
             self._table.record_sample(sizes_bytes, read_clock_s())
+            self.predicted_ms = self._table.predict_teardown_ms(total_bytes)
             interval_s = max(
                 SAMPLE_INTERVAL_S, (time.thread_time() - first_cpu_time_s) / _MAX_SAMPLING_FRACTION
             )

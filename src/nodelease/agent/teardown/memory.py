@@ -1,5 +1,6 @@
 """Which processes of a containment hold much memory, and which of them to move into huge pages next."""
 
+import math
 import mmap
 import os
 from collections.abc import Container, Mapping
@@ -11,6 +12,8 @@ MIN_PROCESS_BYTES = 2**26  # A smaller process exits within about 10 ms.
 # On average, the machine's memory is copied at most once in this time, which takes under 1% of its cores.
 COLLAPSE_PERIOD_S = 300.0
 
+_EXIT_BYTES_PER_MS = 2**24  # In small pages, on several cores.
+_MIN_PREDICTED_MS = 64
 _MIN_CHANGE_FRACTION = 1 / 8  # Of a process's size, between two passes over it.
 
 
@@ -67,6 +70,12 @@ class MemoryTable:
                 if (previous := previous_processes.get(pid)) is not None:
                     process.is_steady = size_bytes - previous.size_bytes < MIN_PROCESS_BYTES
                     process.collapsed_bytes = min(previous.collapsed_bytes, size_bytes)
+
+    def predict_teardown_ms(self, small_page_bytes: int) -> int:
+        """Return 0 or a power of two, so that most heartbeats stay equal. Huge pages count as free."""
+        total_bytes = sum(process.size_bytes for process in self.processes.values())
+        duration_ms = min(total_bytes, small_page_bytes) / _EXIT_BYTES_PER_MS
+        return 1 << round(math.log2(duration_ms)) if duration_ms >= _MIN_PREDICTED_MS else 0
 
     def take_next_collapse(self, busy_pids: Container[int]) -> int | None:
         """Return the pid of the process with the most new memory, and charge that to the budget."""

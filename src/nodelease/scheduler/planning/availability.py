@@ -9,10 +9,15 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
+from nodelease.protocol.allocation import NodeCost
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+
+# While one victim frees its memory, all nodes of its request are idle. The cost index serves requests of
+# every size, so it assumes this many. See journal/heavy-victims.md.
+WAITING_NODE_COUNT = 20
 
 MAX_CACHED_PARTITION_COUNT = 8
 
@@ -157,7 +162,11 @@ class Availability:
             self.drained_victims[node] = None
         cost = node.cost
         busy_slots = cost.busy_slots if cost else 0
-        entry = (cost.penalty_s - cost.start_time_sum_s if cost and busy_slots else 0.0, node.name, node)
+        entry = (
+            compute_penalty(node, cost) - cost.start_time_sum_s if cost and busy_slots else 0.0,
+            node.name,
+            node,
+        )
         cost_list = self.cost_lists.setdefault(group.owner, {}).setdefault(busy_slots, [])
         insort(cost_list, entry)
         return _Position(group, cost_list, entry)
@@ -166,6 +175,13 @@ class Availability:
         if position.cost_list is not None and position.cost_entry is not None:
             del position.cost_list[bisect_left(position.cost_list, position.cost_entry[:2])]
             self.drained_victims.pop(node, None)
+
+
+def compute_penalty(node: Node, cost: NodeCost) -> float:
+    """Return the slot-seconds that rank a busy node as a victim, besides the work that it would lose."""
+    if node.report is None or not node.report.teardown_ms:
+        return cost.penalty_s
+    return cost.penalty_s + WAITING_NODE_COUNT * node.description.slots * node.report.teardown_ms / 1000
 
 
 def _get_kind(node: Node) -> NodeKind:

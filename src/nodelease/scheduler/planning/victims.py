@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from nodelease.scheduler.entities import Node, Pilot
-from nodelease.scheduler.planning.availability import Availability, CostEntry
+from nodelease.scheduler.planning.availability import Availability, CostEntry, compute_penalty
 from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.pools import Partition, PoolCounts
 
@@ -137,7 +137,11 @@ class VictimSearch:
                 source.pilot.record.spec.notice_s,
             )
             entries = [
-                (cost.estimate_waste(self.now_s, kill_time_s, notice_s) + cost.penalty_s, node.name, node)
+                (
+                    cost.estimate_waste(self.now_s, kill_time_s, notice_s) + compute_penalty(node, cost),
+                    node.name,
+                    node,
+                )
                 if (cost := node.cost) and cost.busy_slots
                 else (0.0, node.name, node)
                 for node in nodes
@@ -197,13 +201,13 @@ class VictimSearch:
 
     def _sum_costs(self, costs: dict[Node, tuple[float, float]], time_s: float, scale: float) -> Victims:
         victims = Victims(time_s, {node: kill_time_s for node, (_, kill_time_s) in costs.items()})
-        busy_costs = [(node.cost, *costs[node]) for node in costs if node.cost and node.cost.busy_slots]
-        ready_time_s = max((kill_time_s for _, _, kill_time_s in busy_costs), default=time_s)
+        busy_costs = [(node, node.cost, *costs[node]) for node in costs if node.cost and node.cost.busy_slots]
+        ready_time_s = max((kill_time_s for *_, kill_time_s in busy_costs), default=time_s)
         free_slot_count = self.idle_slot_count / scale + sum(node.description.slots for node in costs)
-        for cost, cost_slot_s, kill_time_s in busy_costs:
+        for node, cost, cost_slot_s, kill_time_s in busy_costs:
             cost_slot_s += cost.busy_slots * (ready_time_s - kill_time_s)  # It idles until the last kill.
             victims.cost_slot_s += cost_slot_s
-            victims.waste_slot_s += max(cost_slot_s - cost.penalty_s, 0.0)
+            victims.waste_slot_s += max(cost_slot_s - compute_penalty(node, cost), 0.0)
             free_slot_count -= cost.busy_slots
         idle_slot_s = free_slot_count * (time_s - self.earliest_time_s)
         victims.cost_slot_s += idle_slot_s
