@@ -287,6 +287,9 @@ CHECKS = {
 }
 
 
-def find_violations(record):
-    """Return the violations by the name of their check."""
-    return {name: violations for name, check in CHECKS.items() if (violations := list(check(record)))}
+def report_violations(record, checks):
+    """Print the first violations of each of `checks`, and return the names of those that have any."""
+    violations = {name: messages for name, check in checks.items() if (messages := list(check(record)))}
+    for name, messages in violations.items():
+        print(f"{name}: {len(messages)} violations", *messages[:5], sep="\n  ")
+    return list(violations)

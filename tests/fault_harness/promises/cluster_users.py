@@ -114,14 +114,16 @@ def call_functions(config_path, record, pilot, generator, is_finished):
         """Write the lines of recorder.pl, and return the attempt's identity with the value."""
         names = ("NODE", "OWNER", "EPOCH", "TASK_ID", "ATTEMPT")
         node, owner, epoch, task_id, attempt = (os.environ[f"NODELEASE_{name}"] for name in names)
-        identity = f"{time.time():.6f} {owner} function {epoch} {task_id} {attempt}"
+        identity = (
+            f"{time.clock_gettime(time.CLOCK_BOOTTIME):.6f} {owner} function {epoch} {task_id} {attempt}"
+        )
         with open(f"{directory}/{node}", "ab", buffering=0) as file:
             for kind in ["start", *["alive"] * (count // 2), "success"]:
                 time.sleep(0.03 if kind == "alive" else 0)
-                file.write(f"\n{kind} {time.time():.6f} {identity} ;".encode())
+                file.write(f"\n{kind} {time.clock_gettime(time.CLOCK_BOOTTIME):.6f} {identity} ;".encode())
         return int(task_id), int(attempt), data * count
 
-    with Executor(pilot, config_path, working_directory=record.directory) as executor:
+    with Executor(pilot, config_path, working_directory=record.shared_directory) as executor:
         while not is_finished.wait(0.5):
             calls = [(generator.randbytes(generator.choice((8, 20_000))), count) for count in range(12)]
             sent_time = time.time()

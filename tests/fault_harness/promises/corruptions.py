@@ -7,7 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import pairwise
 
-from tests.fault_harness.promises.checks import CHECKS, is_output_incomplete
+from tests.fault_harness.promises.checks import is_output_incomplete
 from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
@@ -225,6 +225,19 @@ def _prolong_step(record):
     step.last_time = call.ended_time + 0.01
 
 
+def _give_reserved_nodes_to_filler(record):
+    record.contended_rounds[0].filler_grant.nodes.append("node9999")
+
+
+def _overstate_partial_grant(record):
+    record.contended_rounds[0].filler_grant.secured_node_count += 1
+
+
+def _swap_priorities(record):
+    for each in record.contended_rounds:
+        each.low_call, each.high_call = each.high_call, each.low_call
+
+
 CORRUPTIONS = {
     "check_one_owner": [_prolong_executions],
     "check_hooks": [_drop_hook_runs],
@@ -259,18 +272,22 @@ CORRUPTIONS = {
     "check_call_order": [lambda record: record.delayed_copies[0].repeated_verbs.append("drain")],
     "check_direct_answers": [_answer_from_stale_state],
     "check_receipts": [lambda record: record.inactive_receipts.append(("burst", 0.0, 0.0))],
+    "check_reserved_nodes": [_give_reserved_nodes_to_filler],
+    "check_partial_grants": [_overstate_partial_grant],
+    "check_priorities": [_swap_priorities],
+    "check_beneficiaries": [_drop_commands],
     "check_client_answers": [lambda record: record.wrong_answers.append("planted")],
 }
 
 
-def _is_detected(record_path, name, index):
-    CORRUPTIONS[name][index](record := pickle.loads(record_path.read_bytes()))
-    return next(CHECKS[name](record), None) is not None
+def _is_detected(record_path, check, index):
+    CORRUPTIONS[check.__name__][index](record := pickle.loads(record_path.read_bytes()))
+    return next(check(record), None) is not None
 
 
-def list_undetected(record_path):
+def list_undetected(record_path, checks):
     """Return each check that passes on a corrupted copy of the record, with the corruption's index."""
-    cases = [(name, index) for name in CHECKS for index in range(len(CORRUPTIONS[name]))]
+    cases = [(name, index) for name in checks for index in range(len(CORRUPTIONS[name]))]
     with ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("spawn")) as executor:
-        futures = {case: executor.submit(_is_detected, record_path, *case) for case in cases}
+        futures = {(n, i): executor.submit(_is_detected, record_path, checks[n], i) for n, i in cases}
     return [case for case, future in futures.items() if not future.result()]

@@ -44,7 +44,7 @@ LONG_FAULT_S = 13.0  # Longer than the pilot lease and the node timeout.
 def inject_control_faults(cluster, record, generator):
     """Inject each of `CONTROL_FAULTS` once."""
     for target, kind in generator.sample(CONTROL_FAULTS, len(CONTROL_FAULTS)):
-        duration_s, pause_s = _draw_duration(generator), generator.uniform(0.5, 2.5)
+        duration_s, pause_s = draw_duration(generator), generator.uniform(0.5, 2.5)
         wait_for_store_members(cluster)
         if target.startswith("all_"):
             processes = [p for p in cluster.list_processes() if p.role == target.removeprefix("all_")]
@@ -68,7 +68,7 @@ def inject_node_faults(cluster, record, generator, is_finished):
         for target, kind in generator.sample(NODE_FAULTS, len(NODE_FAULTS)):
             if is_finished.wait(generator.uniform(0.5, 3.0)):
                 return
-            agents, duration_s = select_processes(cluster, "nodes", generator), _draw_duration(generator)
+            agents, duration_s = select_processes(cluster, "nodes", generator), draw_duration(generator)
             if target == "granted_nodes":
                 agents = _wait_for_granted_agents(cluster, record) or agents
             with (
@@ -103,7 +103,7 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
                 # The pid may have been reused during the wait.
                 processes = [p for p in processes if b"nodelease.pilot" in _read_process_file(p, "cmdline")]
                 with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
-                    time.sleep(_draw_duration(generator) if kind == "stop" else 0)
+                    time.sleep(draw_duration(generator) if kind == "stop" else 0)
 
 
 def fill_output_disk(cluster, record, generator, is_finished):
@@ -112,7 +112,7 @@ def fill_output_disk(cluster, record, generator, is_finished):
             _record_fault(record, "output", "full", []),
             fill_disk(cluster.state_directory / "output") as path,
         ):
-            deadline_s = time.monotonic() + _draw_duration(generator)
+            deadline_s = time.monotonic() + draw_duration(generator)
             while time.monotonic() < deadline_s:  # Purges free space.
                 time.sleep(0.02)
                 with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
@@ -146,7 +146,7 @@ def _wait_for_granted_agents(cluster, record):
     return []
 
 
-def _draw_duration(generator):
+def draw_duration(generator):
     return LONG_FAULT_S if generator.random() < 0.1 else generator.uniform(0.2, 4.0)
 
 

@@ -112,6 +112,14 @@ def _decode_body(body, result_type):
 INTERFACES = {"sdk": Client, "async": AsyncInterface, "cli": CommandLineInterface, "http": HttpInterface}
 
 
+def create_user_client(config_path, record, user, role):
+    with Client(config_path) as client:
+        token, _ = retry_call(client.create_token, user, role)
+    config, path = load_client_config(config_path), record.directory / f"{user}.toml"
+    path.write_text(f"endpoints = {config.endpoints}\ntoken = {token!r}\nca_file = {config.ca_file!r}")
+    return Client(path)
+
+
 @functools.cache
 def open_interface(name, config_path):
     return INTERFACES[name](config_path)

@@ -91,6 +91,17 @@ class WorldCall(SupervisedCall):
 
 
 @dataclass
+class ContendedRound:
+    """Each field that is a call is also in `Record.supervised_calls` or `Record.urgent_calls`."""
+
+    filler: SupervisedCall
+    filler_grant: UrgentRequest
+    low_call: UrgentCall | None = None
+    high_call: UrgentCall | None = None
+    were_both_pending: bool = False
+
+
+@dataclass
 class DelayedCopy:
     verb: str
     delivered_time: float
@@ -128,6 +139,7 @@ class Record:
     queues: dict[str, QueueRecord] = field(default_factory=partial(defaultdict, QueueRecord))
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     supervised_calls: list[SupervisedCall] = field(default_factory=list)
+    contended_rounds: list[ContendedRound] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
     pilot_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Pilot])
@@ -154,10 +166,16 @@ class Record:
         """Each scheduler reads the error of its wall clock from it when it starts."""
         return self.directory / "wall_clock_error_s"
 
-    def get_result_directory(self, pilot):
-        return self.directory / "results" / pilot
+    @property
+    def shared_directory(self):
+        """All nodes share it. On separate machines, each has its own copy of the rest of `directory`."""
+        return self.directory / "shared"
 
-    def load_executions(self):
+    def get_result_directory(self, pilot):
+        return self.shared_directory / "results" / pilot
+
+    def load_executions(self, convert_time):
+        """`convert_time(node, clock_s)` returns the Unix time of a reading of that node's CLOCK_BOOTTIME."""
         executions = {}
         for path in (self.directory / "nodes").iterdir():
             for line in path.read_text().splitlines():
@@ -172,6 +190,13 @@ class Record:
                 execution = executions[key]
                 execution.last_time = max(execution.last_time, float(line_time))
                 execution.times.setdefault(kind, float(line_time))
+        for execution in executions.values():
+            convert = partial(convert_time, execution.node)
+            execution.start_time, execution.last_time = map(
+                convert, (execution.start_time, execution.last_time)
+            )
+            execution.times = {kind: convert(clock_s) for kind, clock_s in execution.times.items()}
+        self.executions, self.hook_runs = [], []
         for execution in sorted(executions.values(), key=lambda execution: execution.start_time):
             (self.hook_runs if execution.owner == HOOK_OWNER else self.executions).append(execution)
 

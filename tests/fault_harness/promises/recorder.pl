@@ -2,17 +2,19 @@
 # Usage: perl recorder.pl DIRECTORY OWNER LABEL DURATION_S BEHAVIOR OUTPUT_BYTES [REQUIRED_PATH]
 #
 # It shares no code and no method with the gate's probe, which uses file locks.
-use Time::HiRes qw(time sleep);
+# Its times are those of CLOCK_BOOTTIME, which no step of the wall clock moves.
+use Time::HiRes qw(clock_gettime sleep);
+sub read_clock_s { clock_gettime(7) }
 my ($directory, $owner, $label, $duration_s, $behavior, $output_bytes, $required_path) = @ARGV;
 my ($node, $epoch) = @ENV{"NODELEASE_NODE", "NODELEASE_EPOCH"};
 my ($task_id, $attempt) = ($ENV{NODELEASE_TASK_ID} // 0, $ENV{NODELEASE_ATTEMPT} // 0);
-my ($HEARTBEAT_INTERVAL_S, $start_time) = (0.03, time);
+my ($HEARTBEAT_INTERVAL_S, $HEAVY_BYTES, $start_time) = (0.03, 200 * 2**20, read_clock_s());
 open my $file, ">>", "$directory/$node" or die "cannot open $directory/$node: $!";
 
 # SIGKILL can cut a write short, so a line starts with its newline and ends with a marker.
 sub write_line {
     syswrite $file, sprintf "\n%s %.6f %.6f %s %s %d %d %d ;",
-        $_[0], $_[1] // time, $start_time, $owner, $label, $epoch, $task_id, $attempt;
+        $_[0], $_[1] // read_clock_s(), $start_time, $owner, $label, $epoch, $task_id, $attempt;
 }
 
 sub read_fields { open my $input, "<", $_[0] or die "cannot open $_[0]: $!"; split " ", <$input> }
@@ -20,7 +22,7 @@ sub read_fields { open my $input, "<", $_[0] or die "cannot open $_[0]: $!"; spl
 $SIG{TERM} = sub { write_line("signal"); exit 0 unless $behavior eq "ignores_sigterm" };
 write_line("start");
 # The kernel's creation time of this process, in ticks of 10 ms. It excludes the time to load Perl.
-write_line("spawn", time - (read_fields("/proc/uptime"))[0] + (read_fields("/proc/self/stat"))[21] / 100) unless $task_id;
+write_line("spawn", (read_fields("/proc/self/stat"))[21] / 100) unless $task_id;
 write_line("wrong_owner") if $ENV{NODELEASE_OWNER} ne $owner;
 write_line("missing_input") if $required_path && !-e $required_path;
 if ($behavior =~ /^leaves_/ && !(fork // die "fork: $!")) {
@@ -34,7 +36,12 @@ if ($behavior =~ /^leaves_/ && !(fork // die "fork: $!")) {
     }
 }
 ($duration_s, $behavior) = (0.3, "fails") if $behavior eq "rank_1_fails_at_once" && $ENV{NODELEASE_RANK} == 1;
-while (time < $start_time + $duration_s) { sleep $HEARTBEAT_INTERVAL_S; write_line("alive") }
+my $memory = $behavior eq "heavy" ? "x" x $HEAVY_BYTES : "";
+while ((my $now_s = read_clock_s()) < $start_time + $duration_s) {
+    sleep $HEARTBEAT_INTERVAL_S unless $memory;
+    1 while $memory && read_clock_s() < $now_s + $HEARTBEAT_INTERVAL_S;
+    write_line("alive");
+}
 my $identity = "$label $task_id $attempt\n";
 if (my $result_directory = $ENV{NODELEASE_RESULT_DIRECTORY}) {
     open my $result, ">", "$result_directory/identity" or die "cannot write to $result_directory: $!";

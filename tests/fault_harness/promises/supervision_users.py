@@ -7,7 +7,6 @@ import time
 from nodelease import Client
 from nodelease.protocol.errors import ConflictError, NotFoundError
 from tests.fault_harness.promises.cluster_users import FEASIBLE_DEADLINE_S
-from tests.fault_harness.promises.injection import kill_containment
 from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, SupervisedCall, retry_call
 
 NODE_COUNT = 2
@@ -24,21 +23,23 @@ SCENARIOS = {
 }
 
 
-def supervise_requests(cluster, record, generator, is_finished):
+def supervise_requests(config_path, record, kill_containment, generator, is_finished):
     """The last round follows every fault, so that the promises about time are judged at least once."""
-    client = Client(cluster.client_config_path)
+    client = Client(config_path)
     for index in itertools.count():
         is_last = is_finished.is_set()
         for scenario in SCENARIOS:
             call = SupervisedCall(f"{scenario}{index}", scenario)
             record.supervised_calls.append(call)
             with contextlib.suppress(NotFoundError):  # An `unavailable` request may not be recorded.
-                _run_scenario(cluster, client, record, call, 0.2 if is_last else generator.uniform(0, 1.1))
+                _run_scenario(
+                    kill_containment, client, record, call, 0.2 if is_last else generator.uniform(0, 1.1)
+                )
         if is_last:
             return
 
 
-def _run_scenario(cluster, client, record, call, delay_fraction):
+def _run_scenario(kill_containment, client, record, call, delay_fraction):
     duration_s, behavior, options = SCENARIOS[call.scenario]
     command = record.create_command(f"urgent:{call.id}", call.id, duration_s, behavior)
     options = {
@@ -56,7 +57,7 @@ def _run_scenario(cluster, client, record, call, delay_fraction):
         elif call.scenario == "release":
             call.answer = retry_call(client.release_urgent, call.id)
         elif call.scenario == "restart":
-            kill_containment(cluster, record, grant.nodes[0])
+            kill_containment(grant.nodes[0])
         elif call.scenario == "return":
             time.sleep(RETURN_LISTING_DELAY_S)
             sent_time, nodes = time.time(), retry_call(client.list_nodes)

@@ -35,6 +35,8 @@ class PilotProfile:
     batch_size: int
     notice_s: float
     has_result_directory: bool
+    extra_node_count: int = 4  # From `nodes` to `max_nodes`.
+    is_heavy: bool = False  # Its plain tasks fill 200 MiB and use their core.
 
 
 class TaskUser:
@@ -51,9 +53,14 @@ class TaskUser:
             client.start_pilot,
             self._pilot,
             node_count,
-            max_nodes=node_count + 4,
+            max_nodes=node_count + self.profile.extra_node_count,
             notice_s=self.profile.notice_s,
         )
+
+    def start_threads(self, threads):
+        threads.start_seeded(self.submit_batches)
+        threads.start_seeded(self.maintain_queue)
+        threads.start(self.follow_results)
 
     def submit_batches(self, generator, is_finished):
         interface = INTERFACES[self.profile.interface](self._config_path)
@@ -94,6 +101,7 @@ class TaskUser:
 
     def _create_entry(self, generator, label):
         (behavior,) = generator.choices(list(BEHAVIOR_WEIGHTS), BEHAVIOR_WEIGHTS.values())
+        behavior = "heavy" if behavior == "plain" and self.profile.is_heavy else behavior
         (output_bytes,) = generator.choices(list(OUTPUT_SIZE_WEIGHTS), OUTPUT_SIZE_WEIGHTS.values())
         duration_s = self.profile.mean_duration_s * generator.uniform(0, 2)
         retries, task_count = generator.choice((0, 0, 2)), generator.randint(1, self.profile.batch_size // 5)

@@ -5,12 +5,11 @@ import itertools
 import time
 
 from nodelease import Client
-from nodelease.client.config import load_client_config
 from nodelease.protocol.errors import ConflictError, ForbiddenError, NotFoundError
 from nodelease.verify.waiting import start_thread
 from nodelease.verify.worlds import read_world_ranks, write_pmi_program
 from tests.fault_harness.promises.cluster_users import FEASIBLE_DEADLINE_S
-from tests.fault_harness.promises.injection import kill_containment
+from tests.fault_harness.promises.interfaces import create_user_client
 from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, WorldCall, retry_call
 from tests.fault_harness.promises.supervision_users import ENDLESS_S
 
@@ -28,9 +27,9 @@ SCENARIOS = {
 _WORLD_SCRIPT = 'path=$1; shift; "$0" >> "$path" && exec "$@"'
 
 
-def run_worlds(cluster, record, generator, is_finished):
+def run_worlds(config_path, record, kill_containment, generator, is_finished):
     """The last round follows every fault, so that the promises about time are judged at least once."""
-    user = _WorldUser(cluster, record, generator)
+    user = _WorldUser(config_path, record, kill_containment, generator)
     for index in itertools.count():
         is_last = is_finished.is_set()
         for scenario in SCENARIOS:
@@ -48,15 +47,12 @@ def _wait_for_start(condition):
 
 
 class _WorldUser:
-    def __init__(self, cluster, record, generator):
-        self._cluster, self._record, self._generator = cluster, record, generator
-        self._client = Client(cluster.client_config_path)
+    def __init__(self, config_path, record, kill_containment, generator):
+        self._config_path, self._record, self._generator = config_path, record, generator
+        self._kill_containment = kill_containment
+        self._client = Client(config_path)
         self._program = write_pmi_program(record.directory)
-        token, _ = retry_call(self._client.create_token, "other", "admin")
-        config = load_client_config(cluster.client_config_path)
-        path = record.directory / "other.toml"
-        path.write_text(f"endpoints = {config.endpoints}\ntoken = {token!r}\nca_file = {config.ca_file!r}")
-        self._other_client = Client(path)
+        self._other_client = create_user_client(config_path, record, "other", "admin")
 
     def run_scenario(self, call):
         client, record, owner = self._client, self._record, f"urgent:{call.id}"
@@ -75,7 +71,7 @@ class _WorldUser:
         if grant.status == "granted" and call.scenario == "world_loss":
             _wait_for_start(lambda: len(read_world_ranks(record.directory, owner)) == NODE_COUNT)
             time.sleep(self._generator.uniform(0.2, 1.0))
-            kill_containment(self._cluster, record, self._generator.choice(grant.nodes))
+            self._kill_containment(self._generator.choice(grant.nodes))
         elif grant.status == "granted" and call.scenario == "steps":
             with contextlib.suppress(ConflictError):  # A fault has ended the run.
                 self._run_steps(call, grant)
@@ -108,7 +104,7 @@ class _WorldUser:
 
     def _run_step(self, call, access, label, *arguments):
         command = self._record.create_command(f"urgent:{call.id}", label, *arguments)
-        with Client(self._cluster.client_config_path) as client:
+        with Client(self._config_path) as client:
             try:
                 client.run_step(access, command, all_nodes=True)
             except ConflictError:
