@@ -30,8 +30,6 @@ SLOW_NODES = "node00[012]5"
 DEADLINE_S, FAULT_S, SLOW_EXIT_S = 5.0, 7.0, 1.2
 # On a slow node, the task's exit waits for the close of descriptor 9.
 TASK_SCRIPT = f'case $NODELEASE_NODE in {SLOW_NODES}) exec 9>>"$0";; esac; exec "$@"'
-# Such a leader resigns only after `node_timeout_s`. See "Not promised" in docs/guarantees.md.
-UNPROMISED_FAULT = ("scheduler_leader", "cut_from_nodes")
 SEED = int(os.environ.get("FAULT_SEED") or random.randrange(2**32))
 
 
@@ -126,4 +124,4 @@ def test_short_deadlines_are_met_under_overlapping_faults(slow_file_system, star
         print(f"{len(latencies_s)} of {len(calls)} granted; their latency in seconds: {percentiles}")
         print(assert_gate_passes(workload).format_summary())
     assert len(calls) >= MIN_REQUEST_COUNT
-    assert [c for c in failed_calls if UNPROMISED_FAULT not in list_overlapping_faults(c, periods)] == []
+    assert failed_calls == []

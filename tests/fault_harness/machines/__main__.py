@@ -27,30 +27,32 @@ RECOVERY_S = 20.0
 
 
 def run_users(files, options):
-    seed, start_time = options.seed, time.time() + options.fault_delay
-    times = (start_time, start_time + options.fault_duration)
-    files.create_site(Site(options.host, options.heads, options.compute_hosts, options.load, seed, *times))
+    seed, first_fault_time = options.seed, 0.0
+    files.create_site(
+        Site(options.host, options.heads, options.compute_hosts, options.load, seed, options.fault_duration)
+    )
     site, load, config_path = files.install_site(), LOADS[options.load], files.state.client_config_path
     print(site, flush=True)
     set_partition()
-    start_thread(lambda: serve_time(site.client_host))
+    start_thread(lambda: serve_time(site.client_host, lambda: first_fault_time))
 
     def is_ready():
         status = read_scheduler_status(config_path)
         return status and status.node_counts.get("free") == NODE_COUNT and status.service_host_count
 
     wait_until(is_ready, STARTUP_TIMEOUT_S, "every node")
-    print(f"the faults start in {site.fault_start_time - time.time():.0f} s", flush=True)
+    first_fault_time = time.time() + options.fault_delay
+    print(f"{first_fault_time=:.0f}", flush=True)
     record = Record(files.record_directory, has_hook=False)
     task_users = load.start_pilots(config_path, record)
     with ThreadGroup(record, random.Random(seed)) as users:
         load.start_users(users, config_path, record, task_users, lambda node: None)
-        for planned in sorted(plan_faults(site), key=lambda fault: fault.start_time):
+        for planned in sorted(plan_faults(site, first_fault_time), key=lambda fault: fault.start_time):
             time.sleep(max(0, planned.start_time + 0.1 - time.time()))
             # Some users wait for faults. The checks get the machines' own logs instead.
             times = (planned.start_time, planned.start_time, planned.end_time)
             record.faults.append(Fault(planned.target, planned.kind, [], *times))
-        time.sleep(max(0, site.fault_end_time + RECOVERY_S - time.time()))
+        time.sleep(max(0, first_fault_time + site.fault_duration_s + RECOVERY_S - time.time()))
     with Client(config_path) as client:
         read_final_state(client, record, task_users)
     (record.directory / "users.pickle").write_bytes(pickle.dumps(record))
@@ -87,7 +89,7 @@ def parse_options():
     users.add_argument("--compute-hosts", nargs="+", required=True)
     users.add_argument("--load", choices=LOADS, default="mixed")
     users.add_argument("--seed", type=int, default=random.randrange(2**32))
-    users.add_argument("--fault-delay", type=float, default=90, metavar="SECONDS")
+    users.add_argument("--fault-delay", type=float, default=20, metavar="SECONDS")
     users.add_argument("--fault-duration", type=float, default=300, metavar="SECONDS")
     users.set_defaults(run=run_users)
     machine = commands.add_parser("machine", help="run this machine's daemons and faults")

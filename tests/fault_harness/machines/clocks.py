@@ -9,28 +9,28 @@ import time
 from nodelease.protocol.clock import read_clock_s
 from tests.fault_harness.machines.site import CLOCK_PORT
 
-_TIME = struct.Struct("d")
+_TIME = struct.Struct("dd")  # The current time, and that of the first fault or 0.
 SAMPLE_TIMEOUT_S = 0.1
 WINDOW_S = 20.0  # The sample with the shortest round trip in each such period counts.
 
 
-def serve_time(host):
+def serve_time(host, get_first_fault_time):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind((host, CLOCK_PORT))
         while True:
             _, address = server.recvfrom(1)
-            server.sendto(_TIME.pack(time.time()), address)
+            server.sendto(_TIME.pack(time.time(), get_first_fault_time()), address)
 
 
 def measure_offset(host):
-    """Return (round_trip_s, clock_s, offset_s), or None without an answer."""
+    """Return (round_trip_s, clock_s, offset_s, first_fault_time), or None without an answer."""
     with socket.socket(type=socket.SOCK_DGRAM) as client, contextlib.suppress(OSError):
         client.settimeout(SAMPLE_TIMEOUT_S)
         sent_at_s = read_clock_s()
         client.sendto(b"?", (host, CLOCK_PORT))
-        (reference_time,) = _TIME.unpack(client.recv(_TIME.size))
+        reference_time, first_fault_time = _TIME.unpack(client.recv(_TIME.size))
         round_trip_s = read_clock_s() - sent_at_s
-        return round_trip_s, sent_at_s, reference_time - sent_at_s - round_trip_s / 2
+        return round_trip_s, sent_at_s, reference_time - sent_at_s - round_trip_s / 2, first_fault_time
     return None
 
 
@@ -38,7 +38,7 @@ def create_converter(samples):
     """Return a function from CLOCK_BOOTTIME to the reference time. It interpolates, so it keeps the order."""
     best_samples = {}
     for sample in sorted(samples, reverse=True):
-        best_samples[sample[1] // WINDOW_S] = sample[1:]
+        best_samples[sample[1] // WINDOW_S] = sample[1:3]
     points = sorted(best_samples.values())
 
     def convert_time(clock_s):

@@ -37,7 +37,7 @@ def merge_evidence(files, site, record):
         if isinstance(call, WorldCall):
             ranks = (read_world_ranks(directory, f"urgent:{call.id}") for directory in directories.values())
             call.world_ranks = sorted(rank for machine_ranks in ranks for rank in machine_ranks)
-    remove_clock_steps(vars(record), site.fault_start_time)
+    remove_clock_steps(vars(record), record.urgent_calls[0].sent_time)
 
 
 def _read_faults(record, entries, convert_time, daemon_names):

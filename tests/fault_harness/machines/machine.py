@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import signal
 import subprocess
 import time
@@ -53,7 +54,7 @@ class Machine:
         self._files, self._site, self._host = files, files.install_site(), host
         self._data_directory = data_directory
         self._daemons = {daemon.name: daemon for daemon in self._site.list_daemons(host)}
-        self._faults = [fault for fault in plan_faults(self._site) if host in fault.hosts]
+        self._faults = []
         self._processes, self._killed_names = {}, set()
         self._log = (files.record_directory / LOG_NAME).open("a", buffering=1)
         self._samples = [
@@ -94,6 +95,8 @@ class Machine:
         while True:
             if sample := measure_offset(self._site.client_host):
                 self._samples = [sample, *(s for s in self._samples if s[1] > sample[1] - WINDOW_S)]
+                if (first_time := sample[3]) and not self._faults:
+                    self._faults = [f for f in plan_faults(self._site, first_time) if self._host in f.hosts]
             self._write_entry("sample", sample)
             now = self._read_time()
             error_s = sum(f.clock_error_s for f in self._faults if f.start_time <= now < f.end_time)
@@ -118,7 +121,7 @@ class Machine:
             time.sleep(POLL_INTERVAL_S)
 
     def _inject_faults(self):
-        for fault in self._faults:
+        for fault in wait_until(lambda: self._faults, math.inf, "the plan"):
             delay_s = fault.start_time - LEADER_QUERY_S - self._read_time()
             if fault.target == "clock" or delay_s < 0:
                 continue

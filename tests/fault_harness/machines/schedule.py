@@ -28,20 +28,21 @@ class PlannedFault:
     clock_error_s: float = 0.0
 
 
-def plan_faults(site):
+def plan_faults(site, first_time):
     """Return three concurrent sequences: of the heads, of the compute machines, and of wall clocks."""
     generator, faults = random.Random(site.seed), []
+    last_time = first_time + site.fault_duration_s
     for choices, hosts in ((HEAD_FAULTS, site.head_hosts), (COMPUTE_FAULTS, site.compute_hosts)):
-        start_time, pending = site.fault_start_time, []
-        while (end_time := start_time + draw_duration(generator)) < site.fault_end_time:
+        start_time, pending = first_time, []
+        while (end_time := start_time + draw_duration(generator)) < last_time:
             pending = pending or generator.sample(choices, len(choices))
             target, kind = pending.pop()
             is_single = target in ("service_host", "nodes")
             targets = [generator.choice(hosts)] if is_single else hosts
             faults.append(PlannedFault(target, kind, targets, start_time, end_time))
             start_time = end_time + generator.uniform(3, 9)
-    start_time = site.fault_start_time
-    while (end_time := start_time + generator.uniform(5, 30)) < site.fault_end_time:
+    start_time = first_time
+    while (end_time := start_time + generator.uniform(5, 30)) < last_time:
         host = generator.choice(generator.choice((site.head_hosts, site.head_hosts, site.compute_hosts)))
         # The checks remove a head's error from the times that it states, which needs a large one.
         size_s = CLOCK_STEP_S if host in site.head_hosts else generator.choice((CLOCK_STEP_S, 8.0))

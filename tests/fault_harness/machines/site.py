@@ -22,8 +22,7 @@ class Site(msgspec.Struct, frozen=True):
     compute_hosts: list[str]
     load: str
     seed: int
-    fault_start_time: float
-    fault_end_time: float
+    fault_duration_s: float
 
     def list_daemons(self, host=None):
         daemons = [
