@@ -122,8 +122,7 @@ class Site:
         """Each is the latest report again, as from a gateway."""
         nodes = list(self.scheduler.ledger.nodes.values())
         random.shuffle(nodes)
-        for node in nodes:
-            self._inbox.append(partial(self.scheduler.handle_agent_message, node.name, node.report))
+        self._inbox.append(partial(self.scheduler.handle_heartbeats, [(n.name, n.report) for n in nodes]))
 
     def drain_all_nodes(self) -> None:
         self._inbox.append(

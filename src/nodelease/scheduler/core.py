@@ -8,7 +8,7 @@ from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, 
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, ProbeUnacknowledged
+from nodelease.protocol.node import AgentHello, AgentToScheduler, NodeReport, ProbeUnacknowledged
 from nodelease.protocol.pool import PoolReport
 from nodelease.protocol.resources import (
     JobSpec,
@@ -138,6 +138,10 @@ class Scheduler:
             isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
         elif message.term in (None, ledger.term):  # An earlier one may be from an agent that has a successor.
             nodes.apply_report(ledger, ledger.nodes[name], message)
+
+    def handle_heartbeats(self, heartbeats: Iterable[tuple[str, NodeReport]], now_s: float) -> None:
+        """Like `handle_agent_message`, but faster for a node's previous report object with new times."""
+        nodes.apply_heartbeats(self._set_time(now_s), heartbeats)
 
     def handle_agent_disconnect(self, name: str, now_s: float) -> None:
         nodes.disconnect_agent(self._set_time(now_s), self.ledger.nodes[name])

@@ -36,6 +36,7 @@ class Node:
     # From the agent's connection:
     boot_id: str | None = None
     report: NodeReport | None = None  # The latest.
+    steady_state: OwnershipState | None = None  # The state in which a repeat of `report` changes nothing.
     new_description: NodeDescription | None = None  # Of the latest hello, until it replaces `description`.
     last_report_time_s: float = -math.inf
     question_time_s: float = -math.inf  # When a handoff last began to await its report.

@@ -1,6 +1,7 @@
 """Agents: what their reports change, and the grant or revocation that each should have."""
 
 import math
+from collections.abc import Iterable
 
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, RenewNode, Revoke
@@ -121,8 +122,10 @@ def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
     if node.name in ledger.unreported_names:
         ledger.unreported_names.remove(node.name)
         ledger.first_report_time_s = ledger.now_s
+    if node.name in ledger.reporting_nodes:
+        ledger.reporting_nodes.move_to_end(node.name)
+        return
     ledger.reporting_nodes[node.name] = node
-    ledger.reporting_nodes.move_to_end(node.name)
     ledger.has_reached_majority |= 2 * len(ledger.reporting_nodes) >= len(ledger.nodes)
     if "silent_nodes" not in ledger.timers:
         _quarantine_silent_nodes(ledger)
@@ -162,6 +165,41 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.outbox.nodes[node] = None
     if node.demand_id is not None:
         handoff.apply_report(ledger, node, report)
+    is_steady = (
+        report.state in ("owned", "clean")
+        and report.epoch == node.state.epoch
+        and report.leave_at_s is None
+        and not report.health_error
+    )
+    node.steady_state = node.state if is_steady else None
+
+
+def apply_heartbeats(ledger: Ledger, heartbeats: Iterable[tuple[str, NodeReport]]) -> None:
+    """Do the work of `apply_report` for reports that may be a node's latest one with new times.
+
+    If the node has not changed either, only its liveness and its clock do.
+    """
+    now_s, nodes, move_to_end = ledger.now_s, ledger.nodes, ledger.reporting_nodes.move_to_end
+    min_lease_s = RENEWAL_FRACTION * ledger.timeouts.node_lease_s
+    for name, report in heartbeats:
+        node = nodes[name]
+        if (
+            report is node.report
+            and node.state is node.steady_state
+            and node.quarantine is None
+            and node.drain is None
+            and node.demand_id is None
+            and now_s < node.refresh_time_s
+            and ledger.isolation_check is None
+            and (report.lease_until_s is None or report.lease_until_s - report.clock_s >= min_lease_s)
+        ):
+            node.clock.record_reading(report.clock_s, now_s)
+            node.last_report_time_s = now_s
+            if report.nonce is None:
+                node.answered_time_s = now_s
+            move_to_end(name)
+        elif report.term in (None, ledger.term):
+            apply_report(ledger, node, report)
 
 
 def _apply_proof(ledger: Ledger, node: Node, report: NodeReport) -> None:

@@ -7,9 +7,11 @@ import math
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from typing import Literal, NamedTuple
+from dataclasses import dataclass
+from typing import Literal, NamedTuple, TypeVar
 
 from nodelease.protocol.allocation import NodeCost
+from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
@@ -20,6 +22,9 @@ from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 WAITING_NODE_COUNT = 20
 
 MAX_CACHED_PARTITION_COUNT = 8
+MAX_PENDING_KIND_COUNT = 1000
+
+KeyT = TypeVar("KeyT")
 
 # clean, emptying: without an owner.
 # reclaimable:     a pilot's, and no loan.
@@ -70,13 +75,54 @@ class NodeSet:
         return counts
 
 
+class KindCounter:
+    """Counts nodes that change often. Unlike `NodeSet`, it updates its counts by pool from the changes."""
+
+    def __init__(self) -> None:
+        self._kind_counts: Counter[NodeKind] = Counter()
+        self._changes: dict[NodeKind, int] = {}
+        self._counts: dict[Partition, Counter[Pool]] = {}
+
+    def add_count(self, kind: NodeKind, count: int) -> None:
+        self._changes[kind] = self._changes.get(kind, 0) + count
+        if len(self._changes) > MAX_PENDING_KIND_COUNT:
+            self._apply_changes()
+
+    def count_by_pool(self, partition: Partition) -> Counter[Pool]:
+        self._apply_changes()
+        if partition not in self._counts:
+            if len(self._counts) >= MAX_CACHED_PARTITION_COUNT:
+                self._counts.clear()
+            self._counts[partition] = Counter()
+            for kind, count in self._kind_counts.items():
+                self._counts[partition][partition[kind]] += count
+        return self._counts[partition].copy()
+
+    def _apply_changes(self) -> None:
+        changes, self._changes = self._changes, {}
+        for kind, change in changes.items():
+            _add_count(self._kind_counts, kind, change)
+            for partition, counts in self._counts.items():
+                _add_count(counts, partition[kind], change)
+
+
+def _add_count(counts: Counter[KeyT], key: KeyT, change: int) -> None:
+    counts[key] += change
+    if not counts[key]:
+        del counts[key]
+
+
 _NO_NODES = NodeSet()
 
 
-class _Position(NamedTuple):
+@dataclass(slots=True)
+class _Position:
+    description: NodeDescription  # From which `kind` was derived.
+    kind: NodeKind
     group: Group
-    cost_list: list[CostEntry] | None
-    cost_entry: CostEntry | None
+    nodes: NodeSet  # Of `group`.
+    cost_list: list[CostEntry] | None = None
+    cost_entry: CostEntry | None = None
 
 
 class Availability:
@@ -92,6 +138,8 @@ class Availability:
         # `busy_slots * t` plus the cost at time 0, so the order within one list does not depend on t.
         self.cost_lists: dict[str, dict[int, list[CostEntry]]] = {}
         self.drained_victims: dict[Node, None] = {}  # The reclaimable nodes that have a drain.
+        self.reclaimable_counter = KindCounter()  # Over all pilots.
+        self._reclaimable_nodes: dict[str, NodeSet] = {}  # By owner.
         self._positions: dict[Node, _Position] = {}
         self._changed_nodes: dict[Node, None] = {}
         self._interned_kinds: dict[NodeKind, NodeKind] = {}
@@ -102,35 +150,38 @@ class Availability:
     def remove_node(self, node: Node) -> None:
         self._changed_nodes.pop(node, None)
         if kind := self.kinds.pop(node, None):
-            self._remove_from_group(node, kind, self._positions.pop(node))
+            self._remove_from_group(node, self._positions.pop(node))
             self._move_between_kinds(node, kind, None)
 
     def count_by_pool(self, nodes: Iterable[Node], partition: Partition) -> Counter[Pool]:
         return Counter(partition[self.kinds[node]] for node in nodes)
 
     def get_reclaimable_nodes(self, owner: str) -> NodeSet:
-        return self.groups["reclaimable"].get(Group("reclaimable", owner, math.inf, None), _NO_NODES)
+        return self._reclaimable_nodes.get(owner, _NO_NODES)
 
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}
         for node in changed_nodes:
-            kind, group = _get_kind(node), _get_group(node)
-            old_kind, position = self.kinds.get(node), self._positions.get(node)
-            if kind == old_kind:
-                kind = old_kind
-            else:
-                kind = self.kinds[node] = self._move_between_kinds(node, old_kind, kind) or kind
-            if position and old_kind and (kind is not old_kind or group != position.group):
-                self._remove_from_group(node, old_kind, position)
-                position = None
+            position, group = self._positions.get(node), _get_group(node)
             if position is None:
-                nodes = self.groups[group.status].get(group)
-                if nodes is None:
-                    nodes = self.groups[group.status][group] = NodeSet()
-                nodes.add_node(node, kind)
+                kind = self._update_kind(node, None)
+            elif _has_usable_kind(node, position):
+                kind = position.kind
             else:
+                kind, position.description = self._update_kind(node, position.kind), node.description
+            if position is not None and kind is position.kind and group == position.group:
                 self._remove_cost(node, position)
-            self._positions[node] = self._add_cost(node, group)
+            else:
+                if position is not None:
+                    self._remove_from_group(node, position)
+                position = self._positions[node] = self._add_to_group(node, kind, group)
+            if group.status == "reclaimable":
+                self._add_cost(node, position)
+
+    def _update_kind(self, node: Node, old_kind: NodeKind | None) -> NodeKind:
+        if (kind := _get_kind(node)) != old_kind:
+            self.kinds[node] = self._move_between_kinds(node, old_kind, kind) or kind
+        return self.kinds[node]
 
     def _move_between_kinds(
         self, node: Node, old_kind: NodeKind | None, kind: NodeKind | None
@@ -145,19 +196,28 @@ class Availability:
             self.all_nodes.add_node(node, kind)
         return kind
 
-    def _remove_from_group(self, node: Node, kind: NodeKind, position: _Position) -> None:
-        group = position.group
-        self._remove_cost(node, position)
-        nodes = self.groups[group.status][group]
-        nodes.remove_node(node, kind)
+    def _add_to_group(self, node: Node, kind: NodeKind, group: Group) -> _Position:
+        groups = self.groups[group.status]
+        if (nodes := groups.get(group)) is None:
+            nodes = groups[group] = NodeSet()
+        nodes.add_node(node, kind)
+        if group.status == "reclaimable":
+            self._reclaimable_nodes[group.owner or ""] = nodes
+            self.reclaimable_counter.add_count(kind, 1)
+        return _Position(node.description, kind, group, nodes)
+
+    def _remove_from_group(self, node: Node, position: _Position) -> None:
+        group, nodes = position.group, position.nodes
+        nodes.remove_node(node, position.kind)
         if not nodes.size:
             del self.groups[group.status][group]
-            if group.status == "reclaimable" and group.owner:
-                del self.cost_lists[group.owner]
+        if group.status == "reclaimable":
+            self._remove_cost(node, position)
+            self.reclaimable_counter.add_count(position.kind, -1)
+            if group.owner and not nodes.size:
+                del self.cost_lists[group.owner], self._reclaimable_nodes[group.owner]
 
-    def _add_cost(self, node: Node, group: Group) -> _Position:
-        if group.status != "reclaimable" or group.owner is None:
-            return _Position(group, None, None)
+    def _add_cost(self, node: Node, position: _Position) -> None:
         if node.drain is not None:
             self.drained_victims[node] = None
         cost = node.cost
@@ -167,9 +227,9 @@ class Availability:
             node.name,
             node,
         )
-        cost_list = self.cost_lists.setdefault(group.owner, {}).setdefault(busy_slots, [])
+        cost_list = self.cost_lists.setdefault(position.group.owner or "", {}).setdefault(busy_slots, [])
         insort(cost_list, entry)
-        return _Position(group, cost_list, entry)
+        position.cost_list, position.cost_entry = cost_list, entry
 
     def _remove_cost(self, node: Node, position: _Position) -> None:
         if position.cost_list is not None and position.cost_entry is not None:
@@ -182,6 +242,16 @@ def compute_penalty(node: Node, cost: NodeCost) -> float:
     if node.report is None or not node.report.teardown_ms:
         return cost.penalty_s
     return cost.penalty_s + WAITING_NODE_COUNT * node.description.slots * node.report.teardown_ms / 1000
+def _has_usable_kind(node: Node, position: _Position) -> bool:
+    """Return whether `position.kind` is usable and still that of `node`, faster than `_get_kind`."""
+    kind = position.kind
+    return (
+        node.description is position.description
+        and node.quarantine is None
+        and node.drain is None
+        and kind.health == "usable"
+        and kind.leave_time_s == node.leave_time_s
+    )
 
 
 def _get_kind(node: Node) -> NodeKind:

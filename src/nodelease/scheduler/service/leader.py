@@ -53,7 +53,7 @@ class Leader(LeaderDriver):
             for topic in output.changed_topics:
                 for waiter in self._waiters.get(topic, ()):
                     _wake_waiter(waiter)
-            _log_events(output)
+            asyncio.get_running_loop().call_soon(_log_events, output)  # After the connections have written.
 
         try:
             await self._run_steps(deliver_and_notify)

@@ -214,9 +214,10 @@ class Peers:
         if leader is None or not heartbeats or not leader.has_authority:
             return
         scheduler, now_s = leader.scheduler, leader.clock.read_time_s()
-        for connection, report in heartbeats:
-            if connection not in self._ungreeted:
-                scheduler.handle_agent_message(connection.peer.name, report, now_s)
+        ungreeted = self._ungreeted
+        scheduler.handle_heartbeats(
+            [(agent.peer.name, report) for agent, report in heartbeats if agent not in ungreeted], now_s
+        )
         if scheduler.ledger.has_pending_work:
             leader.request_step()
 
