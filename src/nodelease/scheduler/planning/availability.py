@@ -242,6 +242,8 @@ def compute_penalty(node: Node, cost: NodeCost) -> float:
     if node.report is None or not node.report.teardown_ms:
         return cost.penalty_s
     return cost.penalty_s + WAITING_NODE_COUNT * node.description.slots * node.report.teardown_ms / 1000
+
+
 def _has_usable_kind(node: Node, position: _Position) -> bool:
     """Return whether `position.kind` is usable and still that of `node`, faster than `_get_kind`."""
     kind = position.kind

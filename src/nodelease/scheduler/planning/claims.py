@@ -79,14 +79,14 @@ class Claims:
 
     def create_source(self, pilot: Pilot, allowance: PoolCounts, quotas: PoolCounts) -> Source | None:
         """Return what is left of the pilot's `allowance` in the pools of `quotas`."""
-        taken_counts = self._victim_counts[pilot]
-        usable_counts = {pool: count for pool, count in allowance.items() if pool.health == "usable"}
-        max_count = sum(usable_counts.values()) - sum(
-            n for p, n in taken_counts.items() if p.health == "usable"
-        )
-        max_counts = {
-            pool: count - taken_counts[pool]
-            for pool, count in usable_counts.items()
-            if quotas.get(pool, 0) > 0 and count > taken_counts[pool]
-        }
+        taken_counts = self._victim_counts.get(pilot)
+        max_count, max_counts = 0, {}
+        if taken_counts:
+            max_count -= sum(count for pool, count in taken_counts.items() if pool.health == "usable")
+        for pool, count in allowance.items():
+            if pool.health == "usable":
+                max_count += count
+                remaining_count = count - taken_counts[pool] if taken_counts else count
+                if remaining_count > 0 and quotas.get(pool, 0) > 0:
+                    max_counts[pool] = remaining_count
         return Source(pilot, max_count, max_counts) if max_count > 0 and max_counts else None

@@ -188,8 +188,7 @@ class NodeSelector:
                 (partition[kind].contention, kind.scarcity, group.end_time_s),
                 members,
             )
-            for group, nodes in self.ledger.availability.groups[status].items()
-            if self.timeline.get_available_time(group) <= time_s
+            for group, nodes in self.timeline.list_available_groups(status, time_s)
             for kind, members in nodes.by_kind.items()
             if self.quotas.get(partition[kind], 0) > 0
         ]
@@ -223,7 +222,7 @@ class NodeSelector:
         return not self.ledger.now_s <= node.expected_empty_time_s <= self.latest_kill_time_s
 
     def _get_source(self, pilot: Pilot) -> Source | None:
-        return self.claims.create_source(pilot, self.timeline.allowances.get(pilot, {}), self.quotas)
+        return self.claims.create_source(pilot, self.timeline.get_allowance(pilot), self.quotas)
 
     def _get_earliest_kill_time(self) -> float:
         return max(self.ledger.now_s, min(self.start_time_s, self.latest_kill_time_s))

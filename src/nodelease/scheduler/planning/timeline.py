@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
-from nodelease.scheduler.planning.availability import Group
+from nodelease.scheduler.planning.availability import Group, NodeSet, Status
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
@@ -74,24 +74,38 @@ class Timeline:
         self.totals = {pool: totals[pool] for pool in sorted(totals, key=lambda pool: pool.contention)}
         self.unowned_counts: Counter[Pool] = Counter()
         for group, nodes in itertools.chain(groups["clean"].items(), groups["emptying"].items()):
-            if self.get_available_time(group) == -math.inf:
-                self.unowned_counts.update(nodes.count_by_pool(partition))
-        self._available_counts = self.unowned_counts.copy()
+            if is_urgent or group.preferred_pilot is None:
+                for pool, count in nodes.count_by_pool(partition).items():
+                    self.unowned_counts[pool] += count
+        self._available_counts = ledger.availability.reclaimable_counter.count_by_pool(partition)
+        self._available_counts.update(self.unowned_counts)
         # By pool: the pilots whose allowance could be in other pools, each with its node count there.
         self._divided_pilots: dict[Pool, list[tuple[Pilot, int]]] = defaultdict(list)
-        self.allowances: dict[Pilot, PoolCounts] = {}  # How many nodes each pilot can lose.
+        self._floor_allowances: dict[Pilot, PoolCounts] = {}  # Of the pilots that keep some nodes.
         for pilot in ledger.running_pilots.values():
-            counts = ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(partition)
-            floor = pilot.record.spec.min_nodes if is_urgent else pilot.record.spec.nodes
-            if allowance := _subtract_floor(counts, floor) if floor else counts:
-                if floor and len(counts) > 1:
-                    for pool in counts:
-                        self._divided_pilots[pool].append((pilot, counts[pool]))
-                self.allowances[pilot] = allowance
-                for pool, count in allowance.items():
-                    self._available_counts[pool] += count
+            if floor := pilot.record.spec.min_nodes if is_urgent else pilot.record.spec.nodes:
+                counts = self._count_reclaimable_nodes(pilot)
+                allowance = self._floor_allowances[pilot] = _subtract_floor(counts, floor)
+                for pool, count in counts.items():
+                    self._available_counts[pool] -= count - allowance.get(pool, 0)
+                    if allowance and len(counts) > 1:
+                        self._divided_pilots[pool].append((pilot, count))
+        self._available_groups: dict[tuple[Status, float], list[tuple[Group, NodeSet]]] = {}
         self._booked_counts: dict[Pool, _StepFunction] = {}
         self.bookings: dict[Booking, None] = {}
+
+    @functools.cached_property
+    def allowances(self) -> dict[Pilot, PoolCounts]:
+        """How many nodes each pilot can lose. A plan without victims does not read every pilot's nodes."""
+        allowances = ((pilot, self.get_allowance(pilot)) for pilot in self._ledger.running_pilots.values())
+        return {pilot: allowance for pilot, allowance in allowances if allowance}
+
+    def get_allowance(self, pilot: Pilot) -> PoolCounts:
+        allowance = self._floor_allowances.get(pilot)
+        return self._count_reclaimable_nodes(pilot) if allowance is None else allowance
+
+    def _count_reclaimable_nodes(self, pilot: Pilot) -> PoolCounts:
+        return self._ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(self.partition)
 
     def get_available_time(self, group: Group) -> float:
         """Return when the nodes of `group` are available without a reclaim."""
@@ -104,6 +118,20 @@ class Timeline:
             time_s = max(time_s, self._ledger.pilots[group.preferred_pilot].end_time_s)
         return time_s
 
+    def list_available_groups(self, status: Status, time_s: float) -> list[tuple[Group, NodeSet]]:
+        """Return the groups that need no reclaim at `time_s`. The demands of one plan share the result."""
+        if (status, time_s) not in self._available_groups:
+            last_end_s = (
+                math.inf if self._end_times_s else max(time_s, self._ledger.now_s + ENDING_TOLERANCE_S)
+            )
+            self._available_groups[status, time_s] = [
+                (group, nodes)
+                for group, nodes in self._ledger.availability.groups[status].items()
+                if (status != "firm" or group.end_time_s <= last_end_s)
+                and self.get_available_time(group) <= time_s
+            ]
+        return self._available_groups[status, time_s]
+
     @functools.cached_property
     def _released_counts(self) -> dict[Pool, _StepFunction]:
         """The nodes that have become available by each time. Most urgent requests need none of them."""
@@ -114,11 +142,8 @@ class Timeline:
                 if (time_s := self.get_available_time(group)) > -math.inf:
                     for pool, count in nodes.count_by_pool(self.partition).items():
                         releases[pool][time_s] += count
-        for pilot in self._ledger.running_pilots.values():
-            allowance = self.allowances.get(pilot, {})
-            for pool, count in (
-                availability.get_reclaimable_nodes(pilot.owner).count_by_pool(self.partition).items()
-            ):
+        for pilot, allowance in self._floor_allowances.items():
+            for pool, count in self._count_reclaimable_nodes(pilot).items():
                 if count > allowance.get(pool, 0):
                     releases[pool][pilot.end_time_s] += count - allowance.get(pool, 0)
         return {pool: _StepFunction(increments) for pool, increments in releases.items()}
@@ -342,7 +367,8 @@ class Timeline:
 def _subtract_floor(counts: PoolCounts, floor: int) -> PoolCounts:
     """A pilot keeps `floor` usable nodes: those that the most important demands cannot use."""
     allowance = {}
-    for pool in sorted(counts, key=lambda pool: (pool.contention[0], pool.matches)):
+    pools = sorted(counts, key=lambda pool: (pool.contention[0], pool.matches)) if len(counts) > 1 else counts
+    for pool in pools:
         kept_count = min(floor, counts[pool])
         floor -= kept_count
         if counts[pool] > kept_count:
