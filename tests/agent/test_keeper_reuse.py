@@ -8,7 +8,7 @@ SCRIPT = """
 import asyncio, pathlib, select, sys
 from nodelease import linux
 from nodelease.agent.containment.init_handle import Containment
-from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool

@@ -7,8 +7,8 @@ import pytest
 
 from nodelease import linux
 from nodelease.agent.containment import init_handle
-from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
+from nodelease.agent.containment.settings import ContainmentSettings
 
 
 def test_pidfd_signals_and_reaps_its_process_and_then_raises():

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from nodelease.agent.containment.posix_spawn import spawn_process
+from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
@@ -250,7 +250,10 @@ def test_spawn_passes_bytes_that_are_not_utf_8(tmp_path):
     text = os.fsdecode(b"caf\xe9")
     (tmp_path / text).mkdir()
     with (tmp_path / "output").open("wb") as file:
-        argv = ("sh", "-c", 'echo "$0" "$NAME" "${PWD##*/}"', text)
-        pid = spawn_process("/bin/sh", argv, {"NAME": text}, str(tmp_path / text), {1: file.fileno()})
+        argv = ("sh", "-c", 'echo "$0" "$NAME" "$DEFAULT" "${PWD##*/}"', text)
+        defaults = EncodedVariables({"DEFAULT": text})
+        pid = spawn_process(
+            "/bin/sh", argv, {"NAME": text}, defaults, str(tmp_path / text), {1: file.fileno()}
+        )
     assert os.waitpid(pid, 0)[1] == 0
-    assert (tmp_path / "output").read_bytes().split() == [b"caf\xe9"] * 3
+    assert (tmp_path / "output").read_bytes().split() == [b"caf\xe9"] * 4

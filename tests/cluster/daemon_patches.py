@@ -60,8 +60,8 @@ def disable_fence():
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
     from nodelease.agent import ownership
-    from nodelease.agent.containment.init import _Init
     from nodelease.agent.containment.init_handle import Containment
+    from nodelease.agent.containment.supervisor import Supervisor
     from nodelease.agent.effects import CloseContainment
 
     send = Containment.send
@@ -74,7 +74,7 @@ def miss_daemons():
 
     Containment.send = send_without_closing
     Containment.take_keeper = lambda self: None  # The next spare would otherwise kill the daemons.
-    _Init._kill_orphans = lambda self, _: set()
+    Supervisor._kill_orphans = lambda *_: set()
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
@@ -82,18 +82,18 @@ def mark_attempts_before_their_signal():
     """Bug: the init marks every attempt as reclaimed, and its kill(-1) then waits for a kernel lock."""
     import time
 
-    from nodelease.agent.containment.init import _Init
+    from nodelease.agent.containment import init
 
-    def signal_late(self, command):
+    def signal_late(command, supervisor, _):
         assert os.getpid() == 1
-        self._reap_children()
-        for attempt in self._running.values():
+        supervisor.reap_children()
+        for attempt in supervisor.running.values():
             attempt.signal_kind = "reclaimed"
         time.sleep(0.6)
-        if self._running:
+        if supervisor.running:
             os.kill(-1, command.signal_number)
 
-    _Init._begin_notice = signal_late
+    init.Notice = signal_late
 
 
 def drop_reclaimed_tasks():

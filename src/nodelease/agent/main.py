@@ -16,9 +16,9 @@ from msgspec.structs import replace
 
 from nodelease import linux
 from nodelease.agent.containment.cgroups import CgroupTree, create_cgroup_tree, has_unified_hierarchy
-from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
 from nodelease.agent.holder_exit import HolderExit, HolderOptions
 from nodelease.agent.launcher import LaunchListeners

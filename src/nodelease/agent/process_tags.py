@@ -46,6 +46,10 @@ def read_tags(pid: int) -> tuple[int, int] | None:
         return None
 
 
+def read_attempt_tag(pid: int) -> int | None:
+    return tags[0] if (tags := read_tags(pid)) is not None else None
+
+
 def has_daemon_tag(pid: int, tag: int) -> bool:
     try:
         return resource.prlimit(pid, RLIMIT_LOCKS)[1] == tag

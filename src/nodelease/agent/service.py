@@ -23,8 +23,8 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous_memory_kib
 from nodelease.agent.containment.init_handle import Containment
-from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.pool import ContainmentPool
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.deferral import Deferral
 from nodelease.agent.effects import (
     CloseContainment,

@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from nodelease import linux
 from nodelease.agent.containment.init_handle import Containment
-from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.logins import LOGIN_DIRECTORY
 from nodelease.agent.process_tags import compute_daemon_tag
 from nodelease.agent.spool import Spool

@@ -43,16 +43,16 @@ class Attempt:
         is_killed = self.exit_code in (None, -signal.SIGKILL)
         return self.signal_kind or (self.kill_kind if is_killed else None) or "exited"
 
-    def create_outcome(self, epoch: int) -> Outcome:
-        outputs = {stream: capture.get_output() for stream, capture in self.captures.items()}
+    def create_outcome(self, epoch: int, kind: OutcomeKind) -> Outcome:
+        captures = self.captures
         return Outcome(
             self.start.attempt_id,
             epoch,
-            self.get_kind(),
+            kind,
             self.exit_code,
             self.duration_s,
-            outputs.get("stdout"),
-            outputs.get("stderr"),
+            captures["stdout"].get_output() if captures else None,
+            captures["stderr"].get_output() if captures else None,
             self.node_error,
             self.cpu_time_s,
             self.peak_memory_bytes,

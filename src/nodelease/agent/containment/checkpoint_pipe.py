@@ -4,10 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from nodelease.client.checkpoints import PIPE_VARIABLE
-from nodelease.protocol.message import Command
 
 _PIPE_BYTES = 2**16  # Its default capacity, so one read takes only whole lines.
 _MAX_ID_LENGTH = 18
@@ -29,8 +26,8 @@ class CheckpointPipe:
         # As a writer too, it never reads the end of the file.
         self.descriptor = os.open(self._path, os.O_RDWR | os.O_NONBLOCK)
 
-    def add_variable(self, command: Command) -> Command:
-        return replace(command, environment=command.environment | {PIPE_VARIABLE: self._path})
+    def add_variable(self, environment: dict[str, str]) -> None:
+        environment[PIPE_VARIABLE] = self._path
 
     def read_task_ids(self) -> set[int]:
         words: list[bytes] = []

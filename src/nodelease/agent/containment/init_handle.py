@@ -12,8 +12,8 @@ from nodelease.agent.containment.channel import (
     StrictModeEntered,
 )
 from nodelease.agent.containment.emptiness import is_namespace_empty
-from nodelease.agent.containment.keeper import ContainmentSettings
 from nodelease.agent.containment.keeper_handle import KeeperHandle
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import CloseContainment, StartProcess
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager

@@ -10,34 +10,18 @@ import math
 import os
 import socket
 import struct
-from dataclasses import dataclass, field
 from pathlib import Path
 
 from nodelease import linux
-from nodelease.agent.containment.cgroups import CgroupTree, ContainmentCgroups
 from nodelease.agent.containment.init import run_init
-from nodelease.agent.containment.namespaces import Namespaces, NamespaceSettings
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
-from nodelease.agent.spool import Spool
-from nodelease.agent.teardown.manager import TeardownSettings
 
 # The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
 # the latter with the init's pid in decimal, or with an error message.
 CONTAINMENT_ID_LENGTH = 16
 DEADLINE_FORMAT = struct.Struct("d")
-
-
-@dataclass(frozen=True, slots=True)
-class ContainmentSettings:
-    daemon_tag: int
-    spool: Spool
-    output_directory: str
-    shares_session: bool = False
-    requires_init_exit: bool = False  # As the proof. A site's hook may look for processes of the former user.
-    namespaces: NamespaceSettings = field(default_factory=NamespaceSettings)
-    cgroups: CgroupTree | None = None
-    teardown: TeardownSettings = field(default_factory=TeardownSettings)
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -93,21 +77,10 @@ def _fork_init(
         if (pid := os.fork()) == 0:
             own_end.close()
             agent_socket.close()
-            run_and_exit(lambda: _run_init(settings, containment_id, init_socket, init_end))
+            run_and_exit(lambda: run_init(settings, containment_id, init_socket, init_end))
     if not own_end.recv(1):
         raise OSError("the init failed at its start; its error is in the agent's log")
     return pid, own_end
-
-
-def _run_init(
-    settings: ContainmentSettings,
-    containment_id: str,
-    agent_socket: socket.socket,
-    keeper_socket: socket.socket,
-) -> None:
-    namespaces = Namespaces(settings.namespaces, containment_id)
-    cgroups = None if settings.cgroups is None else ContainmentCgroups(settings.cgroups, containment_id)
-    run_init(agent_socket, keeper_socket, settings.spool, settings.output_directory, namespaces, cgroups)
 
 
 def _unshare_pid_namespace() -> None:

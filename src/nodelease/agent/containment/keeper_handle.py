@@ -9,9 +9,9 @@ import socket
 from nodelease.agent.containment.keeper import (
     CONTAINMENT_ID_LENGTH,
     DEADLINE_FORMAT,
-    ContainmentSettings,
     fork_keeper,
 )
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.succession import wait_until_readable
 from nodelease.linux import P_PIDFD, open_pidfd, signal_pidfd
 

@@ -1,22 +1,16 @@
 """What an init sets up beside its PID namespace, so that names are unique and nothing outlives a grant."""
 
 import contextlib
-import functools
 import logging
 import os
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from nodelease import linux
 from nodelease.agent.containment.private_directories import DirectoryStorage, PrivateDirectories
-from nodelease.protocol.inheritance import Inheritance, unpack_variables
-from nodelease.protocol.message import Command
 
 _MIN_FIRST_PID = 300  # The kernel's RESERVED_PIDS, to which its counter wraps around.
 _MESSAGE_QUEUE_DIRECTORY = "/dev/mqueue"
 
-_unpack_cached_variables = functools.lru_cache(maxsize=8)(unpack_variables)
 _logger = logging.getLogger(__name__)
 
 
@@ -36,44 +30,25 @@ class NamespaceSettings:
     device_variables: dict[str, str] = field(default_factory=dict)  # They override inherited ones.
 
 
-class Namespaces:
-    """Only the init may call its methods. CAP_SYS_ADMIN must stay permitted."""
-
-    def __init__(self, settings: NamespaceSettings, containment_id: str) -> None:
-        self._settings = settings
-        self._containment_id = containment_id
-        self._directories: PrivateDirectories | None = None
-
-    def enter(self) -> None:
-        settings = self._settings
-        linux.unshare_namespaces(linux.CLONE_NEWIPC)
-        try:
-            linux.enter_mount_namespace()
-        except PermissionError as error:  # A container's AppArmor profile may forbid every mount.
-            _logger.warning("owners share /tmp, /var/tmp and /dev/shm, because mounts fail: %s", error)
-        else:
-            # A container runtime that masks parts of /proc forbids this one. The host's /proc stays visible.
-            with contextlib.suppress(PermissionError):
-                linux.mount_proc()
-            if os.path.isdir(_MESSAGE_QUEUE_DIRECTORY):
-                linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
-            if settings.virtual_host is not None:
-                _enter_virtual_host(settings.virtual_host)
-            self._directories = PrivateDirectories(
-                settings.storage, self._containment_id, settings.shared_paths
-            )
-        _randomize_next_pid()
-
-    def prepare_command(self, command: Command) -> Command:
-        """Return the command to start, whose `environment` includes the inherited one, or raise OSError."""
-        inheritance = command.inheritance
-        environment = (
-            _unpack_cached_variables(inheritance) | self._settings.device_variables | command.environment
-        )
-        command = replace(
-            command, environment=environment, inheritance=inheritance and Inheritance(inheritance.umask)
-        )
-        return command if self._directories is None else self._directories.prepare_command(command)
+def enter_namespaces(settings: NamespaceSettings, containment_id: str) -> PrivateDirectories | None:
+    """Only an init may call it, before its first thread, which would stay in the former mount namespace."""
+    directories = None
+    linux.unshare_namespaces(linux.CLONE_NEWIPC)
+    try:
+        linux.enter_mount_namespace()
+    except PermissionError as error:  # A container's AppArmor profile may forbid every mount.
+        _logger.warning("owners share /tmp, /var/tmp and /dev/shm, because mounts fail: %s", error)
+    else:
+        # A container runtime that masks parts of /proc forbids this one. The host's /proc stays visible.
+        with contextlib.suppress(PermissionError):
+            linux.mount_proc()
+        if os.path.isdir(_MESSAGE_QUEUE_DIRECTORY):
+            linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
+        if settings.virtual_host is not None:
+            _enter_virtual_host(settings.virtual_host)
+        directories = PrivateDirectories(settings.storage, containment_id, settings.shared_paths)
+    _randomize_next_pid()
+    return directories
 
 
 def _enter_virtual_host(host: VirtualHost) -> None:

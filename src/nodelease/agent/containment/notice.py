@@ -1,4 +1,4 @@
-"""Which of an attempt's processes get the signal of a notice.
+"""Sends the signal of a notice to the processes of an init's attempts.
 
 A handler needs its helpers to write a checkpoint, so even the target "all" spares two kinds: the server of a
 FUSE mount, such as that of a container's image, and a process without a handler that reads a handler's pipe.
@@ -8,9 +8,18 @@ import contextlib
 import os
 import signal
 import stat
-from dataclasses import dataclass
 
-from nodelease.agent.containment.process_table import Process, send_signal
+from nodelease.agent.containment.process_table import (
+    Process,
+    ProcessTable,
+    has_ended,
+    is_signal_handled,
+    send_signal,
+)
+from nodelease.agent.containment.supervisor import Supervisor
+from nodelease.agent.effects import SignalProcesses
+from nodelease.agent.process_tags import read_attempt_tag
+from nodelease.protocol.clock import read_clock_s
 
 STOP_TIMEOUT_S = 0.1
 
@@ -18,33 +27,80 @@ _FUSE_DEVICE = "/dev/fuse"
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
 
 
-@dataclass(frozen=True, slots=True)
 class Notice:
-    signal_number: int
-    stopping_pids: set[int]  # Main processes that have been sent SIGSTOP, and not yet the signal.
-    processes: dict[int | None, list[Process]]  # By attempt tag. Empty for the target "main".
-    timeout_at_s: float
+    """It stops each main process first. One that exits instead of stopping had finished before its signal.
 
-    def signal_processes(self, main_pid: int, tag: int) -> list[int]:
-        """Signal and continue one attempt. Return the pids that may write a checkpoint after its main one."""
-        signalled_pids, awaited_pids = _select_processes(
-            main_pid, self.processes.get(tag, []), self.signal_number
-        )
-        signals = [(pid, self.signal_number) for pid in signalled_pids]
-        signals.insert(0 if self.signal_number in _STOP_SIGNALS else len(signals), (main_pid, signal.SIGCONT))
-        for pid, signal_number in signals:
+    The caller reaps children, and calls `finish` at `timeout_at_s` unless `stopping_pids` is empty by then.
+    """
+
+    def __init__(self, command: SignalProcesses, supervisor: Supervisor, table: ProcessTable) -> None:
+        self.stopping_pids: set[int] = set()  # Main processes that have been sent SIGSTOP, and no signal yet.
+        self._signal_number = command.signal_number
+        self._supervisor = supervisor
+        self._process_table = table
+        for attempt in list(supervisor.attempts.values()):
+            if not supervisor.has_executed(attempt):
+                supervisor.kill_attempt(attempt, "reclaimed")
+            elif attempt.pid in supervisor.running:
+                send_signal(attempt.pid, signal.SIGSTOP)
+                self.stopping_pids.add(attempt.pid)
+        self._processes = self._group_processes() if command.target == "all" else {}
+        self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
+        supervisor.on_child_change = self._handle_child_change
+
+    def finish(self) -> None:
+        """A process that has not stopped is blocked in the kernel, was stopped before, or is exiting."""
+        self._supervisor.on_child_change = None
+        for pid in self.stopping_pids:
+            if not has_ended(self._process_table.get_proc_pid(pid)):
+                self._signal_attempt(pid)
+
+    def _handle_child_change(self, pid: int, is_stopped: bool) -> None:
+        if pid in self.stopping_pids:
+            self.stopping_pids.remove(pid)
+            if is_stopped:
+                self._signal_attempt(pid)
+
+    def _group_processes(self) -> dict[int | None, list[Process]]:
+        """Return the processes by attempt tag."""
+        processes: dict[int | None, list[Process]] = {}
+        running = self._supervisor.running
+        for process in self._process_table.list_processes():
+            attempt = running.get(process.pid) or running.get(process.group_id)
+            tag = read_attempt_tag(process.proc_pid) if attempt is None else attempt.tag
+            processes.setdefault(tag, []).append(process)
+        return processes
+
+    def _signal_attempt(self, main_pid: int) -> None:
+        """Signal and continue one attempt, and await the processes that may write a checkpoint after it."""
+        attempt = self._supervisor.running.get(main_pid)
+        if attempt is None or attempt.kill_kind or self._supervisor.collect_answer(attempt):
+            send_signal(main_pid, signal.SIGCONT)  # A worker that has answered.
+            return
+        attempt.signal_kind, signal_number = "reclaimed", self._signal_number
+        processes = self._processes.get(attempt.tag, [])
+        if len(processes) > 1:
+            signalled_pids, awaited_pids = _select_processes(main_pid, processes, signal_number)
+        else:
+            is_leader = bool(processes) and processes[0].group_id == main_pid
+            signalled_pids, awaited_pids = [-main_pid if is_leader else main_pid], []
+        if signal_number in _STOP_SIGNALS:
+            send_signal(main_pid, signal.SIGCONT)
+        for pid in signalled_pids:
             send_signal(pid, signal_number)
-        return awaited_pids
+        if signal_number not in _STOP_SIGNALS:
+            send_signal(main_pid, signal.SIGCONT)
+        self._supervisor.await_processes(attempt, awaited_pids)
 
 
 def _select_processes(
     main_pid: int, processes: list[Process], signal_number: int
 ) -> tuple[list[int], list[int]]:
     """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
-    targets = {each.pid: _read_descriptor_targets(each) for each in processes if len(processes) > 1}
+    targets = {each.pid: _read_descriptor_targets(each) for each in processes}
     spared_pids = {pid for pid in targets if pid != main_pid and _FUSE_DEVICE in targets[pid].values()}
     candidates = [each for each in processes if each.pid not in spared_pids]
-    writers = [each for each in candidates if each.handled_signals >> (signal_number - 1) & 1]
+    writers = [each for each in candidates if is_signal_handled(each.proc_pid, signal_number)]
     readers = [each for each in candidates if each.pid != main_pid and each not in writers]
     for writer in writers:  # It grows, along a pipeline.
         pipes = _select_written_pipes(writer, targets[writer.pid]) if readers else set()

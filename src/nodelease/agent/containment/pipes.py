@@ -17,70 +17,61 @@ from nodelease.agent.output.staging import (
     create_job_name,
     format_task_output_path,
 )
+from nodelease.protocol.attempts import AttemptId
 
 BACKLOG_POLL_INTERVAL_S = 0.005
 
 
 class OutputPipes:
-    """Create it while the init is still privileged."""
-
     def __init__(
-        self,
-        grant: OpenContainment,
-        staging: StagingDirectory,
-        output_directory: str,
-        channel: Channel,
-        poller: "select.poll",
+        self, staging: StagingDirectory, output_directory: str, channel: Channel, poller: "select.poll"
     ) -> None:
         self.owner: FileOwner | None = None
-        self._grant = grant
+        self.captures: dict[int, OutputCapture] = {}  # By the reader of a pipe.
+        self.paused_readers: set[int] = set()  # Their captures wait for the copier.
         self._output_directory = output_directory
         self._channel = channel
         self._poller = poller
-        self._captures: dict[int, OutputCapture] = {}  # By the reader of a pipe.
-        self._paused_readers: set[int] = set()  # Their captures wait for the copier.
-        self._rank_log = OutputCapture(partial(self._stage_file, grant.rank_output_path), 0)
+        self._rank_log = OutputCapture(lambda: self._stage_file(self._grant.rank_output_path), 0)
         self._is_rank_error_sent = False
-        self._staging = staging.open_disk()
+        self._staging = staging
 
-    def __contains__(self, descriptor: int) -> bool:
-        return descriptor in self._captures
-
-    @property
-    def has_paused_pipes(self) -> bool:
-        return bool(self._paused_readers)
+    def open_grant(self, grant: OpenContainment) -> None:
+        """It needs the agent's privileges."""
+        self._grant = grant
+        self._staging.open_disk()
 
     def open_pipes(self, attempt: Attempt) -> list[int]:
         """Return the descriptors for standard output and standard error. A rank has one pipe for both."""
         if not self._grant.queue_id:
             return [self._open_pipe(attempt, self._rank_log)] * 2
         attempt_id = attempt.start.attempt_id
-        for stream in ("stdout", "stderr"):
-            path = self._output_directory + format_task_output_path(self._grant.queue_id, attempt_id, stream)
-            attempt.captures[stream] = OutputCapture(partial(self._stage_file, path), MAX_INLINE_BYTES)
-        return [self._open_pipe(attempt, capture) for capture in attempt.captures.values()]
+        stdout = OutputCapture(partial(self._stage_task_file, attempt_id, "stdout"), MAX_INLINE_BYTES)
+        stderr = OutputCapture(partial(self._stage_task_file, attempt_id, "stderr"), MAX_INLINE_BYTES)
+        attempt.captures = {"stdout": stdout, "stderr": stderr}
+        return [self._open_pipe(attempt, stdout), self._open_pipe(attempt, stderr)]
 
     def write_error(self, attempt: Attempt, message: str) -> None:
         capture = attempt.captures["stderr"] if self._grant.queue_id else self._rank_log
         capture.append(message.encode(errors="replace"))
 
     def copy_from_pipe(self, reader: int) -> None:
-        capture = self._captures[reader]
+        capture = self.captures[reader]
         capture.copy_from_pipe(reader)
         if capture.is_backlogged():
-            self._paused_readers.add(reader)
+            self.paused_readers.add(reader)
             self._poller.modify(reader, 0)
         self._report_rank_error()
 
     def resume_pipes(self) -> None:
-        for reader in [each for each in self._paused_readers if not self._captures[each].is_backlogged()]:
-            self._paused_readers.remove(reader)
+        for reader in [each for each in self.paused_readers if not self.captures[each].is_backlogged()]:
+            self.paused_readers.remove(reader)
             self._poller.modify(reader, select.POLLIN)
 
     def drain_pipes(self, attempt: Attempt) -> UnsavedFiles | None:
         """Every process of `attempt` must be dead or killed."""
         for reader, _ in attempt.pipes:
-            while self._captures[reader].copy_from_pipe(reader):
+            while self.captures[reader].copy_from_pipe(reader):
                 pass
         if self._grant.queue_id:
             return attempt.list_unsaved_files(self.owner)
@@ -94,8 +85,8 @@ class OutputPipes:
 
     def close_pipes(self, attempt: Attempt) -> None:
         for reader, writer in attempt.pipes:
-            del self._captures[reader]
-            self._paused_readers.discard(reader)
+            del self.captures[reader]
+            self.paused_readers.discard(reader)
             self._poller.unregister(reader)
             os.close(reader)
             os.close(writer)
@@ -111,10 +102,14 @@ class OutputPipes:
     def _open_pipe(self, attempt: Attempt, capture: OutputCapture) -> int:
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
-        self._captures[reader] = capture
+        self.captures[reader] = capture
         attempt.pipes.append((reader, writer))
         self._poller.register(reader, select.POLLIN)
         return writer
+
+    def _stage_task_file(self, attempt_id: AttemptId, stream: str) -> StagedFile:
+        suffix = format_task_output_path(self._grant.queue_id, attempt_id, stream)
+        return self._stage_file(self._output_directory + suffix)
 
     def _stage_file(self, path: str) -> StagedFile:
         file = StagedFile(

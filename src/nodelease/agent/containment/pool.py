@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from nodelease.agent.containment.channel import InitToAgent
 from nodelease.agent.containment.init_handle import Containment
-from nodelease.agent.containment.keeper import ContainmentSettings
+from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
 

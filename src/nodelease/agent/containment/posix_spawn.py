@@ -8,10 +8,12 @@ import functools
 import os
 from array import array
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
 
 _SETPGROUP, _SETSIGDEF, _SETSIGMASK = 0x02, 0x04, 0x08
 _OPAQUE_WORD_COUNT = 128  # Above the sizes of sigset_t, posix_spawnattr_t and posix_spawn_file_actions_t.
+
+_NULL_POINTER = bytes(ctypes.sizeof(ctypes.c_void_p))
+_CONTENT_OFFSET = bytes.__basicsize__ - 1  # Of the characters in the object. The size includes the null byte.
 
 _libc = ctypes.CDLL(None)
 _nonblocking_libc = ctypes.PyDLL(None)  # Its calls keep the GIL.
@@ -41,6 +43,8 @@ class _FileActions:
     def __init__(self, working_directory: str, descriptors: tuple[tuple[int, int], ...]) -> None:
         self.buffer = _Opaque()
         _check_error(_initialize_actions(self.buffer))
+        if "\0" in working_directory:
+            raise ValueError("embedded null byte")
         for target, source in descriptors:
             _check_error(_add_dup2_action(self.buffer, source, target))
         directory = os.fsencode(working_directory)
@@ -54,38 +58,54 @@ _get_file_actions = functools.lru_cache(maxsize=64)(_FileActions)  # An init reu
 _ATTRIBUTES = _create_attributes()
 
 
+class EncodedVariables:
+    """A part of `envp`. Its constructor may raise ValueError."""
+
+    def __init__(self, variables: Mapping[str, str]) -> None:
+        self.variables = variables
+        self._strings = _encode_strings(_format_variables(variables))  # `pointers` point into them.
+        self.pointers = _list_pointers(self._strings).tobytes() + _NULL_POINTER
+
+
 def spawn_process(
     path: str,
     argv: Sequence[str],
     environment: Mapping[str, str],
+    defaults: EncodedVariables,
     working_directory: str,
     descriptors: Mapping[int, int],
 ) -> int:
-    """Return the pid after the exec, or raise OSError or ValueError. `descriptors` has sources by target."""
-    if "" in environment or "=" in "".join(environment):
-        raise ValueError("the environment has a variable whose name is empty or contains '='")
-    texts = [path, *argv, *map("=".join, environment.items())]
-    data = os.fsencode("\0".join(texts))  # `addresses` point into it. Python ends it with a null byte.
-    items = data.split(b"\0")
-    if len(items) != len(texts) or "\0" in working_directory:
-        raise ValueError("embedded null byte")
-    # An array of `c_char_p` is much slower to fill.
-    sizes = [len(item) + 1 for item in items]
-    addresses = array("L", accumulate(sizes, initial=_get_address(data)))
-    addresses[-1] = 0
-    arguments, variables = addresses[1 : len(argv) + 1], addresses[len(argv) + 1 :]
-    arguments.append(0)
+    """Return the pid after the exec, or raise OSError or ValueError. `descriptors` has sources by target.
+
+    `defaults` must have none of the names in `environment`.
+    """
+    strings = _encode_strings([path, *argv, *_format_variables(environment)])
+    pointers, argument_end = _list_pointers(strings), len(argv) + 1
+    arguments = pointers[1:argument_end].tobytes() + _NULL_POINTER
+    variables = pointers[argument_end:].tobytes() + defaults.pointers
     pid, actions = ctypes.c_int(), _get_file_actions(working_directory, tuple(descriptors.items()))
     _check_error(
-        _posix_spawn(
-            ctypes.byref(pid), data, actions.buffer, _ATTRIBUTES, arguments.tobytes(), variables.tobytes()
-        )
+        _posix_spawn(ctypes.byref(pid), strings[0], actions.buffer, _ATTRIBUTES, arguments, variables)
     )
     return pid.value
 
 
-def _get_address(data: bytes) -> int:
-    return ctypes.c_void_p.from_buffer(ctypes.c_char_p(data)).value or 0
+def _format_variables(variables: Mapping[str, str]) -> list[str]:
+    if "" in variables or "=" in "".join(variables):
+        raise ValueError("the environment has a variable whose name is empty or contains '='")
+    return list(map("=".join, variables.items()))
+
+
+def _encode_strings(texts: list[str]) -> list[bytes]:
+    strings = os.fsencode("\0".join(texts)).split(b"\0") if texts else []
+    if len(strings) != len(texts):
+        raise ValueError("embedded null byte")
+    return strings
+
+
+def _list_pointers(strings: list[bytes]) -> "array[int]":
+    """CPython keeps the null-terminated content inside a `bytes` object. Arrays of `c_char_p` are slow."""
+    return array("L", map(_CONTENT_OFFSET.__add__, map(id, strings)))
 
 
 def _check_error(error_number: int) -> None:

@@ -29,7 +29,7 @@ MEMORY_DIRECTORY = "/dev/shm"
 MACHINE_ENTRY = ".machine"
 _STORAGE_PREFIX = ".nodelease-private-"
 _PATH_FLAGS = os.O_PATH | os.O_NOFOLLOW
-_WORD_PATTERN = re.compile(r"""[^\s:;,=&|<>()'"`\udc80-\udcff]*""")
+_WORD_END_PATTERN = re.compile(r"""[\s:;,=&|<>()'"`\udc80-\udcff]""")
 # Without root, `rm` cannot enter a directory from which a task has removed its own permissions.
 _DELETE_SCRIPT = """
 read -r _
@@ -37,6 +37,8 @@ rm -rf --one-file-system -- "$@" 2>/dev/null && exit
 find "$@" -xdev -type d ! -perm -700 -exec chmod u+rwx {} ';' 2>/dev/null
 exec rm -rf --one-file-system -- "$@"
 """
+
+Entry = tuple[str, str]  # (private directory, name)
 
 _logger = logging.getLogger(__name__)
 
@@ -117,7 +119,7 @@ def _start_deletion(paths: Sequence[str], descriptors: Sequence[int]) -> None:
 
 
 class PrivateDirectories:
-    """Mounts them. The caller must be in a mount namespace from which no mount propagates."""
+    """Mounts them. It needs CAP_SYS_ADMIN permitted, and a mount namespace that propagates no mount."""
 
     def __init__(self, storage: DirectoryStorage, containment_id: str, shared_paths: Sequence[str]) -> None:
         directories = [directory for directory in storage.path_prefixes if directory not in shared_paths]
@@ -138,28 +140,31 @@ class PrivateDirectories:
                 )
         self._mounted_files: dict[str, linux.FileIdentity] = {}  # By mount point.
         self._pattern = storage.entry_pattern
-        self._share_named_entries(shared_paths)
+        self._share_entries(self.find_entries(shared_paths))
 
-    def prepare_command(self, command: Command) -> Command:
+    def prepare_command(self, command: Command, inherited_entries: set[Entry]) -> Command:
         """Make the entries that `command` names reachable, and return the command to start."""
         directory = command.working_directory.rstrip("/")
         if directory in self._machine_descriptors:
             self._share_entry(directory, ".", MACHINE_ENTRY)
             command = replace(command, working_directory=f"{directory}/{MACHINE_ENTRY}")
-        request = os.fsdecode(command.worker_request or b"")
-        self._share_named_entries([directory, *command.argv, *command.environment.values(), request])
+        texts = [directory, *command.argv, *command.environment.values()]
+        if command.worker_request:
+            texts.append(os.fsdecode(command.worker_request))
+        self._share_entries(self.find_entries(texts) | inherited_entries)
         return command
 
-    def _share_named_entries(self, texts: Iterable[str]) -> None:
-        if not self._machine_descriptors:
-            return
+    def find_entries(self, texts: Iterable[str]) -> set[Entry]:
         text, offset, entries = "\0".join(texts), 0, set()
-        while match := self._pattern.search(text, offset):
+        while self._machine_descriptors and (match := self._pattern.search(text, offset)):
             # The name ends at the next slash in a path, and may end earlier in a script or a list of paths.
             directory, name = match.groups()
             if directory in self._machine_descriptors:
-                entries |= {(directory, name), (directory, _WORD_PATTERN.findall(name)[0])}
+                entries |= {(directory, name), (directory, _WORD_END_PATTERN.split(name, 1)[0])}
             offset = match.start(2)
+        return entries
+
+    def _share_entries(self, entries: set[Entry]) -> None:
         for directory, name in entries:
             if name not in ("", ".", "..", MACHINE_ENTRY) and not name.startswith(_STORAGE_PREFIX):
                 self._share_entry(directory, name, name)
@@ -189,7 +194,8 @@ class PrivateDirectories:
             with contextlib.suppress(FileExistsError):
                 if stat.S_ISLNK(identity.file_type):
                     os.symlink(link_text := os.readlink("", dir_fd=source), target)
-                    self._share_named_entries([os.path.normpath(os.path.join(directory, link_text))])
+                    link_path = os.path.normpath(os.path.join(directory, link_text))
+                    self._share_entries(self.find_entries([link_path]))
                     return
                 (os.mkdir if stat.S_ISDIR(identity.file_type) else os.mknod)(target)
                 # By descriptor, so that a task cannot redirect the mount with a symbolic link.

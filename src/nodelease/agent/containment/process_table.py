@@ -4,10 +4,11 @@ import contextlib
 import os
 import signal
 import threading
-from collections.abc import Container, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator
 
-from nodelease.agent.process_tags import read_tags
+from msgspec import Struct
+
+from nodelease.agent.process_tags import read_attempt_tag
 
 _READ_BYTES = 2**14
 _PF_FORKNOEXEC = 0x40
@@ -15,8 +16,10 @@ _STAT_FLAGS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 6, 20, 49  # Indices among th
 
 
 def send_signal(pid: int, signal_number: int) -> None:
-    with contextlib.suppress(OSError):
+    try:  # noqa: SIM105 (`contextlib.suppress` costs more than the call.)
         os.kill(pid, signal_number)
+    except OSError:
+        pass
 
 
 def read_proc_file(path: str) -> bytes:
@@ -79,12 +82,17 @@ def _get_status_field(status: bytes, name: bytes) -> list[bytes]:
     return status.partition(b"\n%b:" % name)[2].partition(b"\n")[0].split()
 
 
-@dataclass(frozen=True, slots=True)
-class Process:
+def is_signal_handled(proc_pid: int, signal_number: int) -> bool:
+    """Return whether the process catches or blocks the signal."""
+    status = read_proc_file(f"{proc_pid}/status")
+    masks = (mask for name in (b"SigCgt", b"SigBlk") for mask in _get_status_field(status, name))
+    return any(int(mask, 16) >> (signal_number - 1) & 1 for mask in masks)
+
+
+class Process(Struct, frozen=True):
     pid: int
     proc_pid: int
     group_id: int
-    handled_signals: int  # A mask of those that it catches or blocks.
 
 
 class ProcessTable:
@@ -104,15 +112,18 @@ class ProcessTable:
             self._thread_descriptors[thread] = os.open("/proc/thread-self/children", os.O_RDONLY)
             self._children_descriptors.insert(0, self._thread_descriptors[thread])
 
-    def list_unknown_children(self, known_pids: Container[int]) -> list[tuple[int, int]]:
+    def list_unknown_children(self, known_pids: set[int]) -> list[tuple[int, int]]:
         """Return (pid, proc_pid) of each child besides `known_pids`."""
+        if self._is_proc_private:
+            listing = b"".join(map(_read_listing, self._children_descriptors))
+            return [(pid, pid) for pid in set(map(int, listing.split())) - known_pids]
         return [child for child in self._list_children() if child[0] not in known_pids]
 
     def find_child(self, thread: threading.Thread, tag: int) -> int:
         """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
         # The child precedes its descendants, which the main thread may have adopted and which have its tag.
         for pid, proc_pid in self._read_children(self._thread_descriptors[thread]):
-            if (tags := read_tags(proc_pid)) is not None and tags[0] == tag:
+            if read_attempt_tag(proc_pid) == tag:
                 return pid
         return 0
 
@@ -144,23 +155,31 @@ class ProcessTable:
         return [child for each in self._children_descriptors for child in self._read_children(each)]
 
     def _read_children(self, descriptor: int) -> list[tuple[int, int]]:
-        listing = b""
-        with contextlib.suppress(ProcessLookupError):  # The thread has exited.
-            while data := os.pread(descriptor, _READ_BYTES, len(listing)):
-                listing += data
-        proc_pids = map(int, listing.split())
-        if self._is_proc_private:
-            return [(pid, pid) for pid in proc_pids]
+        proc_pids = map(int, _read_listing(descriptor).split())
         return [(each.pid, each.proc_pid) for each in map(self._read_process, proc_pids) if each is not None]
 
     def _read_process(self, proc_pid: int) -> Process | None:
+        if self._is_proc_private:
+            try:
+                return Process(proc_pid, proc_pid, os.getpgid(proc_pid))
+            except ProcessLookupError:
+                return None
         status = read_proc_file(f"{proc_pid}/status")
         pids, group_ids = _get_status_field(status, b"NSpid"), _get_status_field(status, b"NSpgid")
         if len(pids) <= self._depth or not int(pids[self._depth]):
             return None
-        caught, blocked = (int(_get_status_field(status, name)[0], 16) for name in (b"SigCgt", b"SigBlk"))
-        return Process(int(pids[self._depth]), proc_pid, int(group_ids[self._depth]), caught | blocked)
+        return Process(int(pids[self._depth]), proc_pid, int(group_ids[self._depth]))
+
+
+def _read_listing(descriptor: int) -> bytes:
+    listing = b""
+    try:
+        while data := os.pread(descriptor, _READ_BYTES, len(listing)):
+            listing += data
+    except ProcessLookupError:  # The thread has exited.
+        pass
+    return listing
 
 
 def _list_other_pids() -> set[int]:
-    return {int(name) for name in os.listdir("/proc") if name.isdecimal()} - {1}
+    return set(map(int, filter(bytes.isdigit, os.listdir(b"/proc")))) - {1}

@@ -9,14 +9,14 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 from nodelease.agent.account import Account
 from nodelease.agent.containment.call_threads import Call, CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
-from nodelease.agent.containment.posix_spawn import spawn_process
+from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
 from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.descriptor_limit import DescriptorLimit
 from nodelease.agent.effects import StartProcess
@@ -52,12 +52,12 @@ def is_node_error(error: Exception) -> bool:
 class Spawn:
     start: StartProcess
     command: Command
+    defaults: EncodedVariables  # The rest of its environment.
     tag: int
     descriptors: dict[int, int]  # Sources by target. They must stay open until `on_fork` or `on_end`.
     on_fork: Callable[[int], None]  # Gets the pid, possibly before the exec, and 0 if the exec then fails.
     on_end: Callable[[Exception | None], None]  # Gets None after the exec, or if the child was killed.
     is_abandoned: bool = False  # No child is created any more, and `on_end` may not be called.
-    environment: dict[str, str] = field(default_factory=dict)  # With the account's variables.
     path: str = ""  # Of the program, once it is found.
 
 
@@ -93,8 +93,6 @@ class Spawner:
 
     def start_process(self, spawn: Spawn) -> None:
         """It needs a successful `require_account`."""
-        assert self._account is not None
-        spawn.environment = self._account.base_environment | spawn.command.environment
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
         elif "/" in spawn.command.argv[0] and not spawn.start.stale_directories:
@@ -180,13 +178,20 @@ class Spawner:
 
 
 def _call_spawn(spawn: Spawn) -> int:
-    argv, working_directory = spawn.command.argv, spawn.command.working_directory
+    command = spawn.command
     affinity = os.sched_getaffinity(0) if spawn.start.cpu_indices else None  # Of this thread.
     try:
         if affinity is not None:
             with contextlib.suppress(OSError):
                 os.sched_setaffinity(0, spawn.start.cpu_indices)
-        return spawn_process(spawn.path, argv, spawn.environment, working_directory, spawn.descriptors)
+        return spawn_process(
+            spawn.path,
+            command.argv,
+            command.environment,
+            spawn.defaults,
+            command.working_directory,
+            spawn.descriptors,
+        )
     finally:
         if affinity is not None:
             os.sched_setaffinity(0, affinity)
@@ -198,7 +203,7 @@ def _find_program(spawn: Spawn) -> str:
     program, working_directory = spawn.command.argv[0], spawn.command.working_directory
     if "/" in program:
         return program
-    search_path = spawn.environment["PATH"]
+    search_path = spawn.command.environment.get("PATH", spawn.defaults.variables.get("PATH", ""))
     paths = [f"{directory or '.'}/{program}" for directory in search_path.split(os.pathsep)]
     absolute_paths = [path if path[0] == "/" else f"{working_directory}/{path}" for path in paths]
     for path, absolute_path in zip(paths, absolute_paths, strict=True):

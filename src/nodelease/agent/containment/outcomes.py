@@ -1,0 +1,74 @@
+"""Writes the outcomes of an init's attempts to the spool, and sends them to the agent."""
+
+import logging
+import os
+import select
+
+from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.channel import AttemptEnded, Channel, CheckpointReported
+from nodelease.agent.containment.checkpoint_pipe import CheckpointPipe
+from nodelease.agent.containment.pipes import OutputPipes
+from nodelease.agent.effects import OpenContainment
+from nodelease.agent.spool import Spool, SpoolRecord, write_record
+from nodelease.protocol.attempts import AttemptId
+from nodelease.protocol.clock import read_clock_s
+
+_logger = logging.getLogger(__name__)
+
+
+class OutcomeWriter:
+    """`attempts` are those whose outcomes are not published yet."""
+
+    def __init__(
+        self, spool: Spool, channel: Channel, pipes: OutputPipes, attempts: dict[AttemptId, Attempt]
+    ) -> None:
+        self.checkpoint_pipe: CheckpointPipe | None = None
+        self._spool = spool
+        self._channel = channel
+        self._pipes = pipes
+        self._attempts = attempts
+        self._spool_descriptor: int | None = None
+
+    def open_grant(self, grant: OpenContainment, poller: "select.poll") -> None:
+        """It needs the agent's privileges. No failure is fatal."""
+        self._grant = grant
+        if grant.queue_id:
+            try:
+                self._spool_descriptor = self._spool.open_writer()
+                self.checkpoint_pipe = CheckpointPipe(self._spool.run_directory)
+                poller.register(self.checkpoint_pipe.descriptor, select.POLLIN)
+            except OSError as error:
+                _logger.warning("cannot use the run directory: %s", error, extra={"epoch": grant.epoch})
+
+    def close(self) -> None:
+        if self._spool_descriptor is not None:
+            os.close(self._spool_descriptor)
+        if self.checkpoint_pipe is not None:
+            os.close(self.checkpoint_pipe.descriptor)
+
+    def record_checkpoints(self) -> None:
+        if self.checkpoint_pipe is not None and (task_ids := self.checkpoint_pipe.read_task_ids()):
+            for attempt_id, attempt in self._attempts.items():
+                if attempt_id.task_id in task_ids:
+                    attempt.saved_s = read_clock_s() - attempt.started_at_s
+                    self._channel.enqueue(CheckpointReported(attempt_id, attempt.saved_s))
+
+    def spool_outcomes(self, attempts: list[Attempt]) -> list[SpoolRecord]:
+        """Every process of `attempts` must be dead or killed."""
+        kinds = [attempt.get_kind() for attempt in attempts]
+        if kinds.count("exited") < len(kinds):  # A signal handler may have reported one since the last poll.
+            self.record_checkpoints()
+        records = []
+        for attempt, kind in zip(attempts, kinds, strict=True):
+            unsaved = self._pipes.drain_pipes(attempt)
+            outcome = attempt.create_outcome(self._grant.epoch, kind)
+            records.append(record := self._spool.create_record(self._grant.queue_id, outcome, unsaved))
+            if attempt.start.spool_offset is not None:
+                write_record(self._spool_descriptor, attempt.start.spool_offset, record)
+        return records
+
+    def publish_outcomes(self, attempts: list[Attempt]) -> None:
+        for attempt, record in zip(attempts, self.spool_outcomes(attempts), strict=True):
+            self._pipes.close_pipes(attempt)
+            del self._attempts[attempt.start.attempt_id]
+            self._channel.enqueue(AttemptEnded(record.outcome, record.unsaved))

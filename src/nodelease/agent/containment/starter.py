@@ -1,0 +1,109 @@
+"""Turns a `StartProcess` into an attempt's main process, or into a request to an idle worker."""
+
+import itertools
+from functools import partial
+
+from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.environment import Environments
+from nodelease.agent.containment.pipes import OutputPipes
+from nodelease.agent.containment.spawner import (
+    MissingDirectoryError,
+    Spawn,
+    Spawner,
+    StartMissedError,
+    is_node_error,
+)
+from nodelease.agent.containment.supervisor import Supervisor
+from nodelease.agent.effects import OpenContainment, StartProcess
+from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG
+from nodelease.protocol.clock import read_clock_s
+
+EXEC_FAILURE_EXIT_CODE = 127
+_MAX_ERROR_LENGTH = 1000
+
+
+class Starter:
+    def __init__(
+        self, supervisor: Supervisor, spawner: Spawner, pipes: OutputPipes, environments: Environments
+    ) -> None:
+        self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
+        self._supervisor = supervisor
+        self._spawner = spawner
+        self._pipes = pipes
+        self._environments = environments
+        self._tags = itertools.count(FIRST_ATTEMPT_TAG)
+
+    def open_grant(self, grant: OpenContainment) -> None:
+        self._grant = grant
+        if grant.queue_id:
+            self._spawner.require_account(grant.user, lambda _: None)
+
+    def start_attempt(self, start: StartProcess) -> None:
+        attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
+        self._supervisor.attempts[start.attempt_id] = attempt
+        if start.start_by_s is not None:
+            self.timed_starts.append(attempt)
+        self._spawner.require_account(self._grant.user, partial(self._spawn_command, attempt))
+
+    def apply_deadlines(self, now_s: float) -> list[float]:
+        """End each start whose `start_by_s` has passed, and return that time of the others."""
+        for attempt in self.timed_starts:
+            if attempt.start_by_s is not None and now_s > attempt.start_by_s:
+                if self._supervisor.has_executed(attempt):
+                    self._supervisor.report_start(attempt, is_started=True)
+                else:
+                    self._miss_start(attempt)
+        self.timed_starts = [attempt for attempt in self.timed_starts if attempt.start_by_s is not None]
+        return [attempt.start_by_s for attempt in self.timed_starts if attempt.start_by_s is not None]
+
+    def _spawn_command(self, attempt: Attempt, account_error: Exception | None) -> None:
+        if not attempt.is_starting:
+            return
+        start, supervisor = attempt.start, self._supervisor
+        try:
+            writers = self._pipes.open_pipes(attempt)
+            if account_error is not None:
+                raise account_error
+            if start.run_command is not None:
+                self._environments.prepare_command(start.run_command)
+            command = self._environments.prepare_command(start.command)
+            if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
+                checkpoint_pipe.add_variable(command.environment)
+            descriptors = {1: writers[0], 2: writers[1]}
+            if command.worker_request is not None and self._grant.queue_id:
+                worker = supervisor.workers.send_request(command, start.limits, attempt.tag, writers)
+                supervisor.attach_worker(attempt, worker)
+                if worker.child_socket is None:
+                    attempt.tag, attempt.is_starting = worker.tag, False
+                    supervisor.set_main_process(attempt, worker.pid)
+                    return
+                command = worker.command
+                descriptors = {0: worker.child_socket.fileno(), 1: writers[1], 2: writers[1]}
+            defaults = self._environments.get_defaults(command.inheritance, tuple(command.environment))
+        except (OSError, ValueError) as error:
+            self._end_start(attempt, error)
+            return
+        on_fork, on_end = partial(supervisor.set_main_process, attempt), partial(self._end_start, attempt)
+        attempt.spawn = Spawn(start, command, defaults, attempt.tag, descriptors, on_fork, on_end)
+        self._spawner.start_process(attempt.spawn)
+
+    def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
+        attempt.spawn = None  # It refers to `attempt`, and only the cyclic collector would free the two.
+        if not attempt.is_starting:
+            return
+        if isinstance(error, StartMissedError):
+            self._miss_start(attempt)
+            return
+        attempt.is_starting = False
+        if error is not None:
+            message = f"cannot start the command: {error}"[:_MAX_ERROR_LENGTH]
+            self._pipes.write_error(attempt, f"nodelease: {message}\n")
+            attempt.exit_code = EXEC_FAILURE_EXIT_CODE
+            attempt.is_directory_missing = isinstance(error, MissingDirectoryError)
+            attempt.node_error = message.encode(errors="replace").decode() if is_node_error(error) else ""
+            self._supervisor.end_main_process(attempt)
+        self._supervisor.report_start(attempt, is_started=True)
+
+    def _miss_start(self, attempt: Attempt) -> None:
+        self._supervisor.report_start(attempt, is_started=False)
+        self._supervisor.kill_attempt(attempt, "lost")

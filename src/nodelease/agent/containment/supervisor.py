@@ -1,0 +1,220 @@
+"""Kills and reaps the processes of an init's attempts, and decides when an attempt has ended."""
+
+import contextlib
+import os
+import select
+import signal
+from collections.abc import Callable
+
+from nodelease import linux
+from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.cgroups import ContainmentCgroups
+from nodelease.agent.containment.channel import Channel, RankStarted
+from nodelease.agent.containment.outcomes import OutcomeWriter
+from nodelease.agent.containment.pipes import OutputPipes
+from nodelease.agent.containment.process_table import ProcessTable, has_executed, read_exit_code, send_signal
+from nodelease.agent.containment.workers import Worker, WorkerCache
+from nodelease.agent.process_tags import read_attempt_tag
+from nodelease.agent.spool import Spool
+from nodelease.protocol.attempts import AttemptId, OutcomeKind
+from nodelease.protocol.clock import read_clock_s
+
+_WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
+
+
+class Supervisor:
+    def __init__(
+        self,
+        channel: Channel,
+        poller: "select.poll",
+        process_table: ProcessTable,
+        pipes: OutputPipes,
+        spool: Spool,
+        cgroups: ContainmentCgroups | None,
+    ) -> None:
+        self.attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
+        self.running: dict[int, Attempt] = {}  # By the pid of the unreaped main process.
+        self.ending: list[Attempt] = []  # They have no main process any more; descendants may remain.
+        self.worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
+        self.awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
+        self.workers = WorkerCache()
+        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts)
+        self.is_closed = False
+        # Gets the pid of each child that has stopped or exited, and whether it has stopped.
+        self.on_child_change: Callable[[int, bool], None] | None = None
+        self._channel = channel
+        self._poller = poller
+        self._process_table = process_table
+        self._pipes = pipes
+        self._cgroups = cgroups
+
+    def set_main_process(self, attempt: Attempt, pid: int) -> None:
+        """A `pid` of 0 means that the child has failed to execute the command."""
+        self.running.pop(attempt.pid, None)
+        attempt.pid = pid
+        if pid:
+            self.running[pid] = attempt
+            if attempt.worker is not None:
+                attempt.worker.set_pid(pid)
+
+    def end_main_process(self, attempt: Attempt) -> None:
+        self.discard_worker(attempt)
+        attempt.duration_s = read_clock_s() - attempt.started_at_s
+        if attempt not in self.ending:
+            self.ending.append(attempt)
+
+    def has_executed(self, attempt: Attempt) -> bool:
+        if not attempt.is_starting or not attempt.pid:
+            return not attempt.is_starting
+        return attempt.pid not in self.running or has_executed(self._process_table.get_proc_pid(attempt.pid))
+
+    def report_start(self, attempt: Attempt, *, is_started: bool) -> None:
+        if attempt.start_by_s is not None:
+            attempt.start_by_s = None
+            self._channel.enqueue(RankStarted(is_started))
+
+    def collect_answer(self, attempt: Attempt) -> bool:
+        """End `attempt` if its worker has answered before any signal, and return whether it has."""
+        worker = attempt.worker
+        if worker is None or attempt.kill_kind or attempt.signal_kind:
+            return False
+        if (exit_code := worker.receive_exit_code()) is None:
+            return False
+        self._detach_worker(attempt)
+        attempt.exit_code, attempt.duration_s = exit_code, read_clock_s() - attempt.started_at_s
+        attempt.is_starting = False
+        del self.running[worker.pid]
+        self.workers.idle_workers[worker.pid] = worker
+        self._publish_outcomes([attempt])
+        return True
+
+    def attach_worker(self, attempt: Attempt, worker: Worker) -> None:
+        attempt.worker = worker
+        self.worker_attempts[worker.socket.fileno()] = attempt
+        self._poller.register(worker.socket, select.POLLIN)
+
+    def discard_worker(self, attempt: Attempt) -> None:
+        if (worker := attempt.worker) is not None:
+            self._detach_worker(attempt)
+            worker.close()
+
+    def await_processes(self, attempt: Attempt, pids: list[int]) -> None:
+        """Keep `attempt` from ending before `pids` have exited."""
+        for pid in pids:
+            with contextlib.suppress(OSError):
+                attempt.awaited_pidfds.add(pidfd := linux.open_pidfd(pid))
+                self.awaiting_attempts[pidfd] = attempt
+                self._poller.register(pidfd, select.POLLIN)
+
+    def close_pidfd(self, pidfd: int) -> None:
+        self.awaiting_attempts.pop(pidfd).awaited_pidfds.remove(pidfd)
+        self._poller.unregister(pidfd)
+        os.close(pidfd)
+
+    def kill_attempt(self, attempt: Attempt, kind: OutcomeKind) -> None:
+        if self.collect_answer(attempt):
+            return
+        if attempt.start_by_s is not None and self.has_executed(attempt):
+            self.report_start(attempt, is_started=True)
+        attempt.start_by_s = None
+        for pidfd in list(attempt.awaited_pidfds):
+            self.close_pidfd(pidfd)
+        if attempt.pid in self.running:
+            attempt.kill_kind = attempt.kill_kind or kind
+            send_signal(attempt.pid, signal.SIGKILL)
+        elif attempt.is_starting and not attempt.pid:
+            attempt.kill_kind, attempt.exit_code, attempt.is_starting = kind, None, False
+            if attempt.spawn is not None:
+                attempt.spawn.is_abandoned = True
+            self.end_main_process(attempt)
+
+    def kill_all_attempts(self, kind: OutcomeKind) -> None:
+        self.is_closed = True
+        for attempt in list(self.attempts.values()):
+            self.kill_attempt(attempt, kind)
+
+    def reap_children(self) -> None:
+        while True:
+            try:
+                pid, status, usage = os.wait4(-1, _WAIT_OPTIONS)
+            except ChildProcessError:
+                return
+            if not pid:
+                return
+            is_stopped = os.WIFSTOPPED(status)
+            if self.on_child_change is not None:
+                self.on_child_change(pid, is_stopped)
+            if is_stopped:
+                continue
+            if (attempt := self.running.pop(pid, None)) is None:
+                self.workers.discard_worker(pid)
+                continue
+            attempt.exit_code = os.waitstatus_to_exitcode(status)
+            if attempt.start.command.worker_request is None:
+                attempt.cpu_time_s = usage.ru_utime + usage.ru_stime
+                attempt.peak_memory_bytes = usage.ru_maxrss * 1024
+            if self._cgroups and attempt.exit_code == -signal.SIGKILL and not attempt.kill_kind:
+                attempt.kill_reason = self._cgroups.describe_oom_kill(attempt.tag, attempt.start.limits)
+                if attempt.kill_reason:
+                    self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
+            if not attempt.awaited_pidfds and not self.is_closed:
+                send_signal(-pid, signal.SIGKILL)  # Its process group.
+            self.end_main_process(attempt)
+
+    def finish_attempts(self, *, may_postpone: bool) -> None:
+        """Publish the outcome of each attempt whose processes are all dead.
+
+        With `may_postpone`, those of killed attempts wait for the other main processes, because one pass over
+        all of them costs a fraction of one pass for each.
+        """
+        ended = [attempt for attempt in self.ending if not attempt.is_starting and not attempt.awaited_pidfds]
+        if len(ended) > 1:
+            ended.sort(key=lambda attempt: attempt.get_kind() != "exited")
+        if not ended or (may_postpone and self.running and ended[0].get_kind() != "exited"):
+            return
+        if orphans := self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers}):
+            ended_tags = {attempt.tag for attempt in ended}
+            spared_tags = {attempt.tag for attempt in self.attempts.values()} - ended_tags
+            orphan_tags = self._kill_orphans(orphans, spared_tags)
+            if not orphan_tags <= ended_tags:
+                return  # A process that changed its tag may belong to any of them.
+            ended = [attempt for attempt in ended if attempt.tag not in orphan_tags]
+        for attempt in ended:
+            self.ending.remove(attempt)
+        self._publish_outcomes(ended)
+
+    def spool_expected_outcomes(self) -> None:
+        """The init is killed `CLOSE_TIMEOUT_S` after the close, however slowly the processes exit.
+
+        The agent reads these outcomes only after it has proven the containment empty.
+        """
+        exit_codes = {pid: read_exit_code(self._process_table.get_proc_pid(pid)) for pid in self.running}
+        self.reap_children()
+        for pid, attempt in self.running.items():
+            attempt.exit_code, attempt.duration_s = exit_codes[pid], read_clock_s() - attempt.started_at_s
+        self.outcomes.spool_outcomes([each for each in self.attempts.values() if not each.is_starting])
+
+    def _kill_orphans(self, orphans: list[tuple[int, int]], spared_tags: set[int]) -> set[int | None]:
+        """Kill each adopted process that has none of `spared_tags`, and return their attempt tags.
+
+        Every descendant of an ended attempt is such a process or descends from one. Killing one makes its
+        children ours, and its SIGCHLD brings the next pass.
+        """
+        orphan_tags: set[int | None] = set()
+        for pid, proc_pid in orphans:
+            if (tag := read_attempt_tag(proc_pid)) not in spared_tags:
+                orphan_tags.add(tag)
+                send_signal(pid, signal.SIGKILL)
+        return orphan_tags
+
+    def _detach_worker(self, attempt: Attempt) -> None:
+        if attempt.worker is not None:
+            del self.worker_attempts[attempt.worker.socket.fileno()]
+            self._poller.unregister(attempt.worker.socket)
+            attempt.worker = None
+
+    def _publish_outcomes(self, attempts: list[Attempt]) -> None:
+        self.outcomes.publish_outcomes(attempts)
+        if self._cgroups and not self.is_closed:  # After the close, the agent removes them.
+            tags = {attempt.tag for attempt in self.attempts.values()}
+            self._cgroups.remove_unused(tags | {worker.tag for worker in self.workers.idle_workers.values()})
