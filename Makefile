@@ -69,19 +69,23 @@ NODES ?= 1000
 REQUEST_NODES ?= $(shell echo $$((3 * $(NODES) / 10)))
 RESULTS := build/benchmark
 CLUSTER_OPTIONS = --nodes $(NODES) --request-nodes $(REQUEST_NODES) --pilots $(shell echo $$((($(NODES) + 39) / 40)))
+# The heavy storm's five nodes share half of the machine's memory. Without root, set HEAVY_ARGS="--operation-ms 0".
+HEAVY_NODE_MEMORY_MB ?= $(shell awk '/^MemTotal/ {mb = int($$2 / 10240); print mb < 8192 ? mb : 8192}' /proc/meminfo)
+HEAVY_OPTIONS = --request-nodes 5 --slots 5 --node-memory-mb $(HEAVY_NODE_MEMORY_MB)
 
 benchmark: install
 	rm -rf $(RESULTS) && mkdir -p $(RESULTS)
 	$(BIN)/python benchmarks/floor.py --request-nodes $(REQUEST_NODES) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl $(ARGS)
 	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --grace default --count 30 > $(RESULTS)/default-grace.txt
-	-$(BIN)/python benchmarks/heavy_storm.py --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/floor.py $(HEAVY_OPTIONS) --samples $(RESULTS)/samples.jsonl
+	$(BIN)/python benchmarks/heavy_storm.py $(HEAVY_OPTIONS) $(HEAVY_ARGS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/shift.py --nodes $(NODES) --request-nodes $(REQUEST_NODES) > $(RESULTS)/shift.txt
 	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/waste.py equal $(CLUSTER_OPTIONS) > $(RESULTS)/waste.txt
 	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
-	-$(BIN)/python benchmarks/slurm_heavy_storm.py --samples $(RESULTS)/samples.jsonl
+	-$(BIN)/python benchmarks/slurm_heavy_storm.py $(HEAVY_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	-$(BIN)/python benchmarks/slurm_transfer.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl
 	@tail -n +1 $(RESULTS)/*.txt

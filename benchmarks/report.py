@@ -30,6 +30,7 @@ TARGETS_S = {  # Of the p99, or of the maximum of fewer than `MIN_P99_SAMPLE_COU
 # They hand over the floor's nodes.
 STORM_FIGURES = {*TARGETS_S, "no-fault", "concurrent"} - {"refusal", "regrowth", "through the bridge"}
 MAX_FLOOR_RATIO = 2.0
+HEAVY_FLOOR_RATIO, HEAVY_MARGIN_S = 1.2, 0.1
 # By figure: Slurm's figures for the same work, and the target for the best of their medians over its median.
 SLURM_COMPARISONS = {
     "start latency": (("Slurm, multi-node pilots", "Slurm, single-node pilots"), 15.0),
@@ -81,6 +82,11 @@ def print_report(samples: Samples) -> None:
         ratio = compute_tail(samples["start latency"]) / floor_s
         description = f"start latency, tail / floor ({floor_s:.3f} s) <= {MAX_FLOOR_RATIO:g}"
         print_ratio(description, ratio, ratio <= MAX_FLOOR_RATIO)
+    if "heavy storm" in samples:
+        heavy_floor_s = compute_tail(samples.get("heavy floor", [math.nan]))
+        ratio = compute_tail(samples["heavy storm"]) / (HEAVY_FLOOR_RATIO * heavy_floor_s + HEAVY_MARGIN_S)
+        limit = f"{HEAVY_FLOOR_RATIO:g} x floor ({heavy_floor_s:.3f} s) + {HEAVY_MARGIN_S:g} s"
+        print_ratio(f"heavy storm, tail / ({limit}) <= 1", ratio, ratio <= 1)
     for name, (_, min_ratio) in SLURM_COMPARISONS.items():
         if name in samples:
             slurm_s = compute_slurm_latency(samples, name)

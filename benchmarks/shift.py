@@ -1,8 +1,9 @@
 """A shift: dozens of beamlines send urgent requests, while pilots, batch jobs and loans go on.
 
 The busiest beamline asks every 72 s on average, and the Nth busiest 1/N as often. A request is for 4 to 56
-nodes, or now and then for --request-nodes. --speedup compresses time, but not the deadline. The workload
-sends only feasible requests: it skips one that would take the open requests above half of the nodes.
+nodes, or now and then for --request-nodes. --speedup compresses time, with the grace but not the
+deadline. The workload sends only feasible requests: it skips one that would take the open requests above
+half of the nodes. A latency includes the part of the grace for which the scheduler lets tasks finish.
 """
 
 import argparse
@@ -27,6 +28,7 @@ from nodelease.verify.workload import Workload, compute_pilot_sizes
 
 # Every duration is before the speedup.
 BUSIEST_INTERVAL_S = 72.0
+GRACE_S = DEADLINE_S / 4  # The default.
 COMMAND_DURATION_S = 60.0
 TASK_DURATION_S = 600.0
 JOB_DURATION_S = 1200.0
@@ -62,7 +64,9 @@ def send_requests(workload: Workload, options: argparse.Namespace) -> int:
     """Return the number of skipped requests, once all others have ended."""
 
     def run_request(node_count: int, duration_s: float) -> None:
-        call = workload.request_urgent(node_count, deadline_s=DEADLINE_S, grace_s=None, duration_s=duration_s)
+        call = workload.request_urgent(
+            node_count, deadline_s=DEADLINE_S, grace_s=GRACE_S / options.speedup, duration_s=duration_s
+        )
         if call.status == "granted":
             workload.client.wait_for_urgent(call.id, timeout_s=DEADLINE_S + duration_s)
 
