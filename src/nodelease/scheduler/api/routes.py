@@ -158,6 +158,7 @@ class SchedulerRoutes:
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
         clock = self._get_leader(request).clock
+        self._replica.quorum_check.start_read()  # An urgent request follows.
         return ClockReading(clock.read_time_s(), clock.clock_id)
 
     async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
@@ -302,12 +303,11 @@ async def _request_urgent(
     clock_id: Index | None = None,
     check_program: bool = True,
 ) -> resources.UrgentRequest:
-    if body.sent_cluster_time_s is None:
-        body = replace(body, sent_cluster_time_s=call.now_s)
+    if (sent_time_s := body.sent_cluster_time_s) is None:
+        body = replace(body, sent_cluster_time_s=(sent_time_s := call.now_s))
     if check_program:
         await require_program(call, body)
-    # An intent that is sent into a store outage could commit after its deadline, and kill tasks for nothing.
-    await call.leader.wait_for_commit()
+    await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
     _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
     is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.

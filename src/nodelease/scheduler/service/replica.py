@@ -14,8 +14,9 @@ from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.service.gateways.pool import GatewayPool
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.peers import Peers
+from nodelease.scheduler.service.quorum_check import QuorumCheck
 from nodelease.store.client import StoreClient
-from nodelease.store.election import Election, Leadership
+from nodelease.store.election import LEADER_KEY, Election, Leadership
 from nodelease.store.maintenance import run_maintenance
 from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
 from nodelease.transport.tls_layer import HandshakePool
@@ -40,6 +41,7 @@ class Replica:
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
+        self.quorum_check = QuorumCheck(lambda: client.get_entry(LEADER_KEY))
         self.log_read_slots = asyncio.Semaphore(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
         self._started_at_s = read_clock_s()
