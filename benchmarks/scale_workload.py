@@ -49,14 +49,15 @@ class ScaleWorkload(Workload):
         self._ended_loans: list[tuple[str, str, float, float]] = []
 
     def start_load(self, real_nodes: list[str], timeout_s: float) -> None:
-        """The real nodes join last, as growth, so that they are spread over the pilots."""
+        """The real nodes join last, so that they are spread over the pilots."""
         options, client = self._options, self.client
         if real_nodes:
             client.drain_nodes(real_nodes)
         node_count = options.nodes - self._batch_node_count - len(real_nodes)
+        max_real_count = math.ceil(len(real_nodes) / options.pilots)
         for index, size in enumerate(compute_pilot_sizes(node_count, options.pilots)):
             name = f"pilot{index + 1:03d}"
-            client.start_pilot(name, size, max_nodes=math.ceil(GROWTH_FACTOR * size))
+            client.start_pilot(name, size, max_nodes=math.ceil(GROWTH_FACTOR * size) + max_real_count)
             self.pilots.append(name)
             self.history.accepted_task_ids[format_owner("pilot", name)] = []
             self._slot_counts[name] = size * self.slots
@@ -64,6 +65,10 @@ class ScaleWorkload(Workload):
         self._submit_jobs(client, options.jobs + 1)
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self._submit_first_tasks, self.pilots))
+        # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
+        for index, name in enumerate(self.pilots[: len(real_nodes)]):
+            real_count = len(real_nodes[index :: len(self.pilots)])
+            client.resize_pilot(name, nodes=self._slot_counts[name] // self.slots + real_count)
         if real_nodes:
             client.resume_nodes(real_nodes)
         for function in (self._refill_queues, self._record_loans):
