@@ -32,7 +32,7 @@ from nodelease.protocol.resources import MAX_NODE_COUNT
 PROPOSAL_LOSS_FRACTION = 0.8
 MIN_PROPOSAL_GAIN_SLOT_S = 0.1
 LAST_PROPOSAL_LEAD_S = 1.5  # Before the signal.
-NEEDED_TIME_LEAD_S = 1.0  # It covers the lag of the estimated cluster time.
+NEEDED_TIME_LEAD_S = 1.0  # Before `needed_time_s`, because the estimated cluster time lags.
 FAULTY_NODE_DECLINE_S = 30.0
 
 

@@ -201,7 +201,7 @@ class Session:
                 is_only_replica = self._replicas == [address]  # No other replica can be asked meanwhile.
                 call.timeouts[address] = (timeout_count + 1, now_s if is_only_replica else retry_at_s)
                 call.failures.setdefault(address, "timed out")
-                self._has_reached_server = True  # It may only be busy.
+                self._has_reached_server = True  # A server that times out may be busy, not absent.
             elif isinstance(error, ssl.SSLCertVerificationError):
                 call.failures[address] = f"its certificate is rejected, check ca_file: {error.verify_message}"
             else:

@@ -48,7 +48,7 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
         tls_client_cert=certificate,
         tls_client_key=key,
     )
-    dask.config.set({"distributed.worker.http.routes": []})  # They need no key.
+    dask.config.set({"distributed.worker.http.routes": []})  # Dask's pages have no authentication.
     async with ReclaimableWorker(
         address,
         security=security,

@@ -76,7 +76,7 @@ def main() -> None:
         cli.main()
     finally:
         for thread in threading.enumerate():
-            if isinstance(thread, threading.Timer):  # That of its rate limiter would delay the exit by 1 s.
+            if isinstance(thread, threading.Timer):  # Snakemake's rate limiter would delay the exit by 1 s.
                 thread.cancel()
 
 

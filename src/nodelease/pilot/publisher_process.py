@@ -54,7 +54,7 @@ class PublisherProcess:
         return process
 
     async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:
-        if self._process is None:  # It exits at the end of its input, and so with this process.
+        if self._process is None:  # The publisher exits when its input closes, as at our exit.
             self._process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-m", "nodelease.agent.publisher", self._user),
                 stdin=asyncio.subprocess.PIPE,

@@ -74,7 +74,7 @@ class TaskService:
             for record in selections.plan_cancellation(dispatcher.queue, selection):
                 dispatcher.cancel_tasks(record)
                 await dispatcher.queue.source.yield_control()
-            await dispatcher.queue.finish_jobs()  # They cancel the dependents.
+            await dispatcher.queue.finish_jobs()  # The queue's background jobs cancel the dependents.
             return views.summarize_tasks(dispatcher)
 
     async def purge_tasks(self, selection: TaskSelection) -> TaskSummary:

@@ -45,7 +45,7 @@ class _Series:
     max_delay_s: float
     nodes: set[str] = field(default_factory=set)  # Granted nodes on which it was started.
     failing_nodes: set[str] = field(default_factory=set)  # Those of `nodes` that have a streak.
-    streaks: dict[str, _Streak] = field(default_factory=dict)  # They outlast the node's grant.
+    streaks: dict[str, _Streak] = field(default_factory=dict)  # By node; retained after its grant ends.
     success_started_at_s: float = -math.inf  # The latest start of a successful attempt.
     # Decayed counts of the successes, and of the failures in streaks that a success has ended.
     success_weight: float = 0.0

@@ -27,7 +27,7 @@ MAX_PART_BYTES = 512 * 2**10  # Well below the store's request limit, and short 
 # A snapshot is due when the encoded records, or the log's keys, reach a limit.
 SNAPSHOT_LOG_BYTES = 2 * 2**20
 SNAPSHOT_KEY_COUNT = 4096
-ENDED_SNAPSHOT_DIVISOR = 128  # So the queue of an ended pilot leaves little in the store.
+ENDED_SNAPSHOT_DIVISOR = 128  # Of SNAPSHOT_LOG_BYTES, so that an ended pilot leaves a short log.
 MAX_INLINE_COMPRESSION_BYTES = 256 * 2**10
 RECORDS_PER_STEP = 4_000
 

@@ -97,9 +97,9 @@ class SegmentStore:
         This is safe even if a successor has the queue by now: it uses only the segments of this snapshot,
         and files of its own, higher term.
         """
-        kept_numbers = [number for number, term in sorted(self._locations.items()) if term is None]
-        gaps = zip([-1, *kept_numbers], [*kept_numbers, self._next_number - 1], strict=True)
-        key_ranges = [self._get_key_range(kept + 1, stop) for kept, stop in gaps if kept + 1 < stop]
+        stored_numbers = [number for number, term in sorted(self._locations.items()) if term is None]
+        gaps = zip([-1, *stored_numbers], [*stored_numbers, self._next_number - 1], strict=True)
+        key_ranges = [self._get_key_range(last + 1, stop) for last, stop in gaps if last + 1 < stop]
         for start in range(0, len(key_ranges), RANGES_PER_COMMIT):
             await self._storage.commit({}, key_ranges[start : start + RANGES_PER_COMMIT])
         used_names = {

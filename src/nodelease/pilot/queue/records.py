@@ -50,7 +50,7 @@ class Withdrawn(BaseRecord, frozen=True, tag=4):
 
 class Ended(BaseRecord, frozen=True, tag=5):
     outcome: Outcome
-    # It saved nothing, and ran from the start to the end of a holder job that was as long as any other.
+    # The attempt reported no checkpoint, and ran for the longest lifetime of any holder job.
     has_outlasted_holder: bool = False
 
 

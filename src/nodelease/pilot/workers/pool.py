@@ -25,7 +25,7 @@ from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.protocol.workers import REPORT_TIMEOUT_S, Worker, WorkerPoolSpec
 
 WORKER_PRIORITY = 1_000_000
-LARGEST_NODE = Capacity(2**20, 0, 0)  # Its worker has the longest environment.
+LARGEST_NODE = Capacity(2**20, 0, 0)  # For validation: it gives the longest NODELEASE_SLOTS.
 RECONCILE_INTERVAL_S = 0.1
 MIN_RESTART_DELAY_S = 1.0  # After a worker exits. It doubles for each further exit on that node.
 MAX_RESTART_DELAY_S = 60.0  # A worker that ran this long resets the delay.
@@ -292,7 +292,7 @@ def _create_submission(spec: WorkerPoolSpec, key: str, resources: list[Capacity]
         TaskSpec(
             command=spec.command,
             environment={POOL_VARIABLE: spec.id, "NODELEASE_SLOTS": str(slots)},
-            estimate_s=spec.min_loan_s,  # It also keeps workers out of the learned durations.
+            estimate_s=spec.min_loan_s,  # A task with `estimate_s` is excluded from the learned durations.
             priority=WORKER_PRIORITY,
             slots=slots,
             memory_mb=memory_mb,

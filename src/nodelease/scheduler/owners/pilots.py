@@ -149,7 +149,7 @@ def recover_pilots(ledger: Ledger) -> None:
 
 
 def _raise_lease_timeouts(ledger: Ledger, pilot: Pilot) -> None:
-    """Cover this leader's timeouts too. None falls, because a lease of an earlier leader may still run."""
+    """Raise `lease_timeouts` to this leader's. They never decrease: an earlier lease may still run."""
     own, record = ledger.timeouts.lease_timeouts, pilot.record
     longest = LeaseTimeouts(*map(max, astuple(own), astuple(record.lease_timeouts or own)))
     if longest != record.lease_timeouts:

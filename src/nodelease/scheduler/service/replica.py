@@ -48,7 +48,8 @@ class Replica:
 
     def _get_min_silence_s(self) -> float:
         """Defer the election while peers may still be connecting to this replica."""
-        if self._clock.needs_witness:  # By then a task has ended, unless its pilot is alive and a witness.
+        # After `node_lease_s`, tasks run only under a live pilot, whose hello would have been a witness.
+        if self._clock.needs_witness:
             return self.config.timeouts.node_lease_s
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
         is_cold |= self.gateways.is_cold or self._follower is None or self._follower.is_cold
