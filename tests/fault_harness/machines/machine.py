@@ -50,7 +50,8 @@ def set_partition(silent_hosts=(), deaf_hosts=()):
 
 
 class Machine:
-    def __init__(self, files, host, data_directory):
+    def __init__(self, files, host, data_directory, plan_faults=plan_faults):
+        self._plan_faults = plan_faults
         self._files, self._site, self._host = files, files.install_site(), host
         self._data_directory = data_directory
         self._daemons = {daemon.name: daemon for daemon in self._site.list_daemons(host)}
@@ -96,7 +97,9 @@ class Machine:
             if sample := measure_offset(self._site.client_host):
                 self._samples = [sample, *(s for s in self._samples if s[1] > sample[1] - WINDOW_S)]
                 if (first_time := sample[3]) and not self._faults:
-                    self._faults = [f for f in plan_faults(self._site, first_time) if self._host in f.hosts]
+                    self._faults = [
+                        f for f in self._plan_faults(self._site, first_time) if self._host in f.hosts
+                    ]
             self._write_entry("sample", sample)
             now = self._read_time()
             error_s = sum(f.clock_error_s for f in self._faults if f.start_time <= now < f.end_time)
@@ -163,6 +166,7 @@ class Machine:
             "cut_from_nodes": site.compute_hosts,
             "cut_from_heads": site.head_hosts,
             "cut_from_client": [site.client_host],
+            "cut_from_all": [*site.head_hosts, *site.compute_hosts, site.client_host],
         }.get(kind, site.head_hosts + site.compute_hosts)
         peers = [host for host in peers if host != self._host]
         set_partition(peers if kind != "drop_outbound" else (), peers if kind != "drop_inbound" else ())

@@ -23,6 +23,7 @@ class Site(msgspec.Struct, frozen=True):
     load: str
     seed: int
     fault_duration_s: float
+    node_count: int = NODE_COUNT
 
     def list_daemons(self, host=None):
         daemons = [
@@ -30,7 +31,7 @@ class Site(msgspec.Struct, frozen=True):
             for kind, port in (("store", STORE_PORT), ("scheduler", SCHEDULER_PORT), ("service", 0))
             for number, head_host in enumerate(self.head_hosts, 1)
         ]
-        for index in range(NODE_COUNT):
+        for index in range(self.node_count):
             compute_host = self.compute_hosts[index % len(self.compute_hosts)]
             daemons.append(Daemon(f"node{index + 1:04}", "node", compute_host, FIRST_AGENT_PORT + index))
         return [daemon for daemon in daemons if host in (None, daemon.host)]
@@ -45,12 +46,12 @@ class SiteFiles:
         self.record_directory = local_directory / "record"
         self.log_directory = local_directory / "logs"
 
-    def create_site(self, site):
+    def create_site(self, site, policy=None):
         state, daemons = self.state, site.list_daemons()
         state.path.mkdir(parents=True)
         configuration.create_config_files(state, daemons)
         state.pending_client_config_path.rename(state.client_config_path)
-        configuration.update_site_config(state, policy=LOADS[site.load].POLICY)
+        configuration.update_site_config(state, policy=policy or LOADS[site.load].POLICY)
         configuration.create_cluster_certificates(state, daemons)
         (state.path / "site.json").write_bytes(msgspec.json.encode(site))
         for path in (state.output_directory, state.archive_directory):
