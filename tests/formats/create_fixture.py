@@ -18,6 +18,7 @@ import msgspec
 from nodelease import Client, TaskSpec
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
+from nodelease.verify.worlds import write_pmi_program
 
 NODE_COUNT = 4
 SLOTS = 2
@@ -31,6 +32,19 @@ SAMPLE_TASKS = [
     TaskSpec(command=("sh", "-c", "echo failure >&2; exit 3"), retries=1),
     TaskSpec(command=("seq", "20000"), priority=5, estimate_s=1),
 ]
+QUEUED_JOB_OPTIONS = {
+    "id": "supervised",
+    "nodes": NODE_COUNT,
+    "walltime_s": 60,
+    "priority": -3,
+    "ranks_per_node": 2,
+    "is_once": True,
+    "kill_on_failure": True,
+    "restarts": 2,
+    "signal_number": 10,
+    "notice_s": 5,
+}
+POLICY = {"history_event_count": 10, "history_record_count": 8}
 FILE_NAMES = ["site.toml", "client.toml", "cluster.json", "store.db", "expected.json", "archive", "output"]
 
 
@@ -38,6 +52,9 @@ def read_state(client):
     """Return what must never change."""
     task_ids = [task.id for task in client.list_tasks("sample")]
     other_pilots = {pilot.name for pilot in client.list_pilots()} & {"results", "workers"}
+    other_ids = sorted(
+        {request.id for request in client.list_urgent()} & {"world", "broken_world", "partial"}
+    )
     return msgspec.to_builtins(
         {
             "tasks": [client.get_task("sample", task_id) for task_id in task_ids],
@@ -55,20 +72,58 @@ def read_state(client):
             "drained_nodes": [(n.name, n.reason) for n in client.list_nodes() if n.state == "drained"],
             "events": client.list_events(after=0, limit=20),
             "other_tasks": {name: client.get_task(name, 2).spec for name in other_pilots},
+            "other_requests": [
+                (client.get_urgent(id), client.read_urgent_logs(id, rank=1)) for id in other_ids
+            ],
+            "queued_jobs": {
+                job.id: (job.priority, job.ranks_per_node, job.is_once)
+                for job in client.list_jobs()
+                if job.state == "queued"
+            },
+            "reservations": client.list_reservations(),
         }
     )
 
 
+def store_expired_runs(client):
+    """Only a summary of the first of them remains."""
+    for index in range(4 * POLICY["history_record_count"]):
+        client.request_urgent(
+            ["true"], id=f"expired{index}", nodes=100, deadline_s=30, walltime_s=60, **LOCATION
+        )
+
+
+def store_parallel_runs(client, directory):
+    program = str(write_pmi_program(directory))
+    broken_world = ["sh", "-c", '"$0" && test $NODELEASE_RANK = 0', program]
+    for id, command, options in (
+        ("world", [program], {"nodes": 2, "ranks_per_node": 2, "priority": 7}),
+        ("broken_world", broken_world, {"nodes": 2, "restarts": 1}),
+        ("partial", ["echo", "partial"], {"nodes": 100, "min_nodes": 2, "is_immediate": True}),
+    ):
+        client.request_urgent(command, id=id, deadline_s=30, walltime_s=60, **options, **LOCATION)
+        client.wait_for_urgent(id, timeout_s=TIMEOUT_S)
+
+
+def store_reservations(client):
+    for name, delay_s in (("active", 0), ("pending", 2 * 86_400)):
+        client.create_reservation(
+            name, user="nobody", nodes=1, start_time=time.time() + delay_s, duration_s="1d"
+        )
+
+
 def store_records(client, directory):
+    store_expired_runs(client)
     client.create_token("nobody", "urgent", urgent_node_quota=7)
     client.drain_nodes(["node0004"], reason="a fan is broken")
     for name in ("sample", "bulk"):
-        client.start_pilot(name, 1, signal_number=10, notice_s=1)
+        client.start_pilot(name, 1, signal_number=10, notice_s=1, signal_target="main")
     client.submit_tasks("sample", SAMPLE_TASKS, key="samples", **LOCATION)
     client.wait_for_tasks("sample", timeout_s=TIMEOUT_S)
     for id, node_count in (("granted", 3), ("refused", 100)):
         client.request_urgent(["echo", id], id=id, nodes=node_count, deadline_s=30, walltime_s=60, **LOCATION)
         client.wait_for_urgent(id, timeout_s=TIMEOUT_S)
+    store_parallel_runs(client, directory)
     client.submit_job(["false"], id="failed", nodes=1, walltime_s=60, **LOCATION)
     client.wait_for_job("failed", timeout_s=TIMEOUT_S)
     for name in ("sample", "bulk"):
@@ -76,6 +131,7 @@ def store_records(client, directory):
         client.wait_for_pilot_end(name, timeout_s=TIMEOUT_S)
     client.submit_tasks("sample", [["echo", "cancelled"], ["echo", "queued"]], **LOCATION)
     client.cancel_tasks("sample", [6])
+    client.resubmit_failed_tasks("sample")
     client.submit_tasks("bulk", BULK_TASKS, **LOCATION)
     client.cancel_tasks("bulk", [(1, len(BULK_TASKS) - 1)])
     client.start_pilot("results", 2)
@@ -91,6 +147,8 @@ def store_records(client, directory):
     client.resize_pilot("workers", 1, max_nodes=1)
     wait_until(lambda: client.get_pilot("workers").node_count == 1, TIMEOUT_S, "the resize")
     client.submit_job(["true"], id="waiting", nodes=NODE_COUNT, walltime_s=60, **LOCATION)
+    client.submit_job(["true"], **QUEUED_JOB_OPTIONS, **LOCATION)
+    store_reservations(client)
 
 
 def spool_outcome(cluster, client):
@@ -115,9 +173,7 @@ def main():
     with tempfile.TemporaryDirectory(prefix="nodelease-") as name:
         directory = Path(name)
         with (
-            LocalCluster.create(
-                directory, NODE_COUNT, SLOTS, replicas=1, policy={"history_event_count": 10}
-            ) as cluster,
+            LocalCluster.create(directory, NODE_COUNT, SLOTS, replicas=1, policy=POLICY) as cluster,
             Client(cluster.client_config_path) as client,
         ):
             store_records(client, directory)

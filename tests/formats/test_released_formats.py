@@ -14,7 +14,8 @@ from nodelease import Client, ConflictError
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.configuration import create_cluster_certificates
 from nodelease.local.state_directory import StateDirectory
-from tests.formats.create_fixture import LOCATION, SAMPLE_TASKS, TIMEOUT_S, read_state
+from nodelease.protocol.errors import ExpiredError
+from tests.formats.create_fixture import LOCATION, QUEUED_JOB_OPTIONS, SAMPLE_TASKS, TIMEOUT_S, read_state
 
 
 @pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -71,6 +72,12 @@ def test_stored_cluster_resumes(stored_directory, client):
     actual = remove_times(json.loads(json.dumps(read_state(client))))
     assert select_known_fields(actual, expected) == expected
 
+    if "reservations" in expected:  # From release 0.4.0 on.
+        assert client.submit_job(["true"], **QUEUED_JOB_OPTIONS, **LOCATION).is_replay
+        with pytest.raises(ConflictError):
+            client.submit_job(["true"], **QUEUED_JOB_OPTIONS | {"restarts": 1}, **LOCATION)
+        with pytest.raises(ExpiredError, match="refused"):
+            client.get_urgent("expired0")
     assert client.submit_tasks("sample", SAMPLE_TASKS, key="samples", **LOCATION).is_duplicate
     with pytest.raises(ConflictError):
         client.submit_tasks("sample", SAMPLE_TASKS[1:], key="samples", **LOCATION)
