@@ -30,9 +30,12 @@ LONG_JOB_NODE_FRACTION = 0.6  # Of the batch nodes.
 SHORT_JOB_DURATION_FRACTION = 0.1
 JOB_WALLTIME_MARGIN_S = 10.0
 GROWTH_FACTOR = 1.25  # A pilot's `max_nodes`, relative to its `nodes`.
-QUEUED_TASKS_PER_SLOT = (0.15, 0.3)  # A queue below the first is filled to the second.
+QUEUED_TASKS_PER_SLOT = (0.25, 0.4)  # A queue below the first is filled to the second.
+SHORT_TASK_DURATION_FRACTION = 0.15  # Of a long job. Only such tasks fit into a loan.
+SHORT_TASKS_PER_SLOT = 0.12  # At the start. Their priority is low, so they wait for loans.
 ARRAYS_PER_SUBMISSION = 40  # The tasks of one array have one duration and one variant.
 POLL_INTERVAL_S = 2.0
+POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
 EXTENSION_MARGIN_S = 4.0  # No loan is extended this close to its return time.
 SUBMITTER_COUNT = 8
 
@@ -43,8 +46,9 @@ class ScaleWorkload(Workload):
         self.loan_counts: list[tuple[float, int]] = []  # The nodes on loan, by time.
         self._options = options
         self._slot_counts: dict[str, int] = {}
-        self._job_numbers = itertools.count()
+        self._job_numbers, self._poll_numbers = itertools.count(), itertools.count()
         self._batch_node_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
+        self._short_duration_s = SHORT_TASK_DURATION_FRACTION * options.job_duration
         self._open_loans: dict[tuple[str, str], tuple[float, float]] = {}  # See `_record_loans`.
         self._ended_loans: list[tuple[str, str, float, float]] = []
 
@@ -118,26 +122,48 @@ class ScaleWorkload(Workload):
         slot_count = self._slot_counts[pilot]
         with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
             self._submit_tasks(client, pilot, slot_count, min_fraction=0.001)
-            self._submit_tasks(client, pilot, math.ceil(QUEUED_TASKS_PER_SLOT[1] * slot_count))
+            self._submit_tasks(client, pilot, math.ceil(QUEUED_TASKS_PER_SLOT[0] * slot_count))
+            self._submit_tasks(client, pilot, math.ceil(SHORT_TASKS_PER_SLOT * slot_count), is_short=True)
 
-    def _submit_tasks(self, client: Client, pilot: str, task_count: int, min_fraction: float = 1.0) -> None:
+    def _submit_tasks(
+        self,
+        client: Client,
+        pilot: str,
+        task_count: int,
+        min_fraction: float = 1.0,
+        *,
+        is_short: bool = False,
+    ) -> None:
         owner, generator = format_owner("pilot", pilot), random.Random()
         accepted_ids, tasks = self.history.accepted_task_ids[owner], []
         array_size = math.ceil(task_count / ARRAYS_PER_SUBMISSION)
+        mean_duration_s = self._short_duration_s if is_short else self._task_duration_s
         for first_index in range(0, task_count, array_size):
-            duration_s = self._task_duration_s * generator.uniform(0.5, 1.5)
+            duration_s = mean_duration_s * generator.uniform(0.5, 1.5)
             duration_s *= generator.uniform(min_fraction, 1.0)
             [variant] = generator.choices(list(self._variant_weights), list(self._variant_weights.values()))
             array = ((first_index, min(first_index + array_size, task_count) - 1, 1),)
             command = self.evidence.create_command(owner, duration_s, variant)
-            tasks.append(TaskSpec(command=command, array=array, estimate_s=duration_s, working_directory="/"))
+            tasks.append(
+                TaskSpec(
+                    command=command,
+                    array=array,
+                    estimate_s=duration_s,
+                    priority=-is_short,
+                    working_directory="/",
+                )
+            )
         receipt = client.submit_tasks(pilot, tasks, key=f"from-{len(accepted_ids)}")
         accepted_ids += (id for first, last in receipt.id_ranges for id in range(first, last + 1))
 
     def _refill_queues(self, client: Client) -> None:
-        overview = client.get_overview(with_nodes=False)
-        self._submit_jobs(client, max(self._options.jobs - overview.status.job_counts.get("queued", 0), 0))
-        for pilot in overview.pilots:
+        waiting_count = client.get_status().job_counts.get("queued", 0)
+        self._submit_jobs(client, max(self._options.jobs - waiting_count, 0))
+        for name in self.pilots[next(self._poll_numbers) % POLLS_PER_ROUND :: POLLS_PER_ROUND]:
+            pilot = client.get_pilot(name)
+            if loaned_slot_s := pilot.loaned_node_count * self.slots * POLLS_PER_ROUND * POLL_INTERVAL_S:
+                task_count = math.ceil(1.3 * loaned_slot_s / self._short_duration_s)
+                self._submit_tasks(client, name, task_count, is_short=True)
             min_count, max_count = (share * self._slot_counts[pilot.name] for share in QUEUED_TASKS_PER_SLOT)
             if (queued_count := pilot.task_counts.get("queued", 0)) < min_count:
                 self._submit_tasks(client, pilot.name, math.ceil(max_count - queued_count))

@@ -182,6 +182,8 @@ class Scheduler:
                 pilots.apply_release(ledger, pilot, message)
             case Propose():
                 handoff.apply_proposal(ledger, pilot, message)
+            case Accept() if self._planner.defer_acceptance(pilot, message):
+                pass
             case Accept():
                 offer = pilot.offers.get(message.offer_id)
                 with self._planner.hold_current_plan(is_needed=offer is not None and offers.is_firm(offer)):

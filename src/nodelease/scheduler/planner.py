@@ -4,8 +4,11 @@ import contextlib
 import math
 from collections.abc import Iterator
 
+from nodelease.protocol.allocation import Accept
 from nodelease.scheduler import handoff
+from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.offers import apply_acceptance
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.reconcile import apply_plan
@@ -25,6 +28,8 @@ class Planner:
         self._next_times_s = dict.fromkeys(Scope, ledger.now_s)
         self._deferral_end_s = math.inf
         self._urgent_validity_end_s = -math.inf
+        self._interval_s = MIN_PLAN_INTERVAL_S
+        self._deferred_acceptances: dict[tuple[Pilot, str], Accept] = {}  # By pilot and offer id.
 
     def _get_start_time(self, scope: Scope) -> float:
         """Return when the stale part of `scope` is planned."""
@@ -37,6 +42,23 @@ class Planner:
 
     def get_next_time(self) -> float:
         return min(map(self._get_start_time, self._ledger.stale_scopes), default=math.inf)
+
+    def defer_acceptance(self, pilot: Pilot, accept: Accept) -> bool:
+        """Return whether the next plan of the queue applies `accept`, which then forces no plan.
+
+        Where that plan is long, the borrowers of one plan's loans would otherwise cause one each.
+        """
+        offer, key = pilot.offers.get(accept.offer_id), (pilot, accept.offer_id)
+        is_loan = offer is not None and offer.return_time_s is not None
+        if is_loan and Scope.ALL in self._ledger.stale_scopes and self._interval_s > MIN_PLAN_INTERVAL_S:
+            self._deferred_acceptances.setdefault(key, accept)
+        return key in self._deferred_acceptances
+
+    def _apply_deferred_acceptances(self) -> None:
+        acceptances, self._deferred_acceptances = self._deferred_acceptances, {}
+        for (pilot, _), accept in acceptances.items():
+            if self._ledger.pilots.get(pilot.name) is pilot:
+                apply_acceptance(self._ledger, pilot, accept)
 
     @contextlib.contextmanager
     def hold_current_plan(self, *, is_needed: bool) -> Iterator[None]:
@@ -100,7 +122,7 @@ class Planner:
             self._deferral_end_s = math.inf
             ledger.timers.set("plan", plan.expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.ALL))
             interval_s = PLAN_INTERVAL_PER_OWNER_S * (len(ledger.open_runs) + len(ledger.pilots))
-            self._next_times_s[Scope.ALL] = ledger.now_s + min(
-                max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S
-            )
+            self._interval_s = min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
+            self._next_times_s[Scope.ALL] = ledger.now_s + self._interval_s
+            self._apply_deferred_acceptances()
         handoff.finish_handoffs(ledger, plan)
