@@ -95,7 +95,7 @@ if __name__ == "__main__":
         "--operation-ms", type=float, default=20.0, help="the file system's delay; 0: local disk"
     )
     parser.add_argument("--hung", action="store_true", help="stop the file system during the requests")
-    parser.add_argument("--task-age", default="15", help="of the youngest task at each request")
+    parser.add_argument("--task-age", default="15", help="since the last task touched its memory")
     parser.add_argument(
         "--large-fraction", type=float, default=LARGE_NODE_FRACTION, help="of nodes with one large task"
     )

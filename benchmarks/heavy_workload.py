@@ -18,6 +18,7 @@ from nodelease.verify.workload import Workload, compute_pilot_sizes
 LARGE_NODE_FRACTION = 1 / 5  # Of the nodes, each of which runs one task on all of its slots.
 TOUCHED_MEMORY_FRACTION = 3 / 4
 TASK_DURATION_S = 7200.0  # No task ends by itself, so the scheduler saves no work by waiting.
+LOAD_TIMEOUT_S = 300.0
 LARGE_PILOT = "large"
 _LARGE_OWNER = format_owner("pilot", LARGE_PILOT)
 # With a task that ignores SIGTERM, the latency is its pilot's notice period, whatever the node does.
@@ -41,7 +42,7 @@ class HeavyWorkload(Workload):
         self._node_memory_mb = node_memory_mb
 
     def fill_cluster(
-        self, pilot_count: int, timeout_s: float = 180.0, large_fraction: float = LARGE_NODE_FRACTION
+        self, pilot_count: int, timeout_s: float = LOAD_TIMEOUT_S, large_fraction: float = LARGE_NODE_FRACTION
     ) -> None:
         """One more pilot has the large tasks, on nodes that are spread evenly over the sorted names."""
         names = sorted(self.evidence.executions_by_node)
@@ -63,23 +64,26 @@ class HeavyWorkload(Workload):
         self.wait_until_busy(timeout_s)
 
     def wait_until_busy(
-        self, timeout_s: float = 180.0, node_count: int | None = None, slot_fraction: float = 1.0
+        self, timeout_s: float = LOAD_TIMEOUT_S, node_count: int | None = None, slot_fraction: float = 1.0
     ) -> None:
         names = list(self.evidence.executions_by_node)
-        self.wait_until_loaded(names, slot_fraction * self.slots * (node_count or len(names)), timeout_s)
+        self._wait_until_loaded(names, slot_fraction * self.slots * (node_count or len(names)), timeout_s)
 
-    def wait_until_loaded(self, names: Sequence[str], slot_count: float, timeout_s: float = 180.0) -> float:
-        """Wait until `slot_count` slots of the nodes `names` run a task that has touched all of its memory.
+    def wait_for_task_age(self, names: Sequence[str], age_s: float) -> None:
+        """Wait until each slot of the nodes `names` has been loaded for `age_s`."""
+        self._wait_until_loaded(names, self.slots * len(names), LOAD_TIMEOUT_S)
+        name_set = set(names)
+        last_record = next(record for record in reversed(self.evidence.records) if record.node in name_set)
+        time.sleep(max(last_record.time_s + age_s - read_clock_s(), 0.0))
 
-        Return the time at which the last of those tasks started.
-        """
+    def _wait_until_loaded(self, names: Sequence[str], slot_count: float, timeout_s: float) -> None:
+        """Only a task that has touched all of its memory counts."""
 
-        def find_last_start() -> float | None:
+        def count_loaded_slots() -> int:
             self._raise_refill_errors()
             self.evidence.read_new_records()
-            tasks = []
-            for name in names:
-                executions = self.evidence.executions_by_node[name]
+            loaded_count = 0
+            for executions in (self.evidence.executions_by_node[name] for name in names):
                 for each in reversed(executions):
                     if each.epoch != executions[-1].epoch:
                         break
@@ -88,16 +92,10 @@ class HeavyWorkload(Workload):
                         and each.ended_at_s is None
                         and (each.is_loaded or not self._node_memory_mb)
                     ):
-                        tasks.append(each)
-            is_loaded = sum(self._get_task_slots(each.owner) for each in tasks) >= slot_count
-            return max(each.started_at_s for each in tasks) if is_loaded else None
+                        loaded_count += self._get_task_slots(each.owner)
+            return loaded_count
 
-        return wait_until(find_last_start, timeout_s, f"{slot_count:g} loaded slots")
-
-    def wait_for_task_age(self, names: Sequence[str], age_s: float) -> None:
-        """Wait until each slot of the nodes `names` is loaded, and its task has run for `age_s`."""
-        started_at_s = self.wait_until_loaded(names, self.slots * len(names))
-        time.sleep(max(started_at_s + age_s - read_clock_s(), 0.0))
+        wait_until(lambda: count_loaded_slots() >= slot_count, timeout_s, f"{slot_count:g} loaded slots")
 
     def _get_task_slots(self, owner: str) -> int:
         return self.slots if owner == _LARGE_OWNER else 1

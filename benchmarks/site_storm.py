@@ -64,7 +64,6 @@ def send_requests(workload: HeavyWorkload, options: argparse.Namespace) -> list[
         if len(calls) == options.count or read_clock_s() > end_s:
             break
         time.sleep(options.pause)
-    workload.wait_until_busy()
     return calls
 
 
@@ -126,7 +125,7 @@ if __name__ == "__main__":
     parser.add_argument("--pilots", type=parse_count, default=3, help="pilots of small tasks, of uneven size")
     parser.add_argument("--group-label", metavar="KEY", help="each request has one value of this label")
     parser.add_argument("--request-nodes", type=parse_count, help="unset: all nodes of the group")
-    parser.add_argument("--task-age", default="0", help="of the group's youngest task at each request")
+    parser.add_argument("--task-age", default="0", help="since the group's last task touched its memory")
     parser.add_argument("--pause", type=float, default=0.0, help="seconds between two requests")
     parser.add_argument("--grace", default="default", help="the most time before victims get SIGKILL")
     parser.add_argument("--count", type=parse_count, default=MIN_P99_SAMPLE_COUNT, help="requests")
