@@ -49,8 +49,9 @@ def read_usage(pid: int) -> Usage:
 
 
 def list_family(pid: int) -> list[int]:
-    """Return `pid`, and then its children."""
-    return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+    """Return `pid`, and then its gateways."""
+    children = map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+    return [pid, *(child for child in children if b"gateways" in Path(f"/proc/{child}/cmdline").read_bytes())]
 
 
 def find_leader_pid(cluster: LocalCluster) -> int:

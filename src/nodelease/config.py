@@ -82,6 +82,10 @@ class NodeSettings(Section, frozen=True, kw_only=True):
 
 class Timeouts(Section, frozen=True, kw_only=True):
     leader_timeout_s: Seconds = 1.0  # A follower takes over after this long without a leader's write.
+    # A follower takes over sooner, after this long, if the leader's machine is silent or its process stopped.
+    replica_timeout_s: Annotated[float, Meta(ge=0.05, le=MAX_DURATION_S)] = 0.2
+    # A member of the store calls an election after one to two times this. It must exceed the disks' fsync.
+    store_election_timeout_s: Annotated[float, Meta(ge=0.05, le=50)] = 0.15
     heartbeat_interval_s: Seconds = 4.0
     node_timeout_s: Seconds = 12.0  # A silent node is quarantined.
     node_lease_s: Seconds = 30.0

@@ -40,7 +40,14 @@ def find_leader(cluster):
 
 def list_gateways(replica):
     statuses = (read_status(int(name)) for name in os.listdir("/proc") if name.isdecimal())
-    return [status.id for status in statuses if status and status.parent_pid == replica.pid]
+    children = [status.id for status in statuses if status and status.parent_pid == replica.pid]
+    return [child for child in children if not is_heartbeat_process(child.pid)]
+
+
+def is_heartbeat_process(pid):
+    with contextlib.suppress(OSError):
+        return b"liveness" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    return False
 
 
 def count_connections(process, address):

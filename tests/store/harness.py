@@ -46,6 +46,7 @@ class StoreCluster:
             'tls_directory = "tls"',
             'output_directory = "output"',
             f"store_quota_mb = {self._quota_mb}",
+            "timeouts = {store_election_timeout_s = 0.5}",  # As in a local cluster, on one machine.
             'scheduler = [{name = "unused", address = "127.0.0.1:0", http_address = "127.0.0.1:0"}]',
         ]
         for name in names:

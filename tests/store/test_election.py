@@ -105,3 +105,14 @@ def test_a_heartbeat_refutes_an_exit():
     assert detector.is_vacant
     detector.record_read(8, 0.05, 0.05)
     assert not detector.is_vacant
+
+
+async def test_resignation_vacates_only_the_own_guard(store):
+    async with store.create_client() as client, asyncio.timeout(60):
+        first, second = (Election(client, name, leader_timeout_s=600) for name in ("first", "second"))
+        await (await first.campaign()).writer.commit({}, payload=b"cluster time")
+        await first.resign()
+        leadership = await second.campaign()
+        assert leadership.previous_payload == b"cluster time"
+        await first.resign()
+        await leadership.writer.commit({})

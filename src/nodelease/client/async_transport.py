@@ -1,8 +1,9 @@
 """HTTPS keep-alive connections on an asyncio event loop."""
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from http.client import HTTPException
+from typing import Any
 
 import aiohttp
 
@@ -11,6 +12,7 @@ from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
     Response,
     ResultT,
+    Task,
     create_headers,
     create_tls_context,
     get_timeout,
@@ -53,6 +55,12 @@ class AsyncTransport:
 
     async def sleep(self, duration_s: float) -> None:
         await asyncio.sleep(duration_s)
+
+    def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
+        return asyncio.create_task(coroutine)
+
+    async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
+        await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
 
     async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         return await coroutine

@@ -7,14 +7,17 @@ import socket
 import ssl
 import time
 from collections import defaultdict, deque
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
+from typing import Any
 
 from nodelease.client.config import ClientConfig
 from nodelease.client.resolver import Resolver
+from nodelease.client.thread_task import ThreadTask, wait_for_first_task
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
     Response,
     ResultT,
+    Task,
     create_headers,
     create_tls_context,
     get_timeout,
@@ -46,10 +49,18 @@ class BlockingTransport:
                     continue  # The server closed the connection while it was idle.
                 raise
             idle.append(connection)
+            if self._idle.get((os.getpid(), address)) is not idle:  # `close` was called meanwhile.
+                _close_connections(idle)
             return response
 
     async def sleep(self, duration_s: float) -> None:
         time.sleep(duration_s)
+
+    def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
+        return ThreadTask(coroutine)
+
+    async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
+        wait_for_first_task(tasks, timeout_s)
 
     async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """On a thread, because the caller's may already have a loop, as a notebook's does."""
@@ -64,10 +75,9 @@ class BlockingTransport:
                 loop.call_soon_threadsafe(task.cancel)  # After a KeyboardInterrupt.
 
     async def close(self) -> None:
-        for idle in list(self._idle.values()):
-            with contextlib.suppress(IndexError):  # Other threads may take and return connections meanwhile.
-                while True:
-                    idle.pop().close()
+        pools, self._idle = self._idle, defaultdict(deque)
+        for idle in list(pools.values()):
+            _close_connections(idle)
 
     def _exchange(
         self,
@@ -90,3 +100,9 @@ class BlockingTransport:
         response = connection.getresponse()
         tls_socket.settimeout(get_timeout(deadline_s))
         return Response(response.status, response.getheader("Location"), response.read())
+
+
+def _close_connections(idle: deque[http.client.HTTPSConnection]) -> None:
+    with contextlib.suppress(IndexError):  # Other threads may take and return connections meanwhile.
+        while True:
+            idle.pop().close()

@@ -262,6 +262,7 @@ class RunMethods:
             ClockReading,
             deadline_s=deadline_s,
             response_timeout_s=CLOCK_RESPONSE_TIMEOUT_S,
+            watches_leader=True,
         )
         cluster_clock = PeerClock()
         cluster_clock.record_reading(reading.cluster_time_s, read_clock_s())
@@ -279,6 +280,7 @@ class RunMethods:
                 },
                 wait_s=URGENT_LONG_POLL_S,
                 deadline_s=deadline_s,
+                watches_leader=True,
             )
             if answer.status != "pending":
                 return answer

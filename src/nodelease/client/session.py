@@ -18,6 +18,7 @@ from urllib.parse import urlencode, urlsplit
 import msgspec
 
 from nodelease.client.config import ClientConfig
+from nodelease.client.leader_watch import LeaderWatch
 from nodelease.client.specs import DurationLike, encode_json
 from nodelease.client.transport import Response, Transport, get_address
 from nodelease.protocol.clock import read_clock_s
@@ -49,6 +50,7 @@ class _Call:
     response_timeout_s: float
     deadline_s: float
     copy_numbers: Iterator[int] | None  # Of an ordered call.
+    sender: Transport | LeaderWatch
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, next retry.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
 
@@ -59,6 +61,7 @@ class Session:
         self.transport = transport
         self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
         self._leader = self._replicas[0]
+        self._leader_watch = LeaderWatch(transport, self._replicas)
         self._pilot_addresses: dict[str, str] = {}
         self._has_reached_server = False
         self._refused_since_s = math.inf  # Since then, no address has answered or timed out.
@@ -76,8 +79,12 @@ class Session:
         deadline_s: float | None = None,
         response_timeout_s: float = RESPONSE_TIMEOUT_S,
         is_ordered: bool = False,
+        watches_leader: bool = False,
     ) -> ResultT:
-        """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`."""
+        """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`.
+
+        With `watches_leader`, a slow call also holds a long poll at another replica; see leader_watch.py.
+        """
         if pilot is not None:
             path = f"/v1/pilots/{validate_name('pilot', pilot)}/tasks{path}"
         parameters = {name: value for name, value in query.items() if value is not None}
@@ -96,6 +103,7 @@ class Session:
             response_timeout_s + transfer_s,
             started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
             itertools.count() if is_ordered else None,
+            self._leader_watch if watches_leader else self.transport,
         )
 
         def is_server_absent(time_s: float) -> bool:
@@ -122,6 +130,7 @@ class Session:
             await self.transport.sleep(duration_s)
 
     async def close(self) -> None:
+        self._leader_watch.close()
         await self.transport.close()
 
     async def _get_replica(self, first_address: str, attempt_index: int) -> str:
@@ -191,7 +200,7 @@ class Session:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
         try:
-            response = await self.transport.send_request(address, call.method, target, call.body, deadline_s)
+            response = await call.sender.send_request(address, call.method, target, call.body, deadline_s)
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, ConnectionRefusedError):
                 self._refused_since_s = min(self._refused_since_s, now_s)

@@ -1,8 +1,8 @@
 """The only part of the SDK that differs between `Client` and `AsyncClient`."""
 
 import ssl
-from collections.abc import Coroutine
-from typing import NamedTuple, Protocol, TypeVar
+from collections.abc import Coroutine, Sequence
+from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import urlsplit
 
 from nodelease.client.config import ClientConfig
@@ -12,12 +12,25 @@ from nodelease.protocol.errors import InvalidInputError
 MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
 
 ResultT = TypeVar("ResultT")
+ResultT_co = TypeVar("ResultT_co", covariant=True)
 
 
 class Response(NamedTuple):
     status: int
     location: str | None
     body: bytes
+
+
+class Task(Protocol[ResultT_co]):
+    """The part of `asyncio.Task` that the SDK uses."""
+
+    def done(self) -> bool: ...
+
+    def cancelled(self) -> bool: ...
+
+    def result(self) -> ResultT_co: ...
+
+    def cancel(self) -> bool: ...
 
 
 class Transport(Protocol):
@@ -27,6 +40,12 @@ class Transport(Protocol):
         """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
 
     async def sleep(self, duration_s: float) -> None: ...
+
+    def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
+        """Run `coroutine` concurrently. It must end by itself, because a thread cannot be cancelled."""
+
+    async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
+        """Return when one of `tasks` is done, or after `timeout_s`."""
 
     async def run_in_event_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """Complete a coroutine that needs asyncio."""

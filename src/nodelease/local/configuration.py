@@ -19,6 +19,8 @@ from nodelease.transport.tls import Identity
 
 # The source address of every loopback connection. etcd requires it in the certificate of a peer.
 _SOURCE_HOST = "127.0.0.1"
+# The store shares its disk and its processors with all nodes, and no member can lose its machine alone.
+_ONE_MACHINE_TIMEOUTS = {"store_election_timeout_s": 0.5}
 
 
 def create_config_files(state: StateDirectory, daemons: Sequence[Daemon]) -> None:
@@ -31,6 +33,7 @@ def create_config_files(state: StateDirectory, daemons: Sequence[Daemon]) -> Non
         "archive_directory": state.archive_directory.name,
         "admin_token_sha256": hash_token(token),
         "admin_user": _get_user_name(),
+        "timeouts": _ONE_MACHINE_TIMEOUTS,
         "store": [
             {"name": daemon.name, "address": daemon.address, "peer_address": daemon.second_address}
             for daemon in daemons

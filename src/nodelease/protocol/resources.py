@@ -152,6 +152,10 @@ class ClockReading(Struct):
     clock_id: int = 0  # Changes after an outage whose duration could not be verified.
 
 
+class LeaderAddress(Struct):
+    address: str | None  # "host:port" of its HTTP API. None while the answering replica knows no leader.
+
+
 class Rank(Struct):
     """The command on one node. `rank` is the node's index, also with several `ranks_per_node`."""
 

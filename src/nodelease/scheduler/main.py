@@ -17,6 +17,7 @@ from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.routes import SchedulerRoutes
 from nodelease.scheduler.service.garbage_collection import run_collections
+from nodelease.scheduler.service.liveness.process import supervise_heartbeat_process
 from nodelease.scheduler.service.replica import Replica
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
@@ -39,7 +40,7 @@ def run_scheduler(config: SiteConfig, name: str) -> None:
 async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None:
     identity = Identity("scheduler", settings.name)
     async with contextlib.AsyncExitStack() as stack:
-        client = StoreClient(config, settings.name)
+        client = StoreClient(config, settings.name, polls_for_leader=True)
         stack.push_async_callback(client.close)
         replica = Replica(config, settings.name, client)
         context = create_context(config.tls_directory, identity, is_server=True)
@@ -56,10 +57,11 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         runner = await create_runner(routes, authenticator)
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
-            create_connection = functools.partial(Connection, replica.peers.select_handler)
+            create_connection = functools.partial(Connection, replica.select_handler)
             pool, http_server = replica.handshakes, cast(web.Server, runner.server)
             pass_socket = replica.gateways.pass_socket if config.gateway.process_count else None
             group.create_task(replica.gateways.run())
+            group.create_task(supervise_heartbeat_process(config, settings.name))
             group.create_task(
                 accept_connections(
                     listening_socket, context, create_connection, pool, AGENT_PRIORITY, pass_socket

@@ -21,6 +21,7 @@ CALL_TIMEOUT_S = 10.0
 HEDGE_DELAY_S = 0.2  # A call without a response after this long is also sent to the next member.
 ATTEMPT_TIMEOUT_FACTOR = 15  # An attempt is abandoned after this many hedge delays.
 RETRY_DELAY_S = 0.03
+LEADER_POLL_INTERVAL_S = 0.025
 # A new etcd leader can drop a member's ReadIndex request, which blocks all its reads until etcd's request
 # timeout of 6 s. So a hedged read goes through the Raft log, as do all reads for this long after one has won.
 LOG_READ_PERIOD_S = 6.0
@@ -70,11 +71,34 @@ class MemberChannel:
         except grpc.RpcError:
             return None
 
+    async def wait_until_leader(self, min_term: int) -> int:
+        """Return the Raft term, of at least `min_term`, in which this member leads."""
+        while True:
+            status = await self.get_status()
+            if (
+                status is not None
+                and status.leader == status.header.member_id
+                and status.raftTerm >= min_term
+            ):
+                return int(status.raftTerm)
+            await asyncio.sleep(LEADER_POLL_INTERVAL_S)
+
 
 class StoreClient:
     """Create it inside the event loop that uses it. `name` selects the client certificate."""
 
-    def __init__(self, config: SiteConfig, name: str, members: Sequence[StoreMember] | None = None) -> None:
+    def __init__(
+        self,
+        config: SiteConfig,
+        name: str,
+        members: Sequence[StoreMember] | None = None,
+        *,
+        polls_for_leader: bool = False,
+    ) -> None:
+        """With `polls_for_leader`, a slow call is sent to a new Raft leader as soon as it is elected.
+
+        That saves up to two hedge delays. Hundreds of pilots that did so would overload a slow store.
+        """
         credentials = find_credentials(config, name)
         self.channels = [MemberChannel(member, credentials) for member in members or config.store]
         self.revision = 0  # The highest revision in a linearizable response.
@@ -85,6 +109,8 @@ class StoreClient:
         self._confirming_index = 0  # Of the member that last confirmed a page.
         self._log_reads_until_s = -math.inf
         self._is_single_member = len(config.store) == 1
+        self._polls_for_leader = polls_for_leader and not self._is_single_member
+        self._raft_term = 0  # Of the latest linearizable response.
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
             member_channel.channel.get_state(try_to_connect=True)
 
@@ -237,6 +263,7 @@ class StoreClient:
         )
         if method in ("Range", "Txn"):
             self._check_revision(response.header.revision, minimum_revision)
+            self._raft_term = response.header.raft_term
         return response
 
     def _list_indexes(self, first_index: int) -> list[int]:
@@ -261,8 +288,17 @@ class StoreClient:
         attempt_count = 0
         next_attempt_at_s = loop.time()
         last_error = "no response"
+        # Each poll ends when its member leads in a Raft term in which it has not been sent the request.
+        polls: dict[asyncio.Task[int], int] = {}
+        poll_at_s = (
+            loop.time() + hedge_delay_s / 2 if self._polls_for_leader and is_linearizable else math.inf
+        )
+        first_term = self._raft_term
         try:
             while (now_s := loop.time()) < deadline_s:
+                if now_s >= poll_at_s:
+                    poll_at_s = math.inf
+                    polls = {self._start_poll(i, first_term + (i == indexes[0])): i for i in indexes}
                 if now_s >= next_attempt_at_s:
                     index = indexes[attempt_count % len(indexes)]
                     stub_method = getattr(getattr(self.channels[index], service), method)
@@ -280,12 +316,18 @@ class StoreClient:
                     if is_parallel and attempt_count < len(indexes):
                         continue
                     next_attempt_at_s = now_s + hedge_delay_s
-                delay_s = min(next_attempt_at_s, deadline_s) - now_s
-                if not attempts:
+                delay_s = min(next_attempt_at_s, poll_at_s, deadline_s) - now_s
+                if not attempts and not polls:
                     await asyncio.sleep(delay_s)
                     continue
-                done, _ = await asyncio.wait(attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+                done, _ = await asyncio.wait(
+                    [*attempts, *polls], timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
+                )
                 for task in done:
+                    if (leader_index := polls.pop(task, None)) is not None:
+                        polls[self._start_poll(leader_index, task.result() + 1)] = leader_index
+                        attempt_count, next_attempt_at_s = indexes.index(leader_index), now_s
+                        continue
                     member_index, result = attempts.pop(task), task.result()
                     if not isinstance(result, grpc.RpcError):
                         return member_index, result
@@ -294,9 +336,12 @@ class StoreClient:
                     if result.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
                         next_attempt_at_s = min(next_attempt_at_s, loop.time() + RETRY_DELAY_S)
         finally:
-            for task in attempts:
+            for task in (*attempts, *polls):
                 task.cancel()
         raise UnavailableError(f"the store did not complete {method} within {timeout_s=} ({last_error})")
+
+    def _start_poll(self, index: int, min_term: int) -> asyncio.Task[int]:
+        return asyncio.create_task(self.channels[index].wait_until_leader(min_term))
 
     async def _call_with_checks(self, index: int, stub_method: Any, request: Any, **options: Any) -> Any:
         """Return a response that is current and durable, which older releases of etcd do not ensure."""

@@ -1,11 +1,12 @@
 """Leader election by heartbeat: a follower claims the guard key once the leader stops rewriting it."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
@@ -16,6 +17,9 @@ from nodelease.store.writer import FencedError, FencedWriter, Guard, claim_guard
 LEADER_KEY = b"store/leader"
 POLLS_PER_TIMEOUT = 20
 OVERDUE_FRACTION = 0.15  # Of `leader_timeout_s`: one and a half heartbeats.
+COMPUTING_SILENCE_FRACTION = 1 / 3  # So a leader in a long step is replaced after `authority_timeout_s`.
+SUSPICION_FRACTION = 0.5  # From this fraction of a heartbeat's timeout on, the guard is read more often.
+SUSPICION_POLL_FACTOR = 5
 CALL_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
@@ -28,11 +32,22 @@ class Leadership(NamedTuple):
     is_observed_live: bool  # It was written at most `leader_timeout_s` before `observed_at_s`.
 
 
+class Monitor(Protocol):
+    """Evidence about the other replicas that does not come from the store."""
+
+    def is_computing(self, name: str, now_s: float) -> bool: ...
+
+    def get_silence_fraction(self, name: str, alive_at_s: float) -> float: ...
+
+
 @dataclass
 class FailureDetector:
     """Measures the leader's silence, counting only time in which the store served this follower."""
 
     leader_timeout_s: float
+    monitor: Monitor | None = None
+    leader_name: str | None = None  # Empty after a resignation.
+    alive_at_s: float = 0.0  # The leader wrote after this time, or the first read was sent then.
     revision: int | None = None
     silence_s: float = 0.0
     observed_at_s: float = 0.0
@@ -41,14 +56,20 @@ class FailureDetector:
     last_received_at_s: float = -math.inf
     has_leader_exited: bool = False  # Since it wrote `revision`.
 
-    def record_read(self, revision: int, sent_at_s: float, now_s: float) -> None:
+    def record_read(
+        self, revision: int, sent_at_s: float, now_s: float, leader_name: str | None = None
+    ) -> None:
         if revision != self.revision:
+            self.leader_name = leader_name
+            self.alive_at_s = sent_at_s if self.revision is None else self.last_sent_at_s
             self.revision, self.silence_s, self.observed_at_s = revision, 0.0, now_s
             self.has_leader_exited = False
             self.is_observed_live = now_s - self.last_sent_at_s <= self.leader_timeout_s
         else:  # A longer gap is a store outage or a pause of this process, and says nothing of the leader.
             max_gap_s = 2 * self.leader_timeout_s / POLLS_PER_TIMEOUT
-            self.silence_s += min(now_s - self.last_received_at_s, max_gap_s)
+            is_computing = self.monitor and leader_name and self.monitor.is_computing(leader_name, now_s)
+            fraction = COMPUTING_SILENCE_FRACTION if is_computing else 1.0
+            self.silence_s += fraction * min(now_s - self.last_received_at_s, max_gap_s)
         self.last_sent_at_s, self.last_received_at_s = sent_at_s, now_s
 
     @property
@@ -56,8 +77,18 @@ class FailureDetector:
         return self.silence_s >= OVERDUE_FRACTION * self.leader_timeout_s
 
     @property
+    def heartbeat_silence_fraction(self) -> float:
+        """At 1 the leader counts as lost. Unlike `silence_s`, it grows during an election of the store."""
+        if self.monitor is None or not self.leader_name:
+            return 0.0
+        return self.monitor.get_silence_fraction(self.leader_name, self.alive_at_s)
+
+    @property
     def is_vacant(self) -> bool:
-        return self.revision == 0 or self.has_leader_exited or self.silence_s >= self.leader_timeout_s
+        is_lost = self.has_leader_exited or self.heartbeat_silence_fraction >= 1
+        return (
+            self.revision == 0 or self.leader_name == "" or is_lost or self.silence_s >= self.leader_timeout_s
+        )
 
 
 class Election:
@@ -68,13 +99,17 @@ class Election:
         leader_timeout_s: float,
         get_min_silence_s: Callable[[], float] = lambda: 0.0,
         has_exited: Callable[[str, float], Awaitable[bool]] | None = None,
+        monitor: Monitor | None = None,
+        on_change: Callable[[], None] = lambda: None,
     ) -> None:
         """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first.
 
         `has_exited` gets an overdue leader's name and a timeout. True saves the rest of `leader_timeout_s`.
+        `on_change` follows each change of `leader_name`.
         """
         self._get_min_silence_s = get_min_silence_s
-        self._has_exited = has_exited
+        self._has_exited, self._monitor, self._on_change = has_exited, monitor, on_change
+        self._incarnation = 0  # Of this replica's latest claim.
         self._poll_interval_s = leader_timeout_s / POLLS_PER_TIMEOUT
         self.leader_name: str | None = None  # This replica's own name only after it has won.
         self._client = client
@@ -83,37 +118,62 @@ class Election:
 
     async def campaign(self) -> Leadership:
         """Follow the leader, through any store outage, until this replica has replaced it."""
-        self.leader_name = None
-        detector = FailureDetector(self._leader_timeout_s)
+        self._set_leader_name(None)
+        detector = FailureDetector(self._leader_timeout_s, self._monitor)
         while True:
             try:
                 if leadership := await self._poll_leader(detector):
-                    self.leader_name = self._name
+                    _logger.info(
+                        "replaced the leader %r after %.2f s without a commit and %.2f of replica_timeout_s",
+                        detector.leader_name,
+                        detector.silence_s,
+                        detector.heartbeat_silence_fraction,
+                    )
+                    self._set_leader_name(self._name)
                     return leadership
             except FencedError:
                 continue  # Another replica won, or the leader wrote again.
             except UnavailableError as error:
-                self.leader_name = None
+                self._set_leader_name(None)
                 _logger.warning("cannot take part in the election: %s", error)
-            await asyncio.sleep(self._poll_interval_s)
+            is_suspicious = detector.heartbeat_silence_fraction >= SUSPICION_FRACTION
+            await asyncio.sleep(self._poll_interval_s / (SUSPICION_POLL_FACTOR if is_suspicious else 1))
+
+    async def resign(self) -> None:
+        """After its term, mark this replica's guard as vacant, so that no follower waits for a timeout."""
+        self._set_leader_name(None)
+        with contextlib.suppress(UnavailableError):
+            entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
+            if entry and (guard := decode_guard(entry.value)).incarnation == self._incarnation:
+                await self._claim_guard(guard, entry.mod_revision, "")
+
+    def _set_leader_name(self, name: str | None) -> None:
+        if name != self.leader_name:
+            self.leader_name = name
+            self._on_change()
+
+    async def _claim_guard(self, guard: Guard, revision: int, name: str) -> FencedWriter:
+        """The claim keeps the payload, in case this replica fails before its first commit."""
+        claim = Guard(guard.incarnation + 1, writer_name=name, payload=guard.payload)
+        condition = compare_revision(LEADER_KEY, revision)
+        writer = await claim_guard(self._client, LEADER_KEY, claim, condition, CALL_TIMEOUT_S)
+        self._incarnation = claim.incarnation
+        return writer
 
     async def _poll_leader(self, detector: FailureDetector) -> Leadership | None:
         sent_at_s = read_clock_s()
         entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
         revision, guard = (entry.mod_revision, decode_guard(entry.value)) if entry else (0, Guard(0))
-        detector.record_read(revision, sent_at_s, read_clock_s())
+        detector.record_read(revision, sent_at_s, read_clock_s(), guard.writer_name)
         if self._has_exited is not None and detector.is_overdue and not detector.is_vacant:
             detector.has_leader_exited = await self._has_exited(guard.writer_name, self._poll_interval_s / 2)
         is_deferring = detector.silence_s < self._get_min_silence_s()
         if not detector.is_vacant or (is_deferring and revision != 0):
-            self.leader_name = None if guard.writer_name == self._name else guard.writer_name
+            self._set_leader_name(None if guard.writer_name in ("", self._name) else guard.writer_name)
             return None
-        self.leader_name = None
-        # The claim keeps the payload, in case this replica fails before its first commit.
-        claim = Guard(guard.incarnation + 1, writer_name=self._name, payload=guard.payload)
-        condition = compare_revision(LEADER_KEY, revision)
+        self._set_leader_name(None)
         try:
-            writer = await claim_guard(self._client, LEADER_KEY, claim, condition, CALL_TIMEOUT_S)
+            writer = await self._claim_guard(guard, revision, self._name)
         except FencedError:
             raise
         except UnavailableError:

@@ -17,6 +17,7 @@ from nodelease.store.maintenance import get_backend_quota_bytes
 from nodelease.store.redo_log import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from nodelease.transport.endpoints import resolve_address
 
+HEARTBEATS_PER_ELECTION_TIMEOUT = 10
 # prctl(PR_SET_PDEATHSIG, SIGKILL) and exec. A preexec_fn is unsafe beside gRPC's threads.
 _EXEC_WITH_DEATH_SIGNAL = """
 import ctypes, os, sys
@@ -63,6 +64,7 @@ def create_etcd_command(
     peer_urls: Mapping[str, str] | None = None,
 ) -> list[str]:
     authority_path, certificate_path = find_credentials(config, member.name)
+    election_timeout_ms = round(1000 * config.timeouts.store_election_timeout_s)
     command = [
         str(find_etcd()),
         *create_membership_flags(member, data_directory, peer_urls or get_peer_urls(config)),
@@ -70,8 +72,8 @@ def create_etcd_command(
         f"--listen-peer-urls={_resolve_listen_url(member.peer_address)}",
         f"--listen-client-urls={_resolve_listen_url(member.address)}",
         f"--advertise-client-urls=https://{member.address}",
-        "--heartbeat-interval=50",
-        "--election-timeout=500",
+        f"--heartbeat-interval={election_timeout_ms // HEARTBEATS_PER_ELECTION_TIMEOUT}",
+        f"--election-timeout={election_timeout_ms}",
         "--pre-vote=true",
         "--snapshot-count=5000",
         f"--max-txn-ops={MAX_TRANSACTION_OPERATIONS}",

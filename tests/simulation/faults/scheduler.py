@@ -7,6 +7,7 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.records import LOADED_PREFIX
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
+from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
@@ -17,6 +18,8 @@ from tests.simulation.faults.store import Guard, Writer
 
 LEADER_KEY = "leader"
 POLL_INTERVAL_S = 0.1
+HEARTBEAT_INTERVAL_S = 0.14
+REPLICA_TIMEOUT_S = 0.3  # Both are longer than in production, which saves events.
 UNIX_TIME_OFFSET_S = 10_000.0
 MAX_WALL_CLOCK_ERROR_S = 0.1
 
@@ -36,7 +39,19 @@ class ReplicaProcess(Process):
         )
         self.peers = Peers(self.clock)
         site.network.listeners[Identity("scheduler", self.name)] = (self, self.peers.select_handler)
+        self.monitor = ReplicaMonitor(REPLICA_TIMEOUT_S)
         self.start_task(self._run())
+        self._send_heartbeats()
+
+    def _send_heartbeats(self) -> None:
+        """A paused process sends none. One that claims to compute delays its replacement."""
+        network, heartbeat = self.site.network, ReplicaHeartbeat(self.loop.is_drawn(0.1))
+        for replica in self.site.config.scheduler:
+            receiver, _ = network.listeners.get(Identity("scheduler", replica.name), (self, None))
+            is_reachable = not network.is_blocked(self.machine.name, receiver.machine.name)
+            if isinstance(receiver, ReplicaProcess) and receiver is not self and is_reachable:
+                receiver.monitor.record_heartbeat(self.name, heartbeat, receiver.machine.read_clock_s())
+        self.call_later(HEARTBEAT_INTERVAL_S, self._send_heartbeats)
 
     async def _run(self) -> None:
         while True:
@@ -49,12 +64,17 @@ class ReplicaProcess(Process):
             self.peers.set_leader(None)
             if is_partitioned:
                 self.site.checker.counts["resignations"] += 1
+                await self.site.store.call(self, partial(self._vacate_guard, self._term))
                 await self.sleep(self.site.config.timeouts.authority_timeout_s)
+
+    def _vacate_guard(self, term: int) -> None:
+        if (guard := self.site.store.get_guard(LEADER_KEY)).term == term:
+            self.site.store.claim_guard(LEADER_KEY, guard.incarnation + 1)
 
     async def _campaign(self) -> Writer:
         store, read_clock_s = self.site.store, self.machine.read_clock_s
         timeouts = self.site.config.timeouts
-        detector = FailureDetector(timeouts.leader_timeout_s)
+        detector = FailureDetector(timeouts.leader_timeout_s, self.monitor)
         tracked_at_s = -TRACKING_INTERVAL_S
         # The term starts from this copy, and from the changes of keys and connections since.
         self.standby, self.mirrored_values = self.peers.create_standby(), store.get_prefix(LOADED_PREFIX)
@@ -63,11 +83,11 @@ class ReplicaProcess(Process):
         while True:
             sent_at_s = read_clock_s()
             guard = await store.call(self, lambda: store.get_guard(LEADER_KEY))
-            detector.record_read(guard.revision, sent_at_s, read_clock_s())
+            detector.record_read(guard.revision, sent_at_s, read_clock_s(), guard.writer_name)
             if guard.payload and sent_at_s >= tracked_at_s + TRACKING_INTERVAL_S:
                 tracked_at_s = read_clock_s()
                 self.clock.track_heartbeat(guard.payload, sent_at_s if guard.sequence else None)
-            if detector.is_overdue:
+            if detector.is_overdue and not detector.is_vacant:
                 holder, _ = self.site.network.listeners[Identity("scheduler", guard.writer_name)]
                 detector.has_leader_exited = not holder.is_alive
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
@@ -75,6 +95,7 @@ class ReplicaProcess(Process):
                 break
             await self.sleep(POLL_INTERVAL_S)
         self.suspects_leader = False
+        self.site.checker.counts["silent_leaders"] += detector.heartbeat_silence_fraction >= 1
         claims: list[Guard] = []
 
         def claim_guard() -> bool:
@@ -85,6 +106,7 @@ class ReplicaProcess(Process):
         if not await store.call(self, claim_guard, CALL_TIMEOUT_S):
             raise UnavailableError(f"{LEADER_KEY=} changed after revision={guard.revision}")
         writer = Writer(store, self, LEADER_KEY, claims[0])
+        self._term = writer.term
         is_live = detector.is_observed_live and guard.sequence > 0
         self.clock.start_term(
             Leadership(cast(FencedWriter, writer), guard.payload, detector.observed_at_s, is_live)

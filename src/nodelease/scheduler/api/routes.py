@@ -25,6 +25,7 @@ from nodelease.protocol.resources import (
     ClockReading,
     Extension,
     JobSpec,
+    LeaderAddress,
     NodeSelection,
     PilotResize,
     PilotSpec,
@@ -53,6 +54,7 @@ from nodelease.scheduler.service.replica import Replica
 
 MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
+TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
 DELETION_WAIT_S = 10.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
@@ -118,20 +120,35 @@ class SchedulerRoutes:
                 for method, path, role, op in table
             ),
             Endpoint("GET", "/v1/clock", "viewer", self._read_clock),
+            Endpoint("GET", "/v1/leader", "viewer", self._find_leader),
             web.route("*", "/v1/pilots/{name}/tasks{tail:.*}", self._redirect_to_pilot),
         ]
 
-    def _get_leader(self, request: web.Request) -> Leader:
+    def _get_leader_address(self) -> str | None:
+        name = self._replica.election.leader_name
+        return next((r.http_address for r in self._replica.config.scheduler if r.name == name), None)
+
+    async def _get_leader(self, request: web.Request) -> Leader:
         replica = self._replica
+        if replica.leader is None:
+            await replica.wait_until(
+                lambda: bool(replica.leader) or replica.election.leader_name != replica.name, TERM_WAIT_S
+            )
         if replica.leader is not None and replica.leader.has_authority:
             return replica.leader
-        for other in replica.config.scheduler:
-            if other.name == replica.election.leader_name != replica.name:
-                raise web.HTTPTemporaryRedirect(f"https://{other.http_address}{request.raw_path}")
+        if replica.election.leader_name != replica.name and (address := self._get_leader_address()):
+            raise web.HTTPTemporaryRedirect(f"https://{address}{request.raw_path}")
         raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
 
+    async def _find_leader(
+        self, request: web.Request, other_than: str = "", wait: Wait = 0.0
+    ) -> LeaderAddress:
+        """Return the leader that this replica knows, as soon as its `host:port` is not `other_than`."""
+        await self._replica.wait_until(lambda: self._get_leader_address() not in (None, other_than), wait)
+        return LeaderAddress(self._get_leader_address())
+
     async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:
-        call = Call(request, self._replica, self._get_leader(request))
+        call = Call(request, self._replica, await self._get_leader(request))
         # `CallOrder` does not know the copies that other leaders have answered, so a copy is for one term.
         if "call_id" in request.query and request.query.get("term") != str(call.scheduler.ledger.term):
             raise web.HTTPTemporaryRedirect(request.url.update_query(term=call.scheduler.ledger.term))
@@ -157,12 +174,12 @@ class SchedulerRoutes:
             raise UnavailableError("the client disconnected while its call was waiting")
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
-        clock = self._get_leader(request).clock
+        clock = (await self._get_leader(request)).clock
         self._replica.quorum_check.start_read()  # An urgent request follows.
         return ClockReading(clock.read_time_s(), clock.clock_id)
 
     async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
-        call = Call(request, self._replica, self._get_leader(request))
+        call = Call(request, self._replica, await self._get_leader(request))
         await self._admission.wait_for_admission(call.principal.user, 0, lambda: asyncio.sleep(0))
         try:
             timeout_s = call.scheduler.ledger.timeouts.pilot_lease_s

@@ -22,7 +22,9 @@ class Follower:
 
     @property
     def is_cold(self) -> bool:
-        return not self._mirror.is_loaded or self._standby.pending_count > MAX_WARM_PENDING_COUNT
+        """Whether another follower would probably serve requests sooner."""
+        is_loading = not self._mirror.is_loaded or self._standby.pending_count > MAX_WARM_PENDING_COUNT
+        return is_loading or self._standby.lacks_most_agents
 
     async def catch_up(self, term: int, barrier_revision: int) -> Standby:
         await self._mirror.wait_for_revision(term, barrier_revision)

@@ -1,7 +1,9 @@
 """A scheduler replica: it follows, and leads whenever it wins the election."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Callable
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
@@ -13,12 +15,15 @@ from nodelease.scheduler.service.driver import PartitionedError
 from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.service.gateways.pool import GatewayPool
 from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
 from nodelease.scheduler.service.quorum_check import QuorumCheck
 from nodelease.store.client import StoreClient
 from nodelease.store.election import LEADER_KEY, Election, Leadership
 from nodelease.store.maintenance import run_maintenance
+from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
+from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HandshakePool
 
 COLD_TIMEOUT_FACTOR = 1.5
@@ -36,8 +41,16 @@ class Replica:
         self.peers = Peers(self._clock)
         self.handshakes = HandshakePool()
         self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
+        self._monitor = ReplicaMonitor(config.timeouts.replica_timeout_s)
+        self._has_changed = asyncio.Event()  # Of `leader` or `election.leader_name`.
         self.election = Election(
-            client, name, config.timeouts.leader_timeout_s, self._get_min_silence_s, self._has_replica_exited
+            client,
+            name,
+            config.timeouts.leader_timeout_s,
+            self._get_min_silence_s,
+            self._has_replica_exited,
+            self._monitor,
+            self._notify_waiters,
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
@@ -45,6 +58,26 @@ class Replica:
         self.log_read_slots = asyncio.Semaphore(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
         self._started_at_s = read_clock_s()
+
+    def select_handler(self, peer: Identity) -> Handler | None:
+        if peer.role == "scheduler":
+            return Handler(ReplicaHeartbeat, lambda _: None, self._record_heartbeat, lambda _: None)
+        return self.peers.select_handler(peer)
+
+    def _record_heartbeat(self, connection: Connection, heartbeat: ReplicaHeartbeat) -> None:
+        self._monitor.record_heartbeat(connection.peer.name, heartbeat, read_clock_s())
+
+    async def wait_until(self, predicate: Callable[[], bool], timeout_s: float) -> None:
+        """Check `predicate` after each change of the leader, for at most `timeout_s`."""
+        if not predicate():
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    while not predicate():
+                        await self._has_changed.wait()
+
+    def _notify_waiters(self) -> None:
+        self._has_changed.set()
+        self._has_changed.clear()
 
     def _get_min_silence_s(self) -> float:
         """Defer the election while peers may still be connecting to this replica."""
@@ -84,6 +117,7 @@ class Replica:
                 self.leader = None
                 self.peers.set_leader(None)
             if is_partitioned:  # Another replica wins meanwhile.
+                await self.election.resign()
                 await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
     async def _lead(self, leadership: Leadership, follower: Follower) -> None:
@@ -96,6 +130,7 @@ class Replica:
         )
         self.leader = leader
         self.peers.set_leader(leader)
+        self._notify_waiters()
         async with asyncio.TaskGroup() as group:
             group.create_task(run_maintenance(self.store_client, self.config))
             group.create_task(self.event_log.run(leader.codec.decode_values))

@@ -21,6 +21,10 @@ class Standby:
     def pending_count(self) -> int:
         return len(self._pending_values)
 
+    @property
+    def lacks_most_agents(self) -> bool:
+        return 2 * len(self._hellos) < len(self.node_index.nodes)
+
     def replace_values(self, values: Mapping[str, bytes]) -> None:
         """Start again from `values`, which are all that the store has under `LOADED_PREFIX`."""
         self.node_index = NodeIndex(self._hellos)

@@ -6,15 +6,11 @@ import logging
 import math
 import os
 import socket
-import subprocess
-import sys
-import threading
 from collections.abc import Callable
-
-import msgspec
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
+from nodelease.scheduler.service.child_processes import start_child_process
 from nodelease.scheduler.service.gateways.messages import (
     MAX_BATCH_BYTES,
     SOCKET_HEADER,
@@ -154,8 +150,11 @@ class GatewayPool:
             channel, child_channel = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
             channel.setblocking(False)
             with child_link_socket, child_channel:
-                process = self._start_process(name, child_link_socket.fileno(), child_channel.fileno())
-            stack.callback(_kill_process, process)
+                descriptors = (child_link_socket.fileno(), child_channel.fileno())
+                settings = self._create_settings(name, *descriptors)
+                process = stack.enter_context(
+                    start_child_process(f"{__package__}.process", settings, descriptors)
+                )
             handle = GatewayHandle(name, channel, self._receiver)
             await asyncio.get_running_loop().create_connection(lambda: handle.link, sock=link_socket)
             stack.callback(handle.link.close)
@@ -168,8 +167,8 @@ class GatewayPool:
                 self._on_loss(cause)
             handle.end.remove_agents()
 
-    def _start_process(self, name: str, *descriptors: int) -> subprocess.Popen[bytes]:
-        settings = GatewaySettings(
+    def _create_settings(self, name: str, *descriptors: int) -> GatewaySettings:
+        return GatewaySettings(
             name,
             self._replica_name,
             os.getpid(),
@@ -177,14 +176,3 @@ class GatewayPool:
             self._process_count,
             *descriptors,
         )
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", f"{__package__}.process", msgspec.json.encode(settings).decode()],
-            stdin=subprocess.DEVNULL,
-            pass_fds=descriptors,
-        )
-
-
-def _kill_process(process: subprocess.Popen[bytes]) -> None:
-    """The exit closes up to 19,000 sockets, so a thread waits for it."""
-    process.kill()
-    threading.Thread(target=process.wait, daemon=True).start()

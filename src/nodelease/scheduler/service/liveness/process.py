@@ -1,0 +1,78 @@
+"""The child process that sends a replica's heartbeats, so that no step and no garbage collection delays them.
+
+Usage: python -m nodelease.scheduler.service.liveness.process SETTINGS_AS_JSON
+"""
+
+import asyncio
+import logging
+import os
+import sys
+from pathlib import Path
+
+import msgspec
+
+from nodelease.config import SchedulerReplica, SiteConfig
+from nodelease.daemon import run_daemon
+from nodelease.linux import bind_to_parent
+from nodelease.scheduler.service.child_processes import start_child_process
+from nodelease.scheduler.service.liveness.monitor import HEARTBEATS_PER_TIMEOUT, ReplicaHeartbeat
+from nodelease.transport.connection import Connection, Handler
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
+from nodelease.transport.tls import Identity, create_context
+
+MIN_REPLICA_COUNT = 3  # With fewer, `ReplicaMonitor` counts no silence.
+RESTART_INTERVAL_S = 1.0
+MAX_STAT_BYTES = 128  # The state follows the pid and the name.
+
+_logger = logging.getLogger(__name__)
+
+
+class HeartbeatSettings(msgspec.Struct):
+    replica_name: str
+    replica_pid: int
+    tls_directory: str
+    receivers: list[SchedulerReplica]
+    interval_s: float
+
+
+async def supervise_heartbeat_process(config: SiteConfig, name: str) -> None:
+    """Run it in the replica `name`."""
+    receivers = [replica for replica in config.scheduler if replica.name != name]
+    interval_s = config.timeouts.replica_timeout_s / HEARTBEATS_PER_TIMEOUT
+    settings = HeartbeatSettings(name, os.getpid(), config.tls_directory, receivers, interval_s)
+    while len(config.scheduler) >= MIN_REPLICA_COUNT:
+        try:
+            with start_child_process(__name__, settings) as process:
+                while process.poll() is None:
+                    await asyncio.sleep(RESTART_INTERVAL_S)
+            _logger.warning("the heartbeat process ended with code %d, so it is replaced", process.returncode)
+        except OSError as error:
+            _logger.warning("cannot start the heartbeat process: %s", error)
+            await asyncio.sleep(RESTART_INTERVAL_S)
+
+
+async def send_heartbeats(settings: HeartbeatSettings) -> None:
+    context = create_context(
+        settings.tls_directory, Identity("scheduler", settings.replica_name), is_server=False
+    )
+    connections: set[Connection] = set()
+    handler = Handler(ReplicaHeartbeat, connections.add, lambda *_: None, connections.discard)
+    stat_descriptor = os.open(f"/proc/{settings.replica_pid}/task/{settings.replica_pid}/stat", os.O_RDONLY)
+    async with asyncio.TaskGroup() as group:
+        for replica in settings.receivers:
+            peer = Identity("scheduler", replica.name)
+            group.create_task(
+                maintain_connection(replica.address, context, peer, handler, None, SERVICE_SERVER_NAME)
+            )
+        while True:
+            state = os.pread(stat_descriptor, MAX_STAT_BYTES, 0).rpartition(b")")[2].split()[0]
+            for connection in connections if state not in (b"T", b"t") else ():  # Unless it is stopped.
+                connection.send(ReplicaHeartbeat(is_computing=state == b"R"), "heartbeat")
+            await asyncio.sleep(settings.interval_s)
+
+
+if __name__ == "__main__":
+    _settings = msgspec.json.decode(sys.argv[1], type=HeartbeatSettings)
+    bind_to_parent(_settings.replica_pid)
+    Path("/proc/self/comm").write_text("heartbeats")
+    run_daemon(lambda: send_heartbeats(_settings))
