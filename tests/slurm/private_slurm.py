@@ -7,6 +7,7 @@ instead. The network has only the loopback device, and every daemon ends with th
 """
 
 import contextlib
+import functools
 import os
 import shutil
 import socket
@@ -16,9 +17,10 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from nodelease import linux
 from nodelease.local.processes import kill_process_trees
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.verify.waiting import wait_until
+from nodelease.verify.waiting import start_thread, wait_until
 
 MAX_NODE_COUNT = 1200
 BASE_PORT = 7000  # slurmd binds every address, so its ports stay below those of a local cluster.
@@ -112,12 +114,21 @@ class PrivateSlurm:
         def is_idle() -> bool:
             for name in self.node_names:
                 if name not in self._processes or self._processes[name].poll() is not None:
-                    command = f"hostname {name} && exec slurmd -D -N {name}"
-                    self._start_daemon(name, "unshare", "--uts", "sh", "-c", command)
+                    start_thread(functools.partial(self._start_node, name)).result()
             states = run_slurm_command("sinfo", "--noheader", "--Node", "--format=%t").split()
             return set(states) == {"idle"}
 
         wait_until(is_idle, timeout_s, f"{len(self.node_names)} idle nodes")
+
+    def _start_node(self, name: str) -> None:
+        """Start a slurmd with its own process table, whose PID 1 is a shell. Call it in a new thread.
+
+        slurmstepd reads all of /proc when a step ends. With one table for all nodes, that would take most
+        of a large preemption's time. See journal/slurm-start-delay.md.
+        """
+        linux.unshare_namespaces(linux.CLONE_NEWPID)  # `unshare --fork` would use one more pid for each node.
+        command = f"hostname {name} && slurmd -D -N {name}; exit"
+        self._start_daemon(name, "unshare", "--uts", "--mount-proc", "sh", "-c", command)
 
     def _start_munge(self) -> None:
         paths = {name: self.directory / f"munge.{name}" for name in ("key", "pid", "log", "seed", "sock")}
