@@ -27,29 +27,26 @@ class Child:
             function(lambda: os.close(writer))
 
         try:
-            self._pid = fork_detached_child(name, writer, run_child)
+            pid = fork_detached_child(name, writer, run_child)
         except OSError:
             os.close(reader)
             raise
         finally:
             os.close(writer)
-        self._is_reaped = False
+        self._pidfd = linux.open_pidfd(pid)  # `writer` has left a descriptor free.
         self.ready = asyncio.create_task(_wait_for_close(reader))  # Also done after its exit.
         self.exited = asyncio.create_task(self._reap())
 
     def kill(self) -> None:
-        if not self._is_reaped:
-            os.kill(self._pid, signal.SIGKILL)
+        if not self.exited.done():
+            linux.signal_pidfd(self._pidfd, signal.SIGKILL)
 
     async def _reap(self) -> None:
-        await self.ready  # The pidfd can then reuse the pipe's descriptor, also at the descriptor limit.
-        pidfd = linux.open_pidfd(self._pid)
         try:
-            await wait_until_readable(pidfd)
+            await wait_until_readable(self._pidfd)
+            os.waitid(linux.P_PIDFD, self._pidfd, os.WEXITED)
         finally:
-            os.close(pidfd)
-        self._is_reaped = True
-        os.waitpid(self._pid, 0)
+            os.close(self._pidfd)
 
 
 async def _wait_for_close(reader: int) -> None:
