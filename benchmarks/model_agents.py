@@ -25,6 +25,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.protocol.version import VERSION
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
@@ -76,7 +77,9 @@ class RecordWriter:
 
 class ModelAgent(TimerNode):
     def __init__(self, config: SiteConfig, name: str, address: str, slots: int, writer: RecordWriter) -> None:
-        self._hello = AgentHello(uuid.uuid4().hex, NodeDescription(address, slots, labels=MODEL_LABELS))
+        self._hello = AgentHello(
+            uuid.uuid4().hex, NodeDescription(address, slots, labels=MODEL_LABELS, version=VERSION)
+        )
         super().__init__(Fence(name, self._hello.boot_id, self._hello.description, config.timeouts))
         self._config, self._name, self._writer = config, name, writer
         self._loop = asyncio.get_running_loop()

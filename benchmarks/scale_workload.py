@@ -36,7 +36,6 @@ SHORT_TASKS_PER_SLOT = 0.12  # At the start. Their priority is low, so they wait
 ARRAYS_PER_SUBMISSION = 40  # The tasks of one array have one duration and one variant.
 POLL_INTERVAL_S = 2.0
 POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
-EXTENSION_MARGIN_S = 4.0  # No loan is extended this close to its return time.
 SUBMITTER_COUNT = 8
 
 
@@ -171,7 +170,7 @@ class ScaleWorkload(Workload):
     def _record_loans(self, client: Client) -> None:
         """Keep, by node and owner, when each loan was last listed and its return time.
 
-        A loan that is no longer listed well before its return time has become an ordinary ownership.
+        The poll interval is shorter than the time from a loan's last extension until its former return time.
         """
         sent_at_s = read_clock_s()
         loans = client.list_loans()
@@ -182,7 +181,7 @@ class ScaleWorkload(Workload):
             self._open_loans.update(((node, owner), times_s) for node in loan.nodes)
         self.loan_counts.append((sent_at_s, len(self._open_loans)))
         for key, (listed_at_s, return_at_s) in previous_loans.items():
-            if key not in self._open_loans and sent_at_s > return_at_s - EXTENSION_MARGIN_S:
+            if key not in self._open_loans:
                 self._ended_loans.append((*key, listed_at_s, return_at_s))
 
     def add_loans_to_history(self) -> None:

@@ -64,6 +64,20 @@ def test_unlisted_incarnation_runs_on():
     asyncio.run(run_test())
 
 
+def test_many_pilots_are_reported_at_once_and_started_in_turn():
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon("-c", HOST_SCRIPT, site.directory)
+            pilots = [PilotProcess(f"p{index}", 1) for index in range(20 * os.cpu_count())]
+            await run_pilots(site, pilots, running=pilots, exited=[])
+            assert pilots[-1] not in read_pids(site)
+            await run_pilots(site, pilots[-1:], exited=[])
+            await wait_until(lambda: pilots[-1] in read_pids(site))
+            assert pilots[-2] not in read_pids(site)
+
+    asyncio.run(run_test())
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_pilot_dies_with_its_host(signal_number):
     async def run_test():

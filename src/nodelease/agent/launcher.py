@@ -30,6 +30,7 @@ from nodelease.launch.layout import COMMAND_STEP_ID, RunContext, Step, expand_no
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.node import Grant, NodeReport
+from nodelease.protocol.packed_lists import unpack_host_list
 
 MAX_HELD_CONNECTION_COUNT = 64  # For each listener. The others wait in the kernel's backlog.
 MAX_QUEUED_PACKET_COUNT = 400
@@ -103,7 +104,7 @@ class Launcher:
             COMMAND_STEP_ID,
             rank.rank,
             rank.node_count,
-            rank.node_list,
+            unpack_host_list(rank.node_list),
             rank.ranks_per_node,
             rank.peer_addresses,
         )

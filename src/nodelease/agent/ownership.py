@@ -10,6 +10,7 @@ from nodelease.agent.effects import RANK_ATTEMPT_ID, ResourceLimits, StartProces
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankCommand
+from nodelease.protocol.packed_lists import unpack_host_list
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
@@ -147,8 +148,8 @@ class Ownership:
         attempt = RunningAttempt(now_s, self._node.slots, 0, tuple(range(self._node.gpus)))
         self.running[RANK_ATTEMPT_ID] = attempt
         variables = {"NODELEASE_RANK": str(rank.rank), "NODELEASE_NODE_COUNT": str(rank.node_count)}
-        if len(rank.node_list) <= MAX_NODE_LIST_LENGTH:
-            variables["NODELEASE_NODELIST"] = rank.node_list
+        if len(node_list := unpack_host_list(rank.node_list)) <= MAX_NODE_LIST_LENGTH:
+            variables["NODELEASE_NODELIST"] = node_list
         command = self._add_variables(rank.command, variables, attempt)
         return StartProcess(RANK_ATTEMPT_ID, command, rank.start_by_s)
 

@@ -29,6 +29,9 @@ from nodelease.protocol.service_host import (
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
 
+START_DURATION_S = 0.75  # About the CPU time of a pilot until its first renewal.
+MIN_CONCURRENT_START_COUNT = 4
+
 _logger = logging.getLogger(__name__)
 
 
@@ -59,6 +62,7 @@ class ServiceHost:
         self._children: dict[PilotProcess, _Child] = {}
         self._used: set[PilotProcess] = set()  # Started, so never started again.
         self._listed: list[PilotProcess] = []
+        self._free_start_count = max(len(os.sched_getaffinity(0)), MIN_CONCURRENT_START_COUNT)
 
     async def serve(self) -> None:
         context = create_context(self._config.tls_directory, self._identity, is_server=False)
@@ -92,11 +96,23 @@ class ServiceHost:
                     kill_at_s = read_clock_s() + self._config.timeouts.outage_limit_s
                     child.kill_at_s = min(child.kill_at_s, kill_at_s)
             self._kill_expired_pilots()
-            for pilot in message.pilots:
-                if pilot not in self._used:
-                    self._used.add(pilot)
-                    self._start_pilot(pilot)
+            self._start_listed_pilots()
         self._send_report()
+
+    def _list_unstarted_pilots(self) -> list[PilotProcess]:
+        return [pilot for pilot in self._listed if pilot not in self._used]
+
+    def _start_listed_pilots(self) -> None:
+        """Pace the starts. Hundreds at once would starve this process, and each would lose its lease."""
+        for pilot in self._list_unstarted_pilots()[: self._free_start_count]:
+            self._used.add(pilot)
+            self._start_pilot(pilot)
+            self._free_start_count -= 1
+            asyncio.get_running_loop().call_later(START_DURATION_S, self._finish_start)
+
+    def _finish_start(self) -> None:
+        self._free_start_count += 1
+        self._start_listed_pilots()
 
     def _kill_expired_pilots(self) -> None:
         for child in self._children.values():
@@ -140,8 +156,9 @@ class ServiceHost:
             self._send_report()
 
     def _send_report(self) -> None:
-        exited = [pilot for pilot in self._listed if pilot not in self._children]
-        self._link.send(ServiceReport(list(self._children), exited), "report")
+        """A pilot that waits for its start counts as running."""
+        exited = [pilot for pilot in self._listed if pilot in self._used and pilot not in self._children]
+        self._link.send(ServiceReport([*self._children, *self._list_unstarted_pilots()], exited), "report")
 
     def _write_pilot_list(self) -> None:
         entries = [

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable
 
-from nodelease.client.session import Session
+from nodelease.client.session import RESPONSE_TIMEOUT_S, Session
 from nodelease.client.specs import DurationLike, create_spec
 from nodelease.client.times import TimeLike, parse_time
 from nodelease.protocol.history import NodeHistory, UsageReport
@@ -12,6 +12,7 @@ from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Overview, Role, Status
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
 
+CHANGE_TIMEOUT_PER_NODE_S = 200e-6  # The leader commits a large drain in parts.
 REPLAY_TIMEOUT_S = 10.0  # The leader replays the event log in the gaps between its other work.
 
 
@@ -42,11 +43,22 @@ class ClusterMethods:
     ) -> list[Node]:
         """Take nodes out of service. `nodes` is a host list or names."""
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes), grace_s=grace_s, reason=reason)
-        return await self._session.request("POST", "/v1/nodes/drain", list[Node], selection, is_ordered=True)
+        return await self._change_nodes("drain", selection)
 
     async def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
         selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
-        return await self._session.request("POST", "/v1/nodes/resume", list[Node], selection, is_ordered=True)
+        return await self._change_nodes("resume", selection)
+
+    async def _change_nodes(self, action: str, selection: NodeSelection) -> list[Node]:
+        timeout_s = RESPONSE_TIMEOUT_S + CHANGE_TIMEOUT_PER_NODE_S * len(selection.nodes)
+        return await self._session.request(
+            "POST",
+            f"/v1/nodes/{action}",
+            list[Node],
+            selection,
+            response_timeout_s=timeout_s,
+            is_ordered=True,
+        )
 
     async def remove_nodes(self, nodes: str | Iterable[str]) -> list[str]:
         """Forget nodes that have no agent and no owner. Return those of them that were in the cluster."""

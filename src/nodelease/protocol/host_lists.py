@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from ClusterShell.NodeSet import RESOLVER_NOGROUP, NodeSet, NodeSetException
-from ClusterShell.RangeSet import RangeSet, RangeSetException
+from ClusterShell.RangeSet import RangeSetException
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
@@ -71,5 +71,18 @@ def _fold_number(patterns: list[list[str]], index: int) -> Iterator[list[str]]:
     for _, group in itertools.groupby(patterns, lambda parts: parts[:index] + parts[index + 1 :]):
         first, *others = group
         if others:
-            first[index] = f"[{RangeSet(','.join(parts[index] for parts in (first, *others)))}]"
+            first[index] = f"[{_format_ranges(parts[index] for parts in (first, *others))}]"
         yield first
+
+
+def _format_ranges(numbers: Iterable[str]) -> str:
+    """`RangeSet` would take 60 ms for 10,000 numbers, in the step that commits their handoff."""
+    ranges: list[list[str]] = []
+    successor = None
+    for number in numbers:
+        if number == successor:
+            ranges[-1][1:] = [number]
+        else:
+            ranges.append([number])
+        successor = str(int(number) + 1).zfill(len(number))
+    return ",".join(map("-".join, ranges))

@@ -46,6 +46,7 @@ from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import Record
+from nodelease.scheduler.terms_queue import TermsQueue
 from nodelease.scheduler.views import LedgerView
 
 
@@ -78,7 +79,7 @@ class Scheduler:
     ) -> None:
         node_index = node_index or NodeIndex()
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
-        self._planner = Planner(ledger)
+        self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
         pilots.recover_pilots(ledger)
         check_nodes(ledger, node_index.list_representative_nodes())
         runs.recover_runs(ledger)
@@ -99,6 +100,8 @@ class Scheduler:
         ledger.timers.set("recovery", recovery_end_s, lambda: nodes.quarantine_unreported_nodes(ledger))
 
     def get_next_step_time(self) -> float:
+        if self._terms_queue:
+            return self.ledger.now_s
         return min(self.ledger.timers.get_next_time(), self._planner.get_next_time())
 
     def run_step(self, now_s: float) -> Output:
@@ -108,7 +111,7 @@ class Scheduler:
         self._planner.run_due_plan()
         handoff.set_handoff_timer(ledger)
         outbox = ledger.outbox
-        for node in outbox.nodes:
+        for node in self._terms_queue.take_nodes():
             if node.report is not None and node.needs_terms:
                 nodes.record_sent_terms(ledger, node)
                 ledger.send("agent", node.name, nodes.build_node_message(ledger, node))

@@ -15,7 +15,7 @@ MAX_FAULTY_FRACTION_PER_USER = 0.05
 MAX_DETAIL_LENGTH = 300
 
 
-def _find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
+def find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     if unknown_names := [name for name in selection.nodes if name not in ledger.nodes]:
         names = ", ".join(map(repr, unknown_names[:10]))
         raise NotFoundError(f"the cluster has no node named {names}; `node list` has the names")
@@ -23,7 +23,7 @@ def _find_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
 
 
 def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
-    nodes = _find_nodes(ledger, selection)
+    nodes = find_nodes(ledger, selection)
     grace_s = ledger.policy.reclaim_grace_s if selection.grace_s is None else selection.grace_s
     for node in nodes:
         kill_time_s = min(ledger.now_s + grace_s, node.drain.kill_time_s if node.drain else math.inf)
@@ -35,11 +35,12 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
 
 
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
-    nodes = _find_nodes(ledger, selection)
+    nodes = find_nodes(ledger, selection)
+    avoiding_pilots = [pilot for pilot in ledger.running_pilots.values() if pilot.avoided_until_s]
     for node in nodes:
         if not isinstance(node.drain, Decommission | Transfer):
             ledger.set_drain(node, None)
-            for pilot in ledger.running_pilots.values():
+            for pilot in avoiding_pilots:
                 pilot.avoided_until_s.pop(node.name, None)
     ledger.record_event("resumed", None, nodes)
     return nodes

@@ -42,7 +42,8 @@ from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.api.step_routes import get_run_access
 from nodelease.scheduler.batch_pool.pool import build_pool_state
-from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.drains import find_nodes
+from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.owners.run_history import find_user_run
@@ -59,6 +60,7 @@ DELETION_WAIT_S = 10.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
+MAX_COMMIT_NODE_COUNT = 5000  # Of a drain or a resumption.
 MAX_UNPACED_NODE_COUNT = 20_000  # A list of 100,000 nodes in one slice can outlast `leader_timeout_s`.
 
 
@@ -204,12 +206,30 @@ async def _list_nodes(call: Call, state: resources.NodeState | None = None) -> l
     return [node async for row in rows if state in (None, row[1]) and (node := view.find_node(row[0]))]
 
 
+async def _change_nodes(
+    call: Call, selection: NodeSelection, change: Callable[[NodeSelection, float], list[Node]]
+) -> list[resources.Node]:
+    """Commit a large selection in parts. A retry after a failover repeats them, which changes nothing."""
+    names = [node.name for node in find_nodes(call.scheduler.ledger, selection)]
+    changed_nodes: list[resources.Node] = []
+    for index in range(0, len(names), MAX_COMMIT_NODE_COUNT):
+        if index:
+            await call.leader.wait_for_commit()
+        part = [
+            name
+            for name in names[index : index + MAX_COMMIT_NODE_COUNT]
+            if name in call.scheduler.ledger.nodes
+        ]
+        changed_nodes += map(call.view.build_node, change(replace(selection, nodes=part), call.now_s))
+    return changed_nodes
+
+
 async def _drain_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:
-    return list(map(call.view.build_node, call.scheduler.drain_nodes(body, call.now_s)))
+    return await _change_nodes(call, body, call.scheduler.drain_nodes)
 
 
 async def _resume_nodes(call: Call, body: NodeSelection) -> list[resources.Node]:
-    return list(map(call.view.build_node, call.scheduler.resume_nodes(body, call.now_s)))
+    return await _change_nodes(call, body, call.scheduler.resume_nodes)
 
 
 async def _remove_nodes(call: Call, body: NodeSelection) -> list[str]:

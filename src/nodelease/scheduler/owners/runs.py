@@ -9,6 +9,7 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError, Unavaila
 from nodelease.protocol.host_lists import format_host_list, format_ordered_host_list
 from nodelease.protocol.launch import list_peer_indices
 from nodelease.protocol.node import Grant, RankCommand
+from nodelease.protocol.packed_lists import pack_host_list
 from nodelease.protocol.resources import OPEN_RANK_STATES
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
@@ -79,6 +80,8 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
             run.stopping_ranks[name], ledger.stopping_runs[name] = index, run
     run.starting_rank_count = record.rank_states.count("starting") if run.ranks else 0
     run.node_list = format_ordered_host_list(record.nodes)
+    if all(node.description.version for node in run.nodes.values()):
+        run.node_list = pack_host_list(run.node_list)
     supervise_run(ledger, run)
 
 
