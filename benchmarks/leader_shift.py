@@ -37,7 +37,7 @@ from nodelease.verify.workload import compute_pilot_sizes
 TICK_S = 0.015
 SLOT_COUNT = 7
 NEVER_S = 1e8
-REAL_NODE_FRACTION = 0.004
+REAL_NODE_COUNT = 400
 COMMAND = Command(("perl", "probe.pl"))
 PRINCIPAL = Principal("user", "admin")
 
@@ -70,7 +70,7 @@ class Site:
 
     def _connect_agents(self, node_count: int) -> None:
         for index in range(node_count):
-            kind = "model" if index % round(1 / REAL_NODE_FRACTION) else "real"
+            kind = "model" if index % max(node_count // REAL_NODE_COUNT, 2) else "real"
             name, description = (
                 f"node{index:06}",
                 NodeDescription("host:1", SLOT_COUNT, labels={"agent": kind}),
@@ -213,7 +213,7 @@ def measure_phase(site: Site, title: str, duration_s: float, requests: Iterable[
     loan_count = sum(len(pilot.loaned_nodes) for pilot in ledger.pilots.values())
     print(f"  {loan_count} loans; messages and writes: {dict(site.counts)}", flush=True)
     if site.profile:
-        pstats.Stats(site.profile).sort_stats("cumulative").print_stats(70)
+        pstats.Stats(site.profile).sort_stats("tottime").print_stats(60)
         site.profile = cProfile.Profile()
 
 
