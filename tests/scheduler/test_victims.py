@@ -1,5 +1,8 @@
+import random
+
 import pytest
 
+from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.resources import UrgentSpec
 from tests.scheduler.harness import COMMAND, Cluster
 
@@ -62,3 +65,20 @@ def test_node_that_is_slow_to_empty_is_spared_unless_others_lose_much_more(
     request_id = cluster.request_urgent(1, grace_s=grace_s)
     cluster.advance_time(5)
     assert cluster.get_run(request_id).nodes == [expected_node]
+
+
+@pytest.mark.parametrize("labels", [{}, {"kind": "rare"}])
+def test_the_cheapest_victims_are_found_among_many_pilots(labels):
+    cluster, generator = Cluster(240), random.Random(1)
+    for name in generator.sample(sorted(cluster.agents), 12):
+        cluster.agents[name].description = NodeDescription("host:1", slots=2, labels={"kind": "rare"})
+    cluster.elect_leader()
+    ages_s = {name: generator.uniform(10, 1000) for name in cluster.agents}
+    for index in range(60):
+        cluster.start_pilot(f"p{index}", 4)
+    for index in range(60):
+        names = cluster.list_nodes_of(f"pilot:p{index}")
+        cluster.publish_costs(f"p{index}", {name: ages_s[name] for name in names})
+    names = [n for n, agent in cluster.agents.items() if labels.items() <= agent.description.labels.items()]
+    run = cluster.get_run(cluster.request_urgent(2, labels=labels))
+    assert set(run.nodes) == set(sorted(names, key=ages_s.get)[:2])

@@ -1,11 +1,13 @@
 """Everything that needs nodes is a `Demand`. A reclaim exists only while the plan has its demand."""
 
+import functools
 import math
 import sys
 from dataclasses import dataclass
 from typing import Literal
 
 from nodelease.config import SiteConfig
+from nodelease.protocol.node import NodeSize
 from nodelease.protocol.resources import JobSpec, PilotSpec, ReservationSpec
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.planning.constraints import Constraints
@@ -147,5 +149,13 @@ def create_reservation_demand(record: ReservationRecord) -> Demand:
 
 
 def create_growth_demand(pilot: Pilot) -> Demand:
-    constraints = Constraints(frozenset(pilot.record.spec.labels.items()), task_sizes=pilot.required_sizes)
-    return Demand(f"growth:{pilot.name}", "growth", constraints=constraints)
+    return _create_growth_demand(
+        pilot.name, frozenset(pilot.record.spec.labels.items()), pilot.required_sizes
+    )
+
+
+@functools.lru_cache(maxsize=4096)  # A plan needs each pilot's several times.
+def _create_growth_demand(
+    name: str, labels: frozenset[tuple[str, str]], sizes: frozenset[NodeSize]
+) -> Demand:
+    return Demand(f"growth:{name}", "growth", constraints=Constraints(labels, task_sizes=sizes))

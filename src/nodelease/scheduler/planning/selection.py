@@ -14,6 +14,7 @@ from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import PoolCounts
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
+from nodelease.scheduler.planning.shortlist import select_victims
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch, compute_kill_time
 
@@ -277,7 +278,7 @@ class NodeSelector:
         search = VictimSearch(
             ledger.availability,
             self.plan.partition,
-            list(filter(None, map(self._get_source, self.timeline.allowances))),
+            [],
             self.quotas,
             self.claims,
             ledger.now_s,
@@ -285,7 +286,7 @@ class NodeSelector:
             self.latest_kill_time_s,
             sum(node.description.slots for node in self._kill_times_s if node.owner is None),
         )
-        victims = search.select_victims(self._count_missing_nodes())
+        victims = select_victims(search, self._count_missing_nodes(), ledger.running_pilots, self._get_source)
         for node, kill_time_s in victims.kill_times_s.items():
             self._take_node(node, kill_time_s)
         self._sources.clear()

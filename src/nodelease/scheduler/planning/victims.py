@@ -25,6 +25,7 @@ class Victims:
     kill_times_s: dict[Node, float] = field(default_factory=dict)
     waste_slot_s: float = 0.0
     cost_slot_s: float = 0.0  # The waste and the nodes' penalties.
+    max_cost_slot_s: float = 0.0  # Of one node.
 
 
 @dataclass(slots=True, eq=False)
@@ -201,6 +202,7 @@ class VictimSearch:
 
     def _sum_costs(self, costs: dict[Node, tuple[float, float]], time_s: float, scale: float) -> Victims:
         victims = Victims(time_s, {node: kill_time_s for node, (_, kill_time_s) in costs.items()})
+        victims.max_cost_slot_s = max((cost_slot_s for cost_slot_s, _ in costs.values()), default=0.0)
         busy_costs = [(node, node.cost, *costs[node]) for node in costs if node.cost and node.cost.busy_slots]
         ready_time_s = max((kill_time_s for *_, kill_time_s in busy_costs), default=time_s)
         free_slot_count = self.idle_slot_count / scale + sum(node.description.slots for node in costs)
