@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler
+from aiohttp.typedefs import Handler, Middleware
 
 from nodelease.api.authentication import Authenticator
 from nodelease.api.call_order import CallOrder
@@ -65,11 +65,12 @@ async def create_runner(
     routes: Iterable[web.AbstractRouteDef],
     authenticator: Authenticator,
     document_path: str = "/v1/openapi.json",
+    middlewares: Iterable[Middleware] = (),
 ) -> web.AppRunner:
     """Return a runner without a listener. `runner.server` creates the protocol of a connection."""
     idle_connections = IdleConnections()
     application = web.Application(
-        middlewares=[_report_errors, _authenticate, idle_connections.track_call],
+        middlewares=[_report_errors, _authenticate, idle_connections.track_call, *middlewares],
         client_max_size=MAX_BODY_BYTES,
     )
     application.cleanup_ctx.append(idle_connections.run_with_application)

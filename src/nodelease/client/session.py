@@ -4,6 +4,7 @@ Every request of the API is idempotent, so any attempt without an answer is sent
 ordered call are numbered, so that a delayed one cannot undo a later call; see api/call_order.py.
 """
 
+import errno
 import http.client
 import itertools
 import math
@@ -37,6 +38,8 @@ PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tri
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
+UNREACHABLE_ERRNOS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
+RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader that has timed out.
 
 ResultT = TypeVar("ResultT")
 
@@ -53,6 +56,7 @@ class _Call:
     sender: Transport | LeaderWatch
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, next retry.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
+    unreachable_addresses: set[str] = field(default_factory=set)
 
 
 class Session:
@@ -62,6 +66,7 @@ class Session:
         self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
         self._leader = self._replicas[0]
         self._leader_watch = LeaderWatch(transport, self._replicas)
+        self._relayed_leader, self._relay_end_s = "", -math.inf
         self._pilot_addresses: dict[str, str] = {}
         self._has_reached_server = False
         self._refused_since_s = math.inf  # Since then, no address has answered or timed out.
@@ -184,7 +189,7 @@ class Session:
                 return None
             if response.status == http.HTTPStatus.TEMPORARY_REDIRECT and response.location:
                 call.failures[address] = f"redirected to {get_address(response.location)}"
-                address = get_address(response.location)
+                address = self._select_next_address(call, address, get_address(response.location))
                 target = urlsplit(response.location)._replace(scheme="", netloc="").geturl()
             elif response.status in (502, 503, 504):
                 call.failures[address] = str(_decode_error(response))
@@ -193,17 +198,33 @@ class Session:
                 return address, response
         return None
 
+    def _select_next_address(self, call: _Call, address: str, location: str) -> str:
+        """Stay with a follower that redirects to a leader which this client does not reach."""
+        if address == location or not {address, location} <= set(self._replicas):
+            return location
+        if location in call.unreachable_addresses:
+            self._relayed_leader, self._relay_end_s = location, read_clock_s() + RELAY_DURATION_S
+        elif location != self._relayed_leader:
+            self._relay_end_s = -math.inf
+        return address if read_clock_s() < self._relay_end_s else location
+
     async def _send_once(self, call: _Call, address: str, target: str) -> Response | None:
         timeout_count, retry_at_s = call.timeouts.get(address, (0, -math.inf))
         now_s = read_clock_s()
         if now_s < retry_at_s:
             return None
         deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
+        sender = call.sender
+        if now_s < self._relay_end_s and address != self._relayed_leader and address in self._replicas:
+            sender = self.transport  # The watch would redirect to that leader.
+            target += f"{'&' if '?' in target else '?'}{urlencode({'relay_to': self._relayed_leader})}"
         try:
-            response = await call.sender.send_request(address, call.method, target, call.body, deadline_s)
+            response = await sender.send_request(address, call.method, target, call.body, deadline_s)
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, ConnectionRefusedError):
                 self._refused_since_s = min(self._refused_since_s, now_s)
+            elif isinstance(error, TimeoutError) or getattr(error, "errno", None) in UNREACHABLE_ERRNOS:
+                call.unreachable_addresses.add(address)
             if isinstance(error, TimeoutError):
                 self._refused_since_s = math.inf
                 retry_at_s = max(read_clock_s() + TIMEOUT_COOLDOWN_S, now_s + FAILOVER_TIME_S)
@@ -217,6 +238,9 @@ class Session:
                 call.failures[address] = _describe_failure(error)
             return None
         self._has_reached_server, self._refused_since_s = True, math.inf
+        call.unreachable_addresses.discard(address)
+        if address == self._relayed_leader and response.status != http.HTTPStatus.TEMPORARY_REDIRECT:
+            self._relay_end_s = -math.inf
         return response
 
 

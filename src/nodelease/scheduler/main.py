@@ -14,6 +14,7 @@ from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.api.leader_relay import LeaderRelay
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.routes import SchedulerRoutes
 from nodelease.scheduler.service.garbage_collection import run_collections
@@ -54,7 +55,9 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         routes = api.list_routes() + dashboard.list_routes() + metrics.list_routes()
         http_socket = stack.enter_context(create_listening_socket(settings.http_address))
         http_context = create_api_context(config.tls_directory, identity)
-        runner = await create_runner(routes, authenticator)
+        relay = LeaderRelay(replica)
+        stack.push_async_callback(relay.close)
+        runner = await create_runner(routes, authenticator, middlewares=[relay.relay_call])
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
             create_connection = functools.partial(Connection, replica.select_handler)

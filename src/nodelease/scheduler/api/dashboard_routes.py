@@ -1,6 +1,5 @@
 """The dashboard's files, and the gateway through which its page reads the API. Every replica serves both."""
 
-import ssl
 from importlib import resources
 from pathlib import Path
 
@@ -13,6 +12,7 @@ from nodelease.api.endpoints import create_response
 from nodelease.api.server import PUBLIC_ROUTE_PREFIX
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.resources import ErrorBody
+from nodelease.scheduler.api.leader_relay import create_forwarding_session
 from nodelease.scheduler.service.replica import Replica
 
 GATEWAY_PREFIX = "/dashboard"
@@ -36,10 +36,7 @@ class DashboardRoutes:
         directory = resources.files(__package__).joinpath("static")
         files = (file for file in directory.iterdir() if Path(file.name).suffix in CONTENT_TYPES)
         self._files = {file.name: file.read_text(encoding="utf-8") for file in files}
-        context = ssl.create_default_context(cafile=Path(replica.config.tls_directory, "ca.pem"))
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(FORWARD_TIMEOUT_S)
-        )
+        self._session = create_forwarding_session(replica.config, FORWARD_TIMEOUT_S)
 
     async def close(self) -> None:
         await self._session.close()

@@ -1,0 +1,77 @@
+"""A follower forwards a call to a leader that its client cannot reach, instead of redirecting the client.
+
+Such a leader reaches the store and the nodes, so no failover replaces it. The client names it in `relay_to`.
+"""
+
+import asyncio
+import ssl
+from pathlib import Path
+
+import aiohttp
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.service.replica import Replica
+
+RELAY_TIMEOUT_S = 60.0
+MAX_CONNECTION_COUNT = 2000  # Far above the usual long polls, behind which an urgent request would wait.
+_REQUEST_HEADERS = (hdrs.AUTHORIZATION, hdrs.CONTENT_TYPE)
+_RESPONSE_HEADERS = (hdrs.CONTENT_TYPE, hdrs.LOCATION)
+
+
+def create_forwarding_session(
+    config: SiteConfig, timeout_s: float, max_connection_count: int = 100
+) -> aiohttp.ClientSession:
+    context = ssl.create_default_context(cafile=Path(config.tls_directory, "ca.pem"))
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=context, limit=max_connection_count),
+        timeout=aiohttp.ClientTimeout(timeout_s),
+    )
+
+
+class LeaderRelay:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._names = {other.http_address: other.name for other in replica.config.scheduler}
+        self._session = create_forwarding_session(replica.config, RELAY_TIMEOUT_S, MAX_CONNECTION_COUNT)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    @web.middleware
+    async def relay_call(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Only the configured address of the present leader is ever dialled."""
+        replica, address = self._replica, request.query.get("relay_to", "")
+        name = self._names.get(address)
+        try:
+            return await handler(request)
+        except web.HTTPTemporaryRedirect:
+            if name in (None, replica.name) or name != replica.election.leader_name:
+                raise
+        body = await request.read()
+        async with asyncio.TaskGroup() as group:
+            exchange = group.create_task(self._forward_request(request, address, body))
+            change = group.create_task(
+                replica.wait_until(lambda: replica.election.leader_name != name, RELAY_TIMEOUT_S)
+            )
+            await asyncio.wait([exchange, change], return_when=asyncio.FIRST_COMPLETED)
+            change.cancel()
+            exchange.cancel()
+        if exchange.cancelled() or (response := exchange.result()) is None:
+            raise UnavailableError(f"the leader at {address} does not answer {replica.name} either")
+        return response
+
+    async def _forward_request(self, request: web.Request, address: str, body: bytes) -> web.Response | None:
+        url = URL(f"https://{address}{request.raw_path}", encoded=True).without_query_params("relay_to")
+        headers = {name: request.headers[name] for name in _REQUEST_HEADERS if name in request.headers}
+        try:
+            async with self._session.request(
+                request.method, url, data=body or None, headers=headers, allow_redirects=False
+            ) as answer:
+                headers = {name: answer.headers[name] for name in _RESPONSE_HEADERS if name in answer.headers}
+                return web.Response(body=await answer.read(), status=answer.status, headers=headers)
+        except (aiohttp.ClientError, TimeoutError):
+            return None
