@@ -12,6 +12,7 @@ from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, SupervisedCall
 NODE_COUNT = 2
 FIRST_WALLTIME_S, EXTENDED_WALLTIME_S = 3.0, 7.0
 ENDLESS_S = 3600
+LAST_ROUND_DELAY_S = 2.5  # The checks skip a request that starts sooner after a fault.
 RETURN_LISTING_DELAY_S = 2.5  # Rank 1 has failed over 2 s earlier, and rank 0 still runs.
 # By scenario: the recorder's duration and behavior, and the options of the request.
 SCENARIOS = {
@@ -27,7 +28,8 @@ def supervise_requests(config_path, record, kill_containment, generator, is_fini
     """The last round follows every fault, so that the promises about time are judged at least once."""
     client = Client(config_path)
     for index in itertools.count():
-        is_last = is_finished.is_set()
+        if is_last := is_finished.is_set():
+            time.sleep(LAST_ROUND_DELAY_S)
         for scenario in SCENARIOS:
             call = SupervisedCall(f"{scenario}{index}", scenario)
             record.supervised_calls.append(call)

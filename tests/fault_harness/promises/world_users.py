@@ -11,7 +11,7 @@ from nodelease.verify.worlds import read_world_ranks, write_pmi_program
 from tests.fault_harness.promises.cluster_users import FEASIBLE_DEADLINE_S
 from tests.fault_harness.promises.interfaces import create_user_client
 from tests.fault_harness.promises.record import OUTAGE_TIMEOUT_S, WorldCall, retry_call
-from tests.fault_harness.promises.supervision_users import ENDLESS_S
+from tests.fault_harness.promises.supervision_users import ENDLESS_S, LAST_ROUND_DELAY_S
 
 NODE_COUNT = 2
 WALLTIME_S = 40.0
@@ -31,7 +31,8 @@ def run_worlds(config_path, record, kill_containment, generator, is_finished):
     """The last round follows every fault, so that the promises about time are judged at least once."""
     user = _WorldUser(config_path, record, kill_containment, generator)
     for index in itertools.count():
-        is_last = is_finished.is_set()
+        if is_last := is_finished.is_set():
+            time.sleep(LAST_ROUND_DELAY_S)
         for scenario in SCENARIOS:
             record.supervised_calls.append(call := WorldCall(f"{scenario}{index}", scenario))
             with contextlib.suppress(NotFoundError):  # An `unavailable` request may not be recorded.
