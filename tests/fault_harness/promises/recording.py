@@ -48,6 +48,8 @@ def read_final_state(client, record, task_users):
     for pilot, queue in record.queues.items():
         client.wait_for_pilot_end(pilot, timeout_s=DRAIN_TIMEOUT_S)
         queue.final_tasks = client.list_tasks(pilot)
+    # A call without an answer has raised an exception, which `wrong_answers` has.
+    record.urgent_calls = [call for call in record.urgent_calls if call.answer]
     for call in record.urgent_calls:
         with contextlib.suppress(NotFoundError):
             call.final_answer = client.get_urgent(call.id)
@@ -57,5 +59,9 @@ def read_final_state(client, record, task_users):
 def read_node_histories(client, record):
     first_executions = {(e.node, e.epoch): e for e in reversed(record.executions)}
     for execution in first_executions.values():
-        history = client.get_node_history(execution.node, at=execution.start_time)
-        record.node_histories.append((execution, history))
+        try:
+            record.node_histories.append(
+                (execution, client.get_node_history(execution.node, at=execution.start_time))
+            )
+        except NotFoundError as error:
+            record.wrong_answers.append(f"no history has {execution}: {error}")
