@@ -57,21 +57,20 @@ class ScaleWorkload(Workload):
         if real_nodes:
             client.drain_nodes(real_nodes)
         node_count = options.nodes - self._batch_node_count - len(real_nodes)
-        max_real_count = math.ceil(len(real_nodes) / options.pilots)
-        for index, size in enumerate(compute_pilot_sizes(node_count, options.pilots)):
+        sizes = compute_pilot_sizes(node_count, options.pilots)
+        for index, size in enumerate(sizes):
             name = f"pilot{index + 1:03d}"
-            client.start_pilot(name, size, max_nodes=math.ceil(GROWTH_FACTOR * size) + max_real_count)
+            client.start_pilot(name, size)
             self.pilots.append(name)
             self.history.accepted_task_ids[format_owner("pilot", name)] = []
             self._slot_counts[name] = size * self.slots
-        self._wait_for_pilots(timeout_s)
-        self._submit_jobs(client, options.jobs + 1)
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self._submit_first_tasks, self.pilots))
+        self._submit_jobs(client, options.jobs + 1)
         # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
-        for index, name in enumerate(self.pilots[: len(real_nodes)]):
-            real_count = len(real_nodes[index :: len(self.pilots)])
-            client.resize_pilot(name, nodes=self._slot_counts[name] // self.slots + real_count)
+        for index, (name, size) in enumerate(zip(self.pilots, sizes, strict=True)):
+            size += len(real_nodes[index :: len(sizes)])
+            client.resize_pilot(name, nodes=size, max_nodes=math.ceil(GROWTH_FACTOR * size))
         if real_nodes:
             client.resume_nodes(real_nodes)
         for function in (self._refill_queues, self._record_loans):
@@ -86,13 +85,6 @@ class ScaleWorkload(Workload):
             return all(running_count >= 0.98 * self.slots * count for running_count, count in counts)
 
         wait_until(is_busy, timeout_s, "busy pilots")
-
-    def _wait_for_pilots(self, timeout_s: float) -> None:
-        def are_running() -> bool:
-            time.sleep(POLL_INTERVAL_S)
-            return all(pilot.state == "running" and pilot.endpoint for pilot in self.client.list_pilots())
-
-        wait_until(are_running, timeout_s, "running pilots")
 
     def _poll(self, function: Callable[[Client], None]) -> None:
         with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
