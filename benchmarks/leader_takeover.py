@@ -1,4 +1,4 @@
-"""The CPU time of each part of a failover, without I/O: a follower's load, and the new leader's first steps."""
+"""The CPU time of each part of a failover, without I/O: the load, the first steps and the greetings."""
 
 import argparse
 import contextlib

@@ -125,6 +125,8 @@ class Ledger:
         ordered_records = sorted(records, key=lambda record: getattr(record, "sequence", math.inf))
         for record in ordered_records:
             match record:
+                case EventRecord():  # The most frequent ones come first.
+                    self.events.append(record)
                 case NodeRecord():
                     node_index.put_record(record)
                 case CounterRecord():
@@ -142,8 +144,6 @@ class Ledger:
                     self.demands["reservation"][record.demand_id] = create_reservation_demand(record)
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
-                case EventRecord():
-                    self.events.append(record)
         self.counters.epoch = max(self.counters.epoch, self.generation_base)
         self._changed_owners = dict.fromkeys(self.owners)
         self.planned_entries = {o: e for o, e in self.owners.items() if e.record.due_time_s is not None}

@@ -36,14 +36,23 @@ class Leader(LeaderDriver):
 
     async def recover(self, follower: Follower) -> None:
         """Take over the ledger of `follower`, once it has every commit of the earlier terms."""
+        started_at_s = read_clock_s()
         await self._commit({BARRIER_KEY: b""}, [])
+        committed_at_s = read_clock_s()
         catch_up = asyncio.ensure_future(follower.catch_up(self._writer.term, self._writer.revision))
         try:
             while not (await asyncio.wait([catch_up], timeout=self._heartbeat_interval_s))[0]:
                 await self._commit({}, [])
         finally:
             catch_up.cancel()
+        caught_up_at_s = read_clock_s()
         self._load_ledger(self._writer.term, catch_up.result())
+        durations_s = {
+            "commit_s": round(committed_at_s - started_at_s, 3),
+            "catch_up_s": round(caught_up_at_s - committed_at_s, 3),
+            "load_s": round(read_clock_s() - caught_up_at_s, 3),
+        }
+        _logger.info("term %d started", self._writer.term, extra=durations_s)
 
     async def run(self, deliver: Callable[[Output], None]) -> None:
         """Lead until a commit fails, which raises `UnavailableError`."""

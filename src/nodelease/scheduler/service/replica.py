@@ -124,7 +124,6 @@ class Replica:
         self._clock.start_term(leadership)
         leader = Leader(self.config, leadership.writer, self._clock)
         await leader.recover(follower)
-        _logger.info("term %d started", leadership.writer.term)
         self.event_log = EventLog(
             leader.scheduler.ledger, self.store_client, self._clock.read_time_s, leader.wait_for_commit
         )
