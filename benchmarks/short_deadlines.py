@@ -1,7 +1,7 @@
 """Requests for 30% of the nodes with a 5 s deadline, on separate machines, under faults that outlast it.
 
 Two beamlines send the requests. The victims are the heavy storm's, and on a fifth of the nodes an exit takes
-1.2 s more. One head machine and a tenth of the compute machines fail at the same time, for 7 s each. So every
+1.2 to 2.4 s more. One head machine and a tenth of the compute machines fail at once, for 7 s each. So every
 request is feasible: the store has a quorum, and the two latest faults leave nodes for both beamlines.
 
 Run `users` on the client's machine, and then `machine` on each head and each compute machine. `machine` needs
@@ -47,12 +47,14 @@ from tests.slow_file_system import mount_slow_file_system
 DEADLINE_S, FAULT_S, SLOW_EXIT_S = 5.0, 7.0, 1.2
 REQUEST_FRACTION, FAULTY_FRACTION, REQUESTER_COUNT = 0.3, 0.1, 2
 SLOW_NODE_PATTERN = "*[27]"
-HEAD_PAUSE_RANGE_S = (4.0, 6.0)  # A store member rejoins meanwhile.
+HEAD_PAUSE_RANGE_S = (3.0, 5.0)  # A store member restarts meanwhile.
+REJOIN_S = 6.0  # More after a store member's partition, because TCP's retransmissions have backed off.
 COMPUTE_PAUSE_RANGE_S = (1.0, 3.0)
 MIN_REQUEST_PAUSE_S = 0.2
 STARTUP_TIMEOUT_S, RECOVERY_S = 600.0, 10.0
 COLLECTOR_PORT = 7030
 MACHINE_FAULTS = ("kill", "stop", *PARTITIONS)
+STORE_PARTITIONS = (*PARTITIONS, "cut_from_all", "cut_from_heads")
 # A partition cuts the whole machine: its store member, its scheduler and its pilots.
 HEAD_FAULTS = [
     *itertools.product(("scheduler_leader", "store_leader"), (*MACHINE_FAULTS, "cut_from_all")),
@@ -77,6 +79,7 @@ def plan_faults(site: Site, first_time: float) -> list[PlannedFault]:
             targets = hosts if target.endswith("leader") else generator.sample(hosts, host_count)
             faults.append(PlannedFault(target, kind, targets, start_time, start_time + FAULT_S))
             start_time += FAULT_S + generator.uniform(*pause_range_s)
+            start_time += REJOIN_S if target != "nodes" and kind in STORE_PARTITIONS else 0
     return faults
 
 

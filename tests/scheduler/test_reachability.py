@@ -123,3 +123,34 @@ def test_leader_that_is_cut_off_after_the_proofs_resigns():
     cluster.advance_time(0.55)
     assert cluster.get_run(request_id).status == "granted"
     assert cluster.scheduler.ledger.is_partitioned
+
+
+def wait_for_slow_node(cluster):
+    """Return a request that has n01, waits for n00 and has 2 s left. The next two victims are slow too."""
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    for name in ("n00", "n02", "n03"):
+        cluster.agents[name].has_unkillable_process = True
+    request_id = cluster.request_urgent(2, deadline_s=3.5)
+    cluster.advance_time(1.4)
+    return request_id
+
+
+def test_node_that_is_lost_near_the_deadline_gets_spares_against_a_slow_substitute():
+    cluster = create_cluster(8, 8)
+    request_id = wait_for_slow_node(cluster)
+    cluster.scheduler.handle_agent_disconnect("n00", cluster.now_s)
+    cluster.advance_time(0.1)
+    assert cluster.get_run(request_id).nodes == ["n01", "n04"]
+
+
+def test_node_that_rejoins_near_the_deadline_replaces_its_slow_substitutes():
+    cluster = create_cluster(8, 8)
+    request_id = wait_for_slow_node(cluster)
+    for agent in list(cluster.agents.values())[2:]:
+        agent.has_unkillable_process = True
+    cluster.scheduler.handle_agent_disconnect("n00", cluster.now_s)
+    cluster.advance_time(0.1)
+    cluster.agents["n00"].has_unkillable_process = False
+    cluster.connect_agent("n00")
+    cluster.advance_time(0.1)
+    assert cluster.get_run(request_id).nodes == ["n00", "n01"]

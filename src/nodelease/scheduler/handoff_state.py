@@ -18,7 +18,7 @@ class Handoff:
     awaited: dict[str, Node] = field(default_factory=dict)  # Its report is outstanding.
     ready: dict[str, Node] = field(default_factory=dict)  # It is clean.
     unprobed_nodes: list[Node] = field(default_factory=list)  # New ones, until the end of the reconciliation.
-    failure_count: int = 0  # Nodes that it has lost to a quarantine or a drain.
+    failed_nodes: set[Node] = field(default_factory=set)  # Those that it has lost without a drain.
     progress_time_s: float = -math.inf
     report_request_step: int = -1  # The step whose output carries the latest question.
     report_request_time_s: float = -math.inf  # When that output was sent.
@@ -30,6 +30,16 @@ class Handoff:
     @property
     def is_complete(self) -> bool:
         return self.assignment is not None and 0 < self.assignment.commit_node_count <= len(self.ready)
+
+    @property
+    def failure_count(self) -> int:
+        return len(self.failed_nodes)
+
+    def withhold_node(self, node: Node) -> None:
+        if node.drain is None:
+            self.failed_nodes.add(node)
+        self.awaited.pop(node.name, None)
+        self.ready.pop(node.name, None)
 
     def await_report(self, node: Node, step: int, now_s: float) -> None:
         """The caller has the agent sent a message whose nonce is at least `now_s`."""

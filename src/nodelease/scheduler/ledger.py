@@ -402,8 +402,7 @@ class Ledger:
         """Keep an acceptance or a commit from giving `node` away before the next plan."""
         self.rescind_offer(node)
         if handoff := self.handoffs.get(node.demand_id or ""):
-            was_ready, was_awaited = handoff.ready.pop(node.name, None), handoff.awaited.pop(node.name, None)
-            handoff.failure_count += bool(was_ready or was_awaited)
+            handoff.withhold_node(node)
 
     def set_preferred_pilot(self, node: Node, pilot: Pilot | None) -> None:
         if node.preferred_pilot:

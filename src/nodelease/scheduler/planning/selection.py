@@ -20,6 +20,9 @@ from nodelease.scheduler.planning.victims import VictimSearch, compute_kill_time
 
 # Substitutes fail as often as the nodes that they replace, and each round costs time.
 FAILURES_PER_SPARE_NODE = 3
+# With less time until the cutoff, a slow substitute could not be replaced in turn, so each gets spares.
+LAST_ROUND_S = 3.0
+LAST_ROUND_SPARES_PER_FAILURE = 2
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
 
 
@@ -60,6 +63,10 @@ class NodeSelector:
             assignment.ready_time_s = previous.ready_time_s
         failure_count = len(late) + (handoff.failure_count if handoff else 0)
         spare_count = failure_count // FAILURES_PER_SPARE_NODE if demand.kind == "urgent" else 0
+        if handoff and handoff.failure_count and demand.cutoff_time_s < now_s + LAST_ROUND_S:
+            self._take_any_clean_nodes(clean)
+            lost_count = min(handoff.failure_count, self._count_missing_nodes())
+            spare_count = max(spare_count, LAST_ROUND_SPARES_PER_FAILURE * lost_count) if lost_count else 0
 
         self._target_count = self.node_count + spare_count
         self._take_nodes(clean + emptying)
@@ -247,6 +254,13 @@ class NodeSelector:
             if pilot and isinstance(node.state, Reclaiming) and self._count_missing_nodes() > 0:
                 kill_time_s = min(max(node.state.kill_time_s, earliest_time_s), self.latest_kill_time_s)
                 self._take_victim(node, pilot, kill_time_s)
+
+    def _take_any_clean_nodes(self, own_nodes: list[Node]) -> None:
+        """Prefer clean nodes to those that are still emptying, also if a later demand has them."""
+        self._target_count = self.node_count
+        self._take_nodes(own_nodes)
+        self._take_unowned_nodes("clean")
+        self._take_from_unfinished_demands(lambda node: node.is_clean)
 
     def _take_from_unfinished_demands(self, is_suitable: Callable[[Node], bool]) -> None:
         ledger = self.ledger
