@@ -1,6 +1,7 @@
 """The rolling restart of docs/administration.md under load: an upgrade, and a rotation of certificates."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -14,11 +15,13 @@ from nodelease import Client, NodeleaseError, TaskSpec
 from nodelease.cli.main import run_command
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
+from tests.cluster.support import inject_fault
 from tests.operations import load
 from tests.operations.load import TIMEOUT_S, run_load
 
 NODE_COUNT = 12
 AGENT_GROUP_SIZE = 4
+MAX_ELECTION_COUNT = 30
 
 
 def run_build(python_path, *arguments):
@@ -36,7 +39,23 @@ def restart_daemons(cluster, processes):
     cluster.start_processes(process.name for process in processes)
 
 
-def restart_cluster(cluster, client):
+def alternate_releases(cluster, client, upgraded_name):
+    """Pause leaders until the upgraded scheduler and an old one have each followed the other."""
+    is_upgraded_by_term = []
+    for _ in range(MAX_ELECTION_COUNT):
+        leader_name = client.get_status().leader
+        is_upgraded_by_term.append(leader_name == upgraded_name)
+        request_count = len(client.list_urgent())
+        wait_until(lambda n=request_count: len(client.list_urgent()) > n + 1, TIMEOUT_S, "two requests")
+        if {(False, True), (True, False)} <= set(itertools.pairwise(is_upgraded_by_term)):
+            return
+        leaders = [process for process in cluster.list_processes() if process.name == leader_name]
+        with inject_fault(cluster, leaders, signal.SIGSTOP):
+            wait_until(lambda n=leader_name: client.get_status().leader != n, TIMEOUT_S, "another leader")
+    pytest.fail(f"the releases have not alternated: {is_upgraded_by_term=}")
+
+
+def restart_cluster(cluster, client, *, is_upgrade=False):
     def list_daemons(prefix):
         return [p for p in cluster.list_processes() if p.role != "pilot" and p.name.startswith(prefix)]
 
@@ -59,6 +78,8 @@ def restart_cluster(cluster, client):
         for process in list_daemons(prefix):
             restart_daemons(cluster, [process])
             wait_until(is_ready, TIMEOUT_S, f"the return of {process.name}")
+            if is_upgrade and process.name == "scheduler1":
+                alternate_releases(cluster, client, process.name)
     agents = list_daemons("node")
     for index in range(0, len(agents), AGENT_GROUP_SIZE):
         group = agents[index : index + AGENT_GROUP_SIZE]
@@ -90,7 +111,7 @@ def test_rolling_upgrade_loses_no_task(tmp_path):
         run_build(old_python_path, "local", "up", *options)
         with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
             with run_load_of_build(old_python_path, cluster.client_config_path, tmp_path / "evidence"):
-                restart_cluster(cluster, client)
+                restart_cluster(cluster, client, is_upgrade=True)
                 for process in cluster.list_processes():
                     assert old_build not in Path(f"/proc/{process.pid}/cmdline").read_text()
                 assert client.get_usage().users[0].node_s > 0
