@@ -34,11 +34,11 @@ class LoggedCluster(Cluster):
         self.samples = []  # (time, owner by node)
         self.start_term()
 
-    def start_term(self):
+    def start_term(self, clock_id=0):
         async def commit():
             self.advance_time(0)
 
-        self.elect_leader()
+        self.elect_leader(clock_id)
         self.log = EventLog(self.scheduler.ledger, self, lambda: self.now_s, commit)
         asyncio.run(self.log.load_checkpoint(decode_records))
         self.advance_time(0)
@@ -58,8 +58,11 @@ class LoggedCluster(Cluster):
         return super()._run_step()
 
     def run_workload(self, step_count):
-        generator = random.Random(1)
         self.start_pilot("tomo", 6)
+        self.run_requests(step_count)
+
+    def run_requests(self, step_count):
+        generator = random.Random(1)
         for _ in range(step_count):
             if generator.random() < 0.2:
                 self.start_term()
@@ -102,6 +105,32 @@ def test_log_answers_for_every_time_while_the_ledger_stays_flat(monkeypatch, tmp
     assert [event.owner for event in events if event.kind == "succeeded"] == [
         f"urgent:u{number}" for number in range(1, 16)
     ]
+
+
+@pytest.mark.parametrize("step_s", [50_000, -50_000, 8, -8])
+@pytest.mark.parametrize("is_corrected", [True, False])
+def test_archived_history_follows_each_step_of_the_wall_clock(monkeypatch, tmp_path, step_s, is_corrected):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.wall_offset_s = 1e6
+    cluster.run_workload(4)
+    cluster.wall_offset_s += step_s
+    cluster.run_requests(6)
+    cluster.wall_offset_s -= step_s * is_corrected
+    cluster.run_requests(4)
+    for time_s, owners in cluster.samples:
+        unix_time = time_s + cluster.wall_offset_s
+        assert {n: asyncio.run(cluster.log.get_node_history(n, unix_time)).owner for n in owners} == owners
+    times = [event.time for event in asyncio.run(cluster.log.list_events(0, 10_000, None))]
+    assert times == sorted(times)
+
+
+def test_an_outage_that_cluster_time_has_lost_moves_no_archived_time(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(8)
+    time_s, owners = cluster.samples[2]
+    cluster.wall_offset_s += 3600
+    cluster.start_term(clock_id=9)
+    assert {n: asyncio.run(cluster.log.get_node_history(n, time_s)).owner for n in owners} == owners
 
 
 @pytest.mark.parametrize("step_s", [3600.0, -3600.0])

@@ -46,7 +46,10 @@ class AdmissionQueue:
                     f"the scheduler is overloaded by {user=}, whose waiting calls exceed "
                     f"{MAX_WAITING_CALL_COUNT=} or {MAX_WAITING_BODY_BYTES=}; retry later"
                 )
-            await receive_body()
+            try:
+                await receive_body()
+            except OSError as error:  # Routine, because a client abandons a slow server for another.
+                raise UnavailableError(f"the connection ended within the request body: {error}") from None
             async with queue.lock, self._lock:
                 if (delay_s := self._next_start_s - time.monotonic()) > 0:
                     await asyncio.sleep(delay_s)

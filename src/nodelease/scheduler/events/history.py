@@ -22,6 +22,7 @@ UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
 GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
 _AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
 _SLICE_NODE_COUNT = 1000
+_MIN_WALL_STEP_S = 1.0  # A smaller change of the offset may be the time that a failover has lost.
 _MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
 
 
@@ -35,6 +36,8 @@ class _Checkpoint(Struct):
     usage: list[Usage]
     work: dict[str, Work]
     unix_offset_s: float | None = None
+    clock_id: int = 0
+    wall_steps: list[tuple[int, float]] = []
 
 
 class History:
@@ -45,6 +48,8 @@ class History:
         self.sequence, self.time = 0, start_time  # Of the latest applied event.
         self.ownerships: dict[str, Ownership] = {}  # An open one has an `end_reason` once it is reclaimed.
         self.work: dict[str, Work] = {}  # The latest totals, by owner.
+        self.clock_id = 0  # Of the cluster time that the offset refers to.
+        self._wall_steps: list[tuple[int, float]] = []  # Of the wall clock, each after a sequence number.
         self._usage: dict[UsageKey, Usage] = {}  # Without open ownerships.
 
     def encode(self) -> bytes:
@@ -75,15 +80,39 @@ class History:
             list(self._usage.values()),
             self.work,
             self._unix_offset_s,
+            self.clock_id,
+            self._wall_steps,
         )
 
     @classmethod
-    def decode(cls, data: bytes, unix_offset_s: float | None = None) -> Self:
-        """`unix_offset_s` is that of the events that will be applied. The default is the stored one."""
-        checkpoint = msgspec.msgpack.decode(zlib.decompress(data), type=_Checkpoint)
-        if unix_offset_s is not None:
-            _convert_times(checkpoint, unix_offset_s)
+    def decode(cls, data: bytes, unix_offset_s: float, clock_id: int) -> Self:
+        """Restate the times for the offset of the events that will be applied, so that no duration changes."""
+        checkpoint = _decompress_checkpoint(data)
+        if not _is_same_offset(checkpoint.unix_offset_s, unix_offset_s):
+            step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
+            _shift_times(checkpoint, step_s)
+            checkpoint.unix_offset_s = unix_offset_s
+            # With another `clock_id` it is cluster time that has lost an outage.
+            if abs(step_s) >= _MIN_WALL_STEP_S and checkpoint.clock_id == clock_id:
+                checkpoint.wall_steps.append((checkpoint.sequence, step_s))
+        checkpoint.clock_id = clock_id
+        return cls._load_checkpoint(checkpoint)
+
+    @classmethod
+    def decode_archived(cls, data: bytes, correction_s: float) -> Self:
+        """`correction_s` is the result of `get_correction` for the checkpoint's segment."""
+        checkpoint = _decompress_checkpoint(data)
+        _shift_times(checkpoint, correction_s)
+        return cls._load_checkpoint(checkpoint)
+
+    def get_correction(self, last_sequence: int) -> float:
+        """Return the steps of the wall clock since the segment that ends with `last_sequence` was sealed."""
+        return sum(step_s for sequence, step_s in self._wall_steps if sequence >= last_sequence)
+
+    @classmethod
+    def _load_checkpoint(cls, checkpoint: _Checkpoint) -> Self:
         history = cls(checkpoint.start_sequence, checkpoint.start_time, checkpoint.unix_offset_s)
+        history.clock_id, history._wall_steps = checkpoint.clock_id, checkpoint.wall_steps
         history.sequence, history.time, history.work = checkpoint.sequence, checkpoint.time, checkpoint.work
         history.ownerships = {name: ownership for ownership, names in checkpoint.ownerships for name in names}
         history._usage = {(u.user, cast(OwnerKind, u.kind), u.pilot or ""): u for u in checkpoint.usage}
@@ -167,16 +196,14 @@ def _is_same_offset(stored_offset_s: float | None, unix_offset_s: float) -> bool
     return stored_offset_s is not None and abs(unix_offset_s - stored_offset_s) < _MIN_CLOCK_STEP_S
 
 
-def _convert_times(checkpoint: _Checkpoint, unix_offset_s: float) -> None:
-    """Restate the times for another wall clock, so that a step or a failover changes no duration."""
-    if _is_same_offset(checkpoint.unix_offset_s, unix_offset_s):
-        return
-    step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
+def _decompress_checkpoint(data: bytes) -> _Checkpoint:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=_Checkpoint)
 
+
+def _shift_times(checkpoint: _Checkpoint, step_s: float) -> None:
     def convert_time(time: float) -> float:
         return round(time + step_s, 3)
 
-    checkpoint.unix_offset_s = unix_offset_s
     checkpoint.time, checkpoint.start_time = map(convert_time, (checkpoint.time, checkpoint.start_time))
     for index, (ownership, names) in enumerate(checkpoint.ownerships):
         end_time = None if ownership.end_time is None else convert_time(ownership.end_time)

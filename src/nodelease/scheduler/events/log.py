@@ -60,6 +60,7 @@ class EventLog:
             return
         ledger = self._ledger
         history = History(ledger.counters.sequence, round(time.time(), 3), self._create_view().unix_offset_s)
+        history.clock_id = ledger.clock_id
         history.work = {pilot.owner: _get_work(pilot) for pilot in ledger.pilots.values()}
         for owner, holder in ledger.owners.items():
             for name, node in holder.nodes.items():
@@ -127,7 +128,9 @@ class EventLog:
         """Restate `_checkpoint` for `unix_offset_s`, and return it decoded. The caller may change it."""
         history, self._history = self._history, None
         if history is None or not history.has_offset(unix_offset_s):
-            history = await asyncio.to_thread(History.decode, self._checkpoint, unix_offset_s)
+            history = await asyncio.to_thread(
+                History.decode, self._checkpoint, unix_offset_s, self._ledger.clock_id
+            )
             self._checkpoint = await history.encode_paced()
         return history
 
@@ -148,29 +151,38 @@ class EventLog:
         return LedgerView(self._ledger, time.time() - self._read_time_s())
 
     async def _open_log(
-        self, is_needed: Callable[[SegmentName], bool] | None, *, skips_gaps: bool = False
+        self, is_needed: Callable[[int, float], bool] | None, *, skips_gaps: bool = False
     ) -> tuple[History, AsyncIterator[Event]]:
         """Return the history before the first needed segment, and the events from there on.
 
-        Without `is_needed`, return only the ledger's events.
+        `is_needed` gets a segment's last sequence number and its end time. Without it, return only the ledger's events.
         """
         if not self._checkpoint:
             raise UnavailableError("the event log is not loaded yet")
         archive, view, records = self._archive, self._create_view(), list(self._ledger.events)
-        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s)
-        sealed_sequence, names = history.sequence, []
+        clock_id = self._ledger.clock_id
+        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s, clock_id)
+        sealed_sequence, get_correction, names = history.sequence, history.get_correction, []
         if is_needed is not None:
-            names = await archive.list_segments(sealed_sequence)
-            # From the newest, because a time occurs twice after a step back of the wall clock.
-            if names := list(itertools.takewhile(is_needed, reversed(names)))[::-1]:
-                segment = await archive.read_segment(names[0])
-                history = await asyncio.to_thread(History.decode, segment.checkpoint)
+            # From the newest, because a time can occur twice after an outage of unknown duration.
+            for name in reversed(await archive.list_segments(sealed_sequence)):
+                if not is_needed(
+                    name.last_sequence, name.end_time_ms / 1000 + get_correction(name.last_sequence)
+                ):
+                    break
+                names.append(name)
+            if names := names[::-1]:
+                checkpoint = (await archive.read_segment(names[0])).checkpoint
+                correction_s = get_correction(names[0].last_sequence)
+                history = await asyncio.to_thread(History.decode_archived, checkpoint, correction_s)
 
         async def iterate_events(sequence: int) -> AsyncIterator[Event]:
             for name in names:
                 if not (skips_gaps or name.after_sequence == sequence):
                     return
+                correction_s = get_correction(name.last_sequence)
                 async for event in iterate_paced((await archive.read_segment(name)).events):
+                    event.time = round(event.time + correction_s, 3)
                     yield event
                 sequence = name.last_sequence
             if skips_gaps or sequence == sealed_sequence:
@@ -182,7 +194,7 @@ class EventLog:
     async def _open_log_at(self, unix_time: float | None) -> tuple[History, AsyncIterator[Event]]:
         if unix_time is None:
             return await self._open_log(None)
-        history, events = await self._open_log(lambda name: name.end_time_ms > unix_time * 1000)
+        history, events = await self._open_log(lambda _, end_time: end_time > unix_time)
         if unix_time < history.time:
             raise NotFoundError(
                 f"the event log does not cover {_format_time(unix_time)}; "
@@ -204,7 +216,7 @@ class EventLog:
         return bool(events) and after < events[0].sequence - 1
 
     async def list_events(self, after: int, limit: int, node: str | None) -> list[Event]:
-        _, events = await self._open_log(lambda name: name.last_sequence > after, skips_gaps=True)
+        _, events = await self._open_log(lambda sequence, _: sequence > after, skips_gaps=True)
         matches: list[Event] = []
         async for event in events:
             if len(matches) >= limit:
