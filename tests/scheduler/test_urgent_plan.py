@@ -260,3 +260,19 @@ def test_victims_of_a_long_grace_are_not_the_nodes_of_a_later_request():
     cluster.request_urgent(1, gpus=1, start_after_s=50, deadline_s=55)
     request_id = cluster.request_urgent(2, grace_s=15, deadline_s=40, walltime_s=45)
     assert "n00" not in cluster.scheduler.ledger.handoffs[f"urgent:{request_id}"].nodes
+
+
+def test_a_stream_of_requests_reuses_its_nodes_and_returns_them_within_a_second():
+    cluster = Cluster(20)
+    cluster.start_pilot("tomo", 20)
+    victim_counts = []
+    for _ in range(30):
+        run_id = cluster.request_urgent(2)
+        victim_counts.append(sum(cluster.get_run(run_id).reclaimed_node_counts.values()))
+        for name in cluster.get_run(run_id).nodes:
+            cluster.agents[name].exit_code = 0
+            cluster.send_report(name)
+        cluster.advance_time(0.08)
+    assert victim_counts[:3] == [2, 2, 2] and not any(victim_counts[10:])
+    cluster.advance_time(0.92)
+    assert len(cluster.list_nodes_of("pilot:tomo")) == 20

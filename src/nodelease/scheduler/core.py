@@ -230,6 +230,9 @@ class Scheduler:
         limits.check_urgent_limits(ledger, spec, principal)
         submissions.add_run(ledger, run)
         transfers.set_transfer_timer(ledger, run)
+        ledger.request_stream.record_request(ledger.now_s)
+        if (stream_end_s := ledger.request_stream.end_time_s) > ledger.now_s:
+            ledger.timers.set("request_stream", stream_end_s, ledger.request_queue_plan)
         ledger.request_plan(f"{run.owner} needs nodes", Scope.URGENT)
         return run
 

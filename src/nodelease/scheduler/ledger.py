@@ -43,6 +43,7 @@ from nodelease.scheduler.records import (
     RunSummary,
     RunSummaryRecord,
 )
+from nodelease.scheduler.request_stream import RequestStream
 from nodelease.scheduler.timers import TimerQueue
 
 EVENTS_TOPIC = "events"
@@ -103,6 +104,7 @@ class Ledger:
         self.planned_entries: dict[str, Pilot | Run] = {}  # Those with a `due_time_s`.
         self.replan_cause: str | None = None  # The latest event that can have delayed a planned start.
         self.offer_numbers = itertools.count(1)
+        self.request_stream = RequestStream()
         self._changed_owners: dict[str, None] = {}
         # Connections.
         self.service_hosts: dict[str, ServiceHost] = {}

@@ -93,9 +93,10 @@ class Planner:
         """Leave the processor to an urgent handoff. A stream of them delays a plan by a bounded time."""
         now_s = self._ledger.now_s
         self._deferral_end_s = min(self._deferral_end_s, now_s + MAX_PLAN_INTERVAL_S)
+        deferral_s = MAX_PLAN_INTERVAL_S if now_s < self._ledger.request_stream.end_time_s else DEFERRAL_S
         for scope in (Scope.RETURNS, Scope.ALL):
             self._next_times_s[scope] = max(
-                self._next_times_s[scope], min(now_s + DEFERRAL_S, self._deferral_end_s)
+                self._next_times_s[scope], min(now_s + deferral_s, self._deferral_end_s)
             )
 
     def run_plan(self, scope: Scope) -> None:

@@ -155,7 +155,7 @@ class EventLog:
     ) -> tuple[History, AsyncIterator[Event]]:
         """Return the history before the first needed segment, and the events from there on.
 
-        `is_needed` gets a segment's last sequence number and its end time. Without it, return only the ledger's events.
+        `is_needed` gets a segment's last sequence number and its end time. Without it, no segment is read.
         """
         if not self._checkpoint:
             raise UnavailableError("the event log is not loaded yet")

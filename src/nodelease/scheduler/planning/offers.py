@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping
 from nodelease.protocol.allocation import OfferKind
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Clean
 from nodelease.scheduler.planning.availability import Group, NodeSet
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
@@ -182,12 +183,15 @@ class OfferPlanner:
 
     def plan_returns(self) -> None:
         """Offer each node to the pilot that lost it, ahead of the queue."""
+        last_fence_time_s = self.ledger.request_stream.get_last_returned_time(self.ledger.now_s)
         for group, nodes in self.ledger.availability.groups["clean"].items():
             pilot = self.ledger.running_pilots.get(group.preferred_pilot or "")
             if pilot is None or pilot.endpoint is None:
                 continue
             terms, can_offer = OfferTerms(pilot, "regrow"), self.can_offer(pilot, "regrow")
             for node in nodes:
+                if isinstance(node.state, Clean) and node.state.signal_time_s > last_fence_time_s:
+                    continue
                 is_offered = node in self.plan.offers or (node.offer and self.plan.scope < Scope.ALL)
                 if node.is_usable and not is_offered and node not in self.claims.demand_ids:
                     if (

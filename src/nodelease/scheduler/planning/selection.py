@@ -190,19 +190,9 @@ class NodeSelector:
 
     def _iterate_nodes(self, status: Status) -> Iterator[Node]:
         """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
-        partition, time_s = self.plan.partition, self._get_ending_time()
-        subsets = [
-            (
-                (partition[kind].contention, kind.scarcity, group.end_time_s),
-                members,
-            )
-            for group, nodes in self.timeline.list_available_groups(status, time_s)
-            for kind, members in nodes.by_kind.items()
-            if self.quotas.get(partition[kind], 0) > 0
-        ]
-        for _, members in sorted(subsets, key=lambda subset: subset[0]):
+        for pool, members in self.timeline.list_available_subsets(status, self._get_ending_time()):
             for node in members:
-                if self.quotas[self.claims.get_pool(node)] <= 0:
+                if self.quotas.get(pool, 0) <= 0:
                     break
                 yield node
 

@@ -12,13 +12,14 @@ from dataclasses import dataclass
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
-from nodelease.scheduler.planning.availability import Group, NodeSet, Status
+from nodelease.scheduler.planning.availability import Group, Status
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
 Shift = list[Callable[[], None]]  # What `Timeline.make_room` has done, as calls that reverse it.
+_Subset = tuple[Pool, dict[Node, None]]
 
 
 @dataclass(slots=True, eq=False)
@@ -90,7 +91,7 @@ class Timeline:
                     self._available_counts[pool] -= count - allowance.get(pool, 0)
                     if allowance and len(counts) > 1:
                         self._divided_pilots[pool].append((pilot, count))
-        self._available_groups: dict[tuple[Status, float], list[tuple[Group, NodeSet]]] = {}
+        self._available_subsets: dict[tuple[Status, float], list[_Subset]] = {}
         self._booked_counts: dict[Pool, _StepFunction] = {}
         self.bookings: dict[Booking, None] = {}
 
@@ -118,19 +119,28 @@ class Timeline:
             time_s = max(time_s, self._ledger.pilots[group.preferred_pilot].end_time_s)
         return time_s
 
-    def list_available_groups(self, status: Status, time_s: float) -> list[tuple[Group, NodeSet]]:
-        """Return the groups that need no reclaim at `time_s`. The demands of one plan share the result."""
-        if (status, time_s) not in self._available_groups:
+    def list_available_subsets(self, status: Status, time_s: float) -> list[_Subset]:
+        """Return the nodes that need no reclaim at `time_s`, the scarce ones last. A plan sorts them once."""
+        if (status, time_s) not in self._available_subsets:
             last_end_s = (
                 math.inf if self._end_times_s else max(time_s, self._ledger.now_s + ENDING_TOLERANCE_S)
             )
-            self._available_groups[status, time_s] = [
-                (group, nodes)
+            is_unconditional = self.is_urgent and status in ("clean", "emptying")
+            subsets = [
+                (kind, group.end_time_s, members)
                 for group, nodes in self._ledger.availability.groups[status].items()
-                if (status != "firm" or group.end_time_s <= last_end_s)
-                and self.get_available_time(group) <= time_s
+                if is_unconditional
+                or (
+                    (status != "firm" or group.end_time_s <= last_end_s)
+                    and self.get_available_time(group) <= time_s
+                )
+                for kind, members in nodes.by_kind.items()
             ]
-        return self._available_groups[status, time_s]
+            pools = {kind: self.partition[kind] for kind in {subset[0] for subset in subsets}}
+            ranks = {kind: (pool.contention, kind.scarcity) for kind, pool in pools.items()}
+            subsets.sort(key=lambda subset: (ranks[subset[0]], subset[1]))
+            self._available_subsets[status, time_s] = [(pools[kind], members) for kind, _, members in subsets]
+        return self._available_subsets[status, time_s]
 
     @functools.cached_property
     def _released_counts(self) -> dict[Pool, _StepFunction]:

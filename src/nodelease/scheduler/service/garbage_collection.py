@@ -19,6 +19,7 @@ MIN_LOGGED_DURATION_S = 0.1
 HEAP_GROWTH_FACTOR = 1.25  # Of the allocated blocks, since the previous full collection.
 MAX_COLLECTION_INTERVAL_S = 3600.0  # A cycle can hold a large buffer, which is not counted as a block.
 MAX_DEFERRAL_S = 86400.0
+YOUNG_THRESHOLD = 20_000  # With the default of 700, the messages of each step would be examined.
 _UNREACHABLE_THRESHOLD = 2**31 - 1
 
 _logger = logging.getLogger(__name__)
@@ -26,8 +27,7 @@ _logger = logging.getLogger(__name__)
 
 async def run_collections(is_leading: Callable[[], bool] = lambda: False) -> None:
     """Replace the automatic collections of the oldest generation. Those of the young ones continue."""
-    young_threshold, middle_threshold, _ = gc.get_threshold()
-    gc.set_threshold(young_threshold, middle_threshold, _UNREACHABLE_THRESHOLD)
+    gc.set_threshold(YOUNG_THRESHOLD, gc.get_threshold()[1], _UNREACHABLE_THRESHOLD)
     async with asyncio.TaskGroup() as group:
         group.create_task(run_full_collections(is_leading))
         while True:
