@@ -70,6 +70,7 @@ def send_requests(
         call.answered_at_s = read_clock_s()
         call.status, call.nodes, call.reason = answer.status, answer.nodes, answer.reason
         call.secured_node_count = answer.secured_node_count
+        call.reclaimed_node_counts = answer.reclaimed_node_counts
 
     async def send_all_requests() -> None:
         async with AsyncClient(config_path) as client, asyncio.TaskGroup() as group:

@@ -127,6 +127,7 @@ def run_phase(line: str, workload: ScaleWorkload, site: Site, options: argparse.
         "median_loaned_node_count": compute_percentile(loan_counts, 0.5),
         "request_count": len(calls),
         "requested_node_count": sum(call.node_count for call in calls),
+        "reclaimed_node_count": sum(sum(call.reclaimed_node_counts.values()) for call in calls),
         "ungranted_count": sum(call.status != "granted" for call in calls),
     }
     if calls:

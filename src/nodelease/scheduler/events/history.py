@@ -86,7 +86,7 @@ class History:
 
     @classmethod
     def decode(cls, data: bytes, unix_offset_s: float, clock_id: int) -> Self:
-        """Restate the times for the offset of the events that will be applied, so that no duration changes."""
+        """Restate the times for the offset of the events that will be applied, which keeps durations."""
         checkpoint = _decompress_checkpoint(data)
         if not _is_same_offset(checkpoint.unix_offset_s, unix_offset_s):
             step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
