@@ -3,15 +3,17 @@
 import argparse
 import contextlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
 
+from c_programs import use_static_probe
 from command_line import create_parser, parse_count, run_main
 
 from nodelease.local.cluster import LocalCluster
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.verify.checker import Verdict
+from nodelease.verify.evidence import VARIANT_WEIGHTS, Variant
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.waiting import wait_until
@@ -33,7 +35,12 @@ def create_cluster_parser(description: str) -> argparse.ArgumentParser:
 
 @contextlib.contextmanager
 def start_busy_cluster(
-    options: argparse.Namespace, task_duration_s: float = 30.0, duration_sigma: float = 0.0
+    options: argparse.Namespace,
+    task_duration_s: float = 30.0,
+    duration_sigma: float = 0.0,
+    *,
+    is_static: bool = False,
+    variant_weights: Mapping[Variant, float] = VARIANT_WEIGHTS,
 ) -> Iterator[tuple[LocalCluster, Workload]]:
     """Yield when every slot runs a task. Afterwards check the gate, and raise NodeleaseError if it fails."""
     with (
@@ -45,8 +52,11 @@ def start_busy_cluster(
             duration_sigma=duration_sigma,
             # True estimates of the cut first tasks would group equal phases on a node, and lower the waste.
             estimate_s=None if duration_sigma else task_duration_s,
+            variant_weights=variant_weights,
         ) as workload,
     ):
+        if is_static:
+            use_static_probe(workload.evidence)
         workload.fill_cluster(options.pilots)
         yield cluster, workload
         verdict = workload.finish()

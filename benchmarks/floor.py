@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from c_programs import compile_program, use_static_probe
 from command_line import create_parser, parse_count, run_main
 from figures import Samples, publish_samples
 from heavy_workload import LARGE_NODE_FRACTION, compute_task_memory_mb
@@ -27,14 +28,6 @@ from nodelease.verify.waiting import wait_until
 SETTLE_TIME_S = 0.5  # After the starts, so that the processes have loaded.
 DURATION_S = 600
 RELEASE_THREAD_COUNT = 4  # More do not free one process's memory faster.
-
-
-def compile_floor(directory: Path) -> Path:
-    if (compiler := shutil.which("cc")) is None:
-        raise NodeleaseError("the floor needs a C compiler named cc on PATH")
-    source_path, program_path = Path(__file__).with_suffix(".c"), directory / "floor"
-    subprocess.run([compiler, "-O2", "-pthread", "-o", program_path, source_path], check=True)
-    return program_path
 
 
 def measure_rounds(
@@ -76,6 +69,8 @@ def measure_probe_floor(
         tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory()) as directory,
         contextlib.closing(Evidence(Path(directory), map(str, range(node_count)))) as evidence,
     ):
+        if options.static and not memory_mb:
+            use_static_probe(evidence)
 
         def wait_for_starts(step: str) -> None:
             def have_probes_started() -> bool:
@@ -108,7 +103,7 @@ def measure_probe_floor(
 def print_floors(options: argparse.Namespace) -> bool:
     print(f"{options.request_nodes} nodes, {options.slots} slots, {len(os.sched_getaffinity(0))} cores")
     with tempfile.TemporaryDirectory(prefix="nodelease-") as directory:
-        program_path = compile_floor(Path(directory))
+        program_path = compile_program("floor", Path(directory), "-pthread")
         if options.node_memory_mb:
             samples = measure_probe_floor(program_path, options, "heavy floor", has_huge_pages=True)
             if options.small_pages:
@@ -146,6 +141,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--small-pages", action="store_true", help="also without huge pages, and with process_mrelease"
     )
+    parser.add_argument("--static", action="store_true", help="as in storm.py")
     parser.add_argument("--count", type=parse_count, default=10, help="rounds")
     parser.add_argument("--samples", type=Path, help="a file to which the samples are appended for report.py")
     run_main(lambda: print_floors(parser.parse_args()))

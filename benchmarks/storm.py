@@ -21,7 +21,7 @@ from command_line import parse_count
 from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples
 
 from nodelease.protocol.durations import parse_duration
-from nodelease.verify.evidence import Evidence
+from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import (
     count_needless_reclaims,
@@ -52,7 +52,10 @@ def measure_storm(options: argparse.Namespace) -> bool:
     grace_s = None if options.grace == "default" else parse_duration("--grace", options.grace)
     pause_s = parse_duration("--pause", options.pause)
     warm_up_s = max(options.warm_up, 0.0) * task_duration_s
-    with start_busy_cluster(options, task_duration_s, options.sigma) as (_, workload):
+    weights = {"plain": 1.0} if options.plain else VARIANT_WEIGHTS
+    with start_busy_cluster(
+        options, task_duration_s, options.sigma, is_static=options.static, variant_weights=weights
+    ) as (_, workload):
         print(f"the cluster is busy; warming up for {warm_up_s:g} s", file=sys.stderr)
         time.sleep(warm_up_s)
         evidence, calls = workload.evidence, workload.history.urgent_calls
@@ -87,6 +90,8 @@ if __name__ == "__main__":
     parser = create_cluster_parser(__doc__)
     parser.add_argument("--count", type=parse_count, default=MIN_P99_SAMPLE_COUNT, help="requests")
     parser.add_argument("--grace", default="0", help="the time before victims get SIGKILL, or 'default'")
+    parser.add_argument("--static", action="store_true", help="probes are a small static C program, not Perl")
+    parser.add_argument("--plain", action="store_true", help="no task handles SIGTERM or leaves a daemon")
     parser.add_argument("--task-duration", default="30", help="the mean")
     parser.add_argument("--warm-up", type=float, default=1.0, help="in task durations; waste needs 1")
     parser.add_argument("--sigma", type=float, default=0.0, help="of log-normal task durations")

@@ -11,7 +11,7 @@ from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand, Revoke
-from tests.agent.harness import open_patched_site, open_site
+from tests.agent.harness import CURRENT_USER, open_patched_site, open_site
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 # A lookup waits while the file `hung` exists, and fails while the file `failed` does.
@@ -28,6 +28,15 @@ def patch_lookup(name):
     setattr(pwd, name, wait_for_directory)
 patch_lookup("getpwnam")
 patch_lookup("getpwuid")
+"""
+EARLY_LOOKUP_SCRIPT = """
+from nodelease.agent.containment import account_switch
+account_switch.MAX_ACCOUNT_AGE_S = {}
+finish_lookup = account_switch.AccountSwitch._finish_early_lookup
+def record_lookup(*arguments):
+    finish_lookup(*arguments)
+    open(f"{{sys.argv[1]}}/work/looked_up", "w").close()
+account_switch.AccountSwitch._finish_early_lookup = record_lookup
 """
 # The call fails in the init for as long as the file `failed` exists.
 FAILED_CALL_SCRIPT = """
@@ -129,6 +138,45 @@ def test_hung_account_lookup_delays_neither_a_time_limit_nor_a_handoff():
             await site.grant_to_pilot(3)
             assert (await pilot.receive_outcome(2)).kind == "reclaimed"
             assert not (site.work_directory / "started").exists()
+
+    asyncio.run(run_tasks())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize(
+    ("next_user", "max_age_s", "expected_exit_code"),
+    [("nobody", 600, 0), ("root", 600, 127), ("nobody", 0, 127)],
+    ids=["same_user", "other_user", "expired"],
+)
+def test_rank_needs_no_lookup_after_a_revoke_that_has_named_its_user(
+    next_user, max_age_s, expected_exit_code
+):
+    async def run_rank():
+        async with open_patched_site(LOOKUP_SCRIPT + EARLY_LOOKUP_SCRIPT.format(max_age_s)) as site:
+            site.scheduler.send(Revoke(1, 0.0, 0.0, next_user=next_user))
+            await site.wait_for_files("looked_up")
+            (site.directory / "run/failed").touch()
+            command = Command(("/bin/sh", "-c", '[ "$(id -un) $USER" = "nobody nobody" ]'), "/")
+            rank = RankCommand(command, read_clock_s() + 60, str(site.directory / "output/0.log"))
+            site.send_grant(2, user="nobody", queue_id="", rank_command=rank)
+            await site.scheduler.receive(NodeReport, epoch=2, exit_code=expected_exit_code)
+
+    asyncio.run(run_rank())
+
+
+def test_grant_waits_for_a_blocked_early_lookup_and_a_handoff_does_not():
+    async def run_tasks():
+        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT + LOOKUP_SCRIPT) as site:
+            for epoch in (1, 4):
+                (site.directory / "run/hung").touch()
+                site.scheduler.send(Revoke(epoch, 0.0, 0.0, next_user="nobody"))
+                await site.scheduler.receive(NodeReport, epoch=epoch, state="clean")
+                pilot = await site.grant_to_pilot(epoch + 1)
+                pilot.launch(epoch, "true", time_limit_s=0.05)
+                assert (await pilot.receive_outcome(epoch)).kind == "timed_out"
+            (site.directory / "run/hung").unlink()
+            pilot.launch(9, "id -un")
+            assert (await pilot.receive_outcome(9)).stdout.inline.decode() == f"{CURRENT_USER}\n"
 
     asyncio.run(run_tasks())
 

@@ -29,7 +29,7 @@ class Account:
         is_root, entry = os.geteuid() == 0, None
         self.error = ""  # Why nothing may run for `user`.
         self.file_owner: FileOwner | None = None  # None if the account is the agent's own.
-        self._user = user
+        self.user = user
         try:
             entry = pwd.getpwnam(user) if is_root else pwd.getpwuid(os.geteuid())
         except (KeyError, ValueError):
@@ -56,7 +56,7 @@ class Account:
             if may_kill_any_process:
                 self.limit_thread_capabilities()
         except OSError as error:
-            self.error = f"cannot become user={self._user!r}: {error}"
+            self.error = f"cannot become user={self.user!r}: {error}"
         # This process's memory is a copy of the agent's, with its key.
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)
 

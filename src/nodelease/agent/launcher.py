@@ -173,12 +173,14 @@ class Launcher:
     def _write_hostfile(self, step: Step) -> None:
         """One line for each rank is the format that Hydra, Open MPI and Dask share."""
         path = self._listeners.hostfile_path
-        text = "".join(f"{name}\n" * step.ranks_per_node for name in expand_node_list(step.node_list))
+        names = expand_node_list(step.node_list)
+        if step.ranks_per_node > 1:
+            names = [name for name in names for _ in range(step.ranks_per_node)]
         try:
             # Without O_TRUNC, after which ext4 would write the file back at its close.
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW), "w") as file:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW), "wb") as file:
                 os.fchmod(file.fileno(), 0o644)
-                file.write(text)
+                file.write("\n".join([*names, ""]).encode())
                 file.truncate()
         except OSError as error:
             _logger.warning("cannot write %s: %s", path, error)

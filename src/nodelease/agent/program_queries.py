@@ -37,18 +37,22 @@ class ProgramQueries:
             pidfd = linux.open_pidfd(pid)
             stack.pop_all()
             self._child_count += 1
-            asyncio.get_running_loop().add_reader(pidfd, self._finish_lookup, query, pid, pidfd, reader)
+            # The child's exit takes longer than its lookup, so the answer does not wait for it.
+            asyncio.get_running_loop().add_reader(reader, self._forward_answer, query, reader)
+            asyncio.get_running_loop().add_reader(pidfd, self._reap_child, pid, pidfd)
 
-    def _finish_lookup(self, query: ProgramQuery, pid: int, pidfd: int, reader: int) -> None:
+    def _forward_answer(self, query: ProgramQuery, reader: int) -> None:
+        asyncio.get_running_loop().remove_reader(reader)
+        if data := os.read(reader, MAX_ANSWER_BYTES):
+            self._send_answer(ProgramAnswer(query.id, data.strip(_FOUND).decode(errors="replace")))
+        os.close(reader)
+
+    def _reap_child(self, pid: int, pidfd: int) -> None:
         asyncio.get_running_loop().remove_reader(pidfd)
         self._child_count -= 1
         with contextlib.suppress(ChildProcessError):
             os.waitpid(pid, 0)
-        with contextlib.suppress(BlockingIOError):
-            if data := os.read(reader, MAX_ANSWER_BYTES):
-                self._send_answer(ProgramAnswer(query.id, data.strip(_FOUND).decode(errors="replace")))
         os.close(pidfd)
-        os.close(reader)
 
 
 def _write_answer(query: ProgramQuery, writer: int) -> None:

@@ -180,6 +180,8 @@ class AgentService:
             self._holder_exit.handle_revoke(message)
         self._receive_pending_outcomes()
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
+        if isinstance(message, Revoke) and message.next_user:
+            self._pool.look_up_account(message.next_user)
 
     def _handle_pilot(self, connection: Connection, message: PilotToAgent) -> None:
         if isinstance(message, ReadOutput):

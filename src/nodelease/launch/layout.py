@@ -14,6 +14,7 @@ from nodelease.protocol.message import Command
 
 COMMAND_STEP_ID = "command"  # The run's own command. The init starts its ranks.
 
+_HOST_PATTERN = re.compile(r"(?:[^,\[]+|\[[^\]]*\])+")
 _Item = TypeVar("_Item")
 
 
@@ -56,17 +57,24 @@ def derive_key(secret: bytes, purpose: bytes) -> bytes:
 def expand_node_list(node_list: str) -> list[str]:
     """Invert `format_ordered_host_list`. ClusterShell would sort the names, and is too slow for a handoff."""
     names: list[str] = []
-    for pattern in re.findall(r"(?:[^,\[]|\[[^\]]*\])+", node_list):
-        parts = re.split(r"\[([^\]]*)\]", pattern)
-        choices = [_expand_ranges(part) if index % 2 else [part] for index, part in enumerate(parts)]
-        names += map("".join, itertools.product(*choices))
+    for pattern in _HOST_PATTERN.findall(node_list):
+        prefix, *parts = pattern.replace("]", "[").split("[")
+        prefixes = [prefix]
+        for ranges, text in zip(parts[::2], parts[1::2], strict=True):
+            numbers = _expand_ranges(ranges)
+            prefixes = [f"{prefix}{number}{text}" for prefix in prefixes for number in numbers]
+        names += prefixes
     return names
 
 
 def _expand_ranges(ranges: str) -> list[str]:
     numbers: list[str] = []
-    for first, _, last in (item.partition("-") for item in ranges.split(",")):
-        numbers += (str(number).zfill(len(first)) for number in range(int(first), int(last or first) + 1))
+    for item in ranges.split(","):
+        if "-" in item:
+            first, last = item.split("-")
+            numbers += map(f"%0{len(first)}d".__mod__, range(int(first), int(last) + 1))
+        else:
+            numbers.append(item)
     return numbers
 
 

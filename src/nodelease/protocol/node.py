@@ -164,6 +164,7 @@ class Revoke(Message):
     signal_number: int = 15  # Not sent if `signal_at_s >= kill_at_s`.
     decommissioned_holder_id: str = ""  # The agent of this holder exits when the node is clean.
     nonce: float = 0.0
+    next_user: str = ""  # Of the run that is to get the node. The agent looks the account up meanwhile.
 
 
 class RenewNode(Message):

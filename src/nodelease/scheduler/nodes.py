@@ -271,7 +271,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
     """Return the desired state of the node's agent, with every time on the agent's clock."""
     state, convert_time = node.state, node.clock.convert_time
     if isinstance(state, Revoked):
-        holder = node.description.holder
+        holder, recipient = node.description.holder, ledger.owners.get(node.demand_id or "")
         return Revoke(
             state.epoch,
             convert_time(min(state.signal_time_s, state.kill_time_s)),
@@ -279,6 +279,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
             state.signal_number,
             holder.id if holder and isinstance(node.drain, Decommission) else "",
             ledger.now_s,
+            recipient.record.user if isinstance(recipient, Run) else "",
         )
     owner, end_time_s = ledger.owners[state.owner], state.end_time_s
     if state.loan is not None and state.loan.clock_id not in (None, ledger.clock_id):

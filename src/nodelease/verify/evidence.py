@@ -96,7 +96,7 @@ class Evidence:
         self.executions_by_node: dict[str, list[Execution]] = {node: [] for node in nodes}
         self.completed_task_ids: dict[str, set[int]] = {}
         self._open_executions: dict[tuple[str, str, int, int, int], Execution] = {}
-        self._command_prefix = (
+        self.command_prefix = (
             str(shutil.which("perl")),
             str(self.directory / "probe.pl"),
             str(_CLOCK_GETTIME_SYSCALLS[machine]),
@@ -123,7 +123,7 @@ class Evidence:
     ) -> tuple[str, ...]:
         """With `memory_mb` the probe is heavy: it touches that much, burns a core and prints 40 KiB/s."""
         load = [str(memory_mb)] if memory_mb else []
-        return (*self._command_prefix, owner, variant, f"{max(duration_s, 0.001):.3f}", *load)
+        return (*self.command_prefix, owner, variant, f"{max(duration_s, 0.001):.3f}", *load)
 
     def finish_probes(self) -> None:
         """Make every running and future probe complete without waiting for its duration."""

@@ -1,7 +1,8 @@
 """What an init knows about one attempt, and the outcome that follows from it."""
 
 import signal
-from dataclasses import dataclass, field
+
+from msgspec import Struct, field
 
 from nodelease.agent.account import FileOwner
 from nodelease.agent.containment.output import OutputCapture
@@ -13,8 +14,7 @@ from nodelease.protocol.attempts import Outcome, OutcomeKind
 from nodelease.result_directories import get_attempt_directory
 
 
-@dataclass(slots=True, eq=False)
-class Attempt:
+class Attempt(Struct, eq=False):
     start: StartProcess
     tag: int
     started_at_s: float

@@ -6,13 +6,15 @@ when its call returns. A call that does not block therefore costs no context swi
 the init's state. See journal/task-spawn-threads.md.
 """
 
+import _thread
 import os
 import signal
 import threading
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from typing import Any
+
+from msgspec import Struct, field
 
 from nodelease.agent.forking import exit_on_error
 
@@ -20,15 +22,14 @@ _TAKEOVER_DELAY_S = 0.01
 _SHORT_TAKEOVER_DELAY_S = 0.001  # While another call is blocked, the next one probably will be too.
 
 
-@dataclass(slots=True, eq=False)
-class Call:
+class Call(Struct, eq=False):
     """Only `function` may block. The leader runs the callbacks."""
 
     function: Callable[[], Any]
     on_done: Callable[["Call"], None]
     prepare: Callable[[], bool] | None = None  # Runs directly before `function`. False cancels the call.
     on_blocked: Callable[["Call"], None] | None = None  # The first action of a thread that has taken over.
-    thread: threading.Thread | None = None  # The one that calls `function`.
+    thread_id: int = 0  # Of the one that calls `function`.
     result: Any = None
     error: Exception | None = None
     is_done: bool = False
@@ -49,8 +50,9 @@ class CallThreads:
         self._queued_calls: deque[Call] = deque()
         self._current_call: Call | None = None
         self._blocked_calls: list[Call] = []
-        self._standby_threads: list[threading.Thread] = []
-        self._stopped_threads: set[threading.Thread] = set()
+        self._standby_threads: list[int] = []
+        self._stopped_threads: set[int] = set()
+        self._main_thread = threading.get_ident()
         self._stop_lock = threading.Lock()
         self._create_standby_thread()
 
@@ -62,6 +64,12 @@ class CallThreads:
         """It starts before the next `run_iteration`."""
         self._queued_calls.append(call)
 
+    def submit_function(
+        self, function: Callable[[], Any], on_done: Callable[[Any, Exception | None], None]
+    ) -> None:
+        """`on_done` gets the result and the exception."""
+        self.submit_call(Call(function, lambda call: on_done(call.result, call.error)))
+
     def run_loop(self) -> None:
         """Return on the main thread after `run_iteration` has returned False, which needs no blocked call."""
         if self._lead_loop():
@@ -70,22 +78,20 @@ class CallThreads:
 
     def finish_blocked_calls(self) -> None:
         for call in [call for call in self._blocked_calls if call.is_done]:
-            assert call.thread is not None
             self._blocked_calls.remove(call)
-            self._standby_threads.append(call.thread)
+            self._standby_threads.append(call.thread_id)
             call.on_done(call)
 
     def stop_standby_threads(self) -> None:
         """The exit of a thread sends the parent-death signal of the commands that it has started."""
-        for thread in [each for each in self._standby_threads if each is not threading.main_thread()]:
+        for thread in [each for each in self._standby_threads if each != self._main_thread]:
             self._stop_thread(thread)
 
-    def _stop_thread(self, thread: threading.Thread) -> None:
-        assert thread.ident is not None
+    def _stop_thread(self, thread: int) -> None:
         self._standby_threads.remove(thread)
-        with self._stop_lock:  # The thread must not exit before `pthread_kill` has used its `ident`.
+        with self._stop_lock:  # The thread must not exit before `pthread_kill` has used its id.
             self._stopped_threads.add(thread)
-            signal.pthread_kill(thread.ident, signal.SIGALRM)
+            signal.pthread_kill(thread, signal.SIGALRM)
 
     def _lead_loop(self) -> bool:
         """Return True if another thread has taken over, and False at the end of the loop."""
@@ -111,7 +117,7 @@ class CallThreads:
             return True
         delay_s = _SHORT_TAKEOVER_DELAY_S if self._blocked_calls else _TAKEOVER_DELAY_S
         signal.setitimer(signal.ITIMER_REAL, delay_s, delay_s)  # A stopped thread may consume one signal.
-        call.thread, self._current_call = threading.current_thread(), call
+        call.thread_id, self._current_call = threading.get_ident(), call
         try:
             call.result = call.function()
         except Exception as error:
@@ -127,11 +133,12 @@ class CallThreads:
 
     def _run_standby(self) -> None:
         """Return when this thread is stopped, or has ended the loop."""
-        thread = threading.current_thread()
+        thread = threading.get_ident()
         while signal.sigwait({signal.SIGALRM}):
             call = self._current_call
             with self._stop_lock:
                 if thread in self._stopped_threads:
+                    self._stopped_threads.remove(thread)  # A later thread may get its id.
                     return
             # A former leader is no standby until `finish_blocked_calls` has seen the end of its call.
             if call is None or thread not in self._standby_threads:
@@ -148,9 +155,8 @@ class CallThreads:
                     return
 
     def _create_standby_thread(self) -> None:
-        thread = threading.Thread(target=exit_on_error, args=(self._run_standby,), daemon=True)
+        """`threading.Thread` would wait until the thread has had a core, and cost more than the thread."""
         try:
-            thread.start()
+            self._standby_threads.append(_thread.start_new_thread(exit_on_error, (self._run_standby,)))
         except RuntimeError as error:
             raise OSError(f"{error}: the limit of processes or memory is reached") from None
-        self._standby_threads.append(thread)

@@ -22,6 +22,12 @@ class ReadAttemptOutput(Message):
     offset: int
 
 
+class LookUpAccount(Message):
+    """Tells a spare the probable user of its grant, so that a directory service answers during the kill."""
+
+    user: str
+
+
 class RankStarted(Message):
     is_started: bool  # False if `start_by_s` had passed.
 
@@ -50,7 +56,7 @@ class StrictModeEntered(Message):
     """The last message of an init that does not exit by itself; see emptiness.py."""
 
 
-AgentToInit = ContainmentEffect | ReadAttemptOutput
+AgentToInit = ContainmentEffect | ReadAttemptOutput | LookUpAccount
 InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | CheckpointReported | OutputStaged | OutputChunk
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)

@@ -4,8 +4,6 @@ A command's own variables override its *defaults*: the node's device variables, 
 the account's. The tasks of one submission have the same defaults, so those are unpacked and encoded once.
 """
 
-import functools
-
 from nodelease.agent.containment.posix_spawn import EncodedVariables
 from nodelease.agent.containment.private_directories import Entry, PrivateDirectories
 from nodelease.protocol.inheritance import Inheritance, unpack_variables
@@ -21,8 +19,8 @@ class Environments:
         self.account_variables: dict[str, str] = {}  # Set before the first `get_defaults`.
         self._device_variables = device_variables
         self._directories = directories
-        self._get_inherited = functools.lru_cache(_CACHE_SIZE)(self._unpack_inherited)
-        self.get_defaults = functools.lru_cache(_CACHE_SIZE)(self._encode_defaults)
+        self._inherited: dict[Inheritance | None, tuple[dict[str, str], set[Entry]]] = {}
+        self._defaults: dict[tuple[Inheritance | None, tuple[str, ...]], EncodedVariables] = {}
 
     def prepare_command(self, command: Command) -> Command:
         """Make the temporary files that `command` names reachable, and return the command to start."""
@@ -34,16 +32,24 @@ class Environments:
             entries = self._directories.find_entries(kept_values)
         return self._directories.prepare_command(command, entries)
 
-    def _unpack_inherited(self, inheritance: Inheritance | None) -> tuple[dict[str, str], set[Entry]]:
-        """Return the variables, and the entries of temporary directories that they name."""
-        variables = unpack_variables(inheritance) | self._device_variables
-        directories = self._directories
-        return variables, set() if directories is None else directories.find_entries(variables.values())
+    def get_defaults(self, command: Command) -> EncodedVariables:
+        """Return those that `command` does not override, or raise ValueError."""
+        key = (command.inheritance, tuple(command.environment))
+        if (defaults := self._defaults.get(key)) is None:
+            variables = self.account_variables | self._get_inherited(command.inheritance)[0]
+            for name in variables.keys() & command.environment.keys():
+                del variables[name]
+            if len(self._defaults) >= _CACHE_SIZE:
+                self._defaults.clear()
+            defaults = self._defaults[key] = EncodedVariables(variables)
+        return defaults
 
-    def _encode_defaults(
-        self, inheritance: Inheritance | None, own_names: tuple[str, ...]
-    ) -> EncodedVariables:
-        variables = self.account_variables | self._get_inherited(inheritance)[0]
-        for name in own_names:
-            variables.pop(name, None)
-        return EncodedVariables(variables)
+    def _get_inherited(self, inheritance: Inheritance | None) -> tuple[dict[str, str], set[Entry]]:
+        """Return the variables, and the entries of temporary directories that they name."""
+        if (inherited := self._inherited.get(inheritance)) is None:
+            variables = unpack_variables(inheritance) | self._device_variables
+            entries = self._directories.find_entries(variables.values()) if self._directories else set()
+            if len(self._inherited) >= _CACHE_SIZE:
+                self._inherited.clear()
+            inherited = self._inherited[inheritance] = (variables, entries)
+        return inherited

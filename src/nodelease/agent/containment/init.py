@@ -12,9 +12,16 @@ from typing import assert_never
 
 from nodelease import linux
 from nodelease.agent.account import Account
+from nodelease.agent.containment.account_switch import AccountSwitch
 from nodelease.agent.containment.call_threads import CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
-from nodelease.agent.containment.channel import INIT_DECODER, AgentToInit, Channel, ReadAttemptOutput
+from nodelease.agent.containment.channel import (
+    INIT_DECODER,
+    AgentToInit,
+    Channel,
+    LookUpAccount,
+    ReadAttemptOutput,
+)
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.environment import Environments
 from nodelease.agent.containment.namespaces import enter_namespaces
@@ -66,8 +73,7 @@ def run_init(
     linux.set_process_option(linux.PR_SET_NAME, b"nodelease-init")
     init = _Init(settings, containment_id, Channel(agent_socket, INIT_DECODER), keeper_socket)
     keeper_socket.send(b"\0")  # Ready.
-    if keeper_socket.recv(1):  # Sent once the kernel timer is armed.
-        init.run()
+    init.run()
 
 
 class _Init:
@@ -91,16 +97,16 @@ class _Init:
         poller.register(self._sigchld_descriptor, select.POLLIN)
         self._channel_descriptor, self._channel_events = channel.socket.fileno(), 0
         self._threads = CallThreads(self._run_iteration, self._prepare_thread)
-        self._spawner = Spawner(self._threads, table, cgroups, self._handle_account)
+        self._accounts = AccountSwitch(self._threads, self._handle_account)
         self._pipes = OutputPipes(staging, settings.output_directory, channel, poller)
         self._supervisor = Supervisor(channel, poller, table, self._pipes, settings.spool, cgroups)
-        self._starter = Starter(self._supervisor, self._spawner, self._pipes, self._environments)
+        spawner = Spawner(self._threads, table, cgroups)
+        self._starter = Starter(self._supervisor, self._accounts, spawner, self._pipes, self._environments)
         self._commands: deque[AgentToInit] = deque()
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.
         self._batch_end_s: float | None = None  # Set for `CLOSE_BATCH_S` after the close.
 
     def run(self) -> None:
-        self._commands += self._channel.receive()
         self._threads.run_loop()
         if not self._channel.is_at_end:
             wait_in_strict_mode(self._channel)
@@ -137,7 +143,7 @@ class _Init:
 
     def _prepare_thread(self) -> None:
         """Capabilities and the parent-death signal belong to a thread, and setuid resets them."""
-        self._spawner.prepare_thread()
+        self._accounts.prepare_thread()
         bind_to_keeper(self._keeper_socket)
 
     def _handle_account(self, account: Account) -> None:
@@ -174,6 +180,8 @@ class _Init:
             case StartProcess():
                 self._starter.start_attempt(command)
             case OpenContainment():
+                if not self._keeper_socket.recv(1):  # Sent once the kernel timer is armed.
+                    os._exit(0)
                 self._pipes.open_grant(command)
                 self._supervisor.outcomes.open_grant(command, self._poller)
                 self._starter.open_grant(command)
@@ -193,6 +201,8 @@ class _Init:
                 capture = None if attempt is None else attempt.captures.get(command.stream)
                 data = None if capture is None else capture.inline[command.offset :]
                 self._channel.enqueue(OutputChunk(command.request_id, data))
+            case LookUpAccount():
+                self._accounts.look_up_early(command.user)
             case _:
                 assert_never(command)
 

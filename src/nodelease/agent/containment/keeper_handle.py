@@ -33,7 +33,7 @@ class KeeperHandle:
         self._init_pidfd: int | None = None
         self._settings = settings
         # By containment id: the descriptor of its mount namespace, so that the init's exit frees no files.
-        self._mount_namespaces: dict[str, list[int]] = {}
+        self._mount_namespaces: dict[str, int | None] = {}
 
     async def create_init(self) -> tuple[socket.socket, int]:
         """Return the socket and the pidfd of a new init, or raise OSError. It kills the previous init.
@@ -45,7 +45,7 @@ class KeeperHandle:
             list(self._mount_namespaces),
             secrets.token_hex(CONTAINMENT_ID_LENGTH // 2),
         )
-        descriptors = self._mount_namespaces[containment_id] = []
+        self._mount_namespaces[containment_id] = None
         init_socket, init_end = socket.socketpair()
         try:
             with init_end, contextlib.suppress(ConnectionError):
@@ -61,7 +61,7 @@ class KeeperHandle:
             if previous_pidfd is not None:
                 os.close(previous_pidfd)
             with contextlib.suppress(OSError):  # The init was killed.
-                descriptors.append(os.open(f"/proc/{self.init_pid}/ns/mnt", os.O_RDONLY))
+                self._mount_namespaces[containment_id] = os.open(f"/proc/{self.init_pid}/ns/mnt", os.O_RDONLY)
             self._delete_containments(previous_ids)
             if self._is_killed:  # After its answer, by a timer that ran first. The init dies with it.
                 raise OSError("the keeper was killed")

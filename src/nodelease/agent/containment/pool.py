@@ -3,9 +3,10 @@
 import asyncio
 from collections.abc import Callable
 
-from nodelease.agent.containment.channel import InitToAgent
+from nodelease.agent.containment.channel import InitToAgent, LookUpAccount
 from nodelease.agent.containment.init_handle import Containment
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.holder_exit import poll_until
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
 
@@ -46,6 +47,11 @@ class ContainmentPool:
         self._spare_timer = asyncio.get_running_loop().call_later(spare_delay_s, self._create_spare)
         return containment
 
+    def look_up_account(self, user: str) -> None:
+        """Have the spare look up the account of its probable owner."""
+        if self._spare is not None:
+            self._spare.send(LookUpAccount(user))
+
     async def close(self) -> None:
         """Kill the spare and the unused keepers, and wait for the containment that is closing."""
         self._is_closed = True
@@ -54,6 +60,8 @@ class ContainmentPool:
                 containment.kill()
         if self._tasks:
             await asyncio.wait(self._tasks, timeout=2 * CLOSE_TIMEOUT_S)
+        deletions = self._settings.namespaces.storage.deletions
+        await poll_until(lambda: not deletions.is_pending, CLOSE_TIMEOUT_S)
 
     def _create_spare(self) -> None:
         if not self._is_closed:

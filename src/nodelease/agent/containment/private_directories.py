@@ -4,24 +4,21 @@ Each starts empty. An entry of the machine's directory is bind-mounted into it w
 entry, so a working directory or an input file under /tmp stays reachable.
 """
 
-import asyncio
 import contextlib
 import fcntl
 import glob
 import logging
 import os
 import re
-import signal
 import stat
-import subprocess
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, cast
 
 from msgspec.structs import replace
 
 from nodelease import linux
+from nodelease.agent.containment.deletion import Deletions
 from nodelease.protocol.message import Command
 
 MEMORY_DIRECTORY = "/dev/shm"
@@ -30,13 +27,6 @@ MACHINE_ENTRY = ".machine"
 _STORAGE_PREFIX = ".nodelease-private-"
 _PATH_FLAGS = os.O_PATH | os.O_NOFOLLOW
 _WORD_END_PATTERN = re.compile(r"""[\s:;,=&|<>()'"`\udc80-\udcff]""")
-# Without root, `rm` cannot enter a directory from which a task has removed its own permissions.
-_DELETE_SCRIPT = """
-read -r _
-rm -rf --one-file-system -- "$@" 2>/dev/null && exit
-find "$@" -xdev -type d ! -perm -700 -exec chmod u+rwx {} ';' 2>/dev/null
-exec rm -rf --one-file-system -- "$@"
-"""
 
 Entry = tuple[str, str]  # (private directory, name)
 
@@ -51,6 +41,7 @@ class DirectoryStorage:
     path_prefixes: dict[str, str | None]
     # Matches (directory, name). The agent compiles it, because that takes an init longer than its mounts.
     entry_pattern: re.Pattern[str] = field(init=False)
+    deletions: Deletions = field(default_factory=Deletions)
 
     def __post_init__(self) -> None:
         self.entry_pattern = re.compile(
@@ -73,12 +64,9 @@ class DirectoryStorage:
     def list_paths(self, containment_id: str) -> list[str]:
         return [prefix + containment_id for prefix in set(self.path_prefixes.values()) if prefix]
 
-    def delete_files(self, containment_id: str, descriptors: Sequence[int]) -> None:
-        """Start the deletion for a containment whose processes are dead, and close `descriptors`.
-
-        The last close of a mount namespace frees its tmpfs, so that is left to the deleting process.
-        """
-        _start_deletion(self.list_paths(containment_id), descriptors)
+    def delete_files(self, containment_id: str, mount_namespace: int | None) -> None:
+        """Start the deletion for a containment whose processes are dead, and close `mount_namespace`."""
+        self.deletions.start_deletion(self.list_paths(containment_id), mount_namespace)
 
     def delete_predecessor_files(self) -> None:
         """Start the deletion of what an earlier agent left. Call it before the first containment."""
@@ -89,33 +77,7 @@ class DirectoryStorage:
                     if os.lstat(path).st_uid == os.geteuid():
                         paths.append(path)
         if paths:
-            _start_deletion(paths, [])
-
-
-def _start_deletion(paths: Sequence[str], descriptors: Sequence[int]) -> None:
-    """Delete `paths` in a process that nothing waits for. It takes over `descriptors`."""
-    try:
-        with contextlib.ExitStack() as stack:
-            try:
-                command = ["/bin/sh", "-c", _DELETE_SCRIPT, "nodelease-delete", *paths]
-                process = subprocess.Popen(command, stdin=subprocess.PIPE, cwd="/", pass_fds=descriptors)
-                stack.enter_context(cast(IO[bytes], process.stdin))  # It waits for the close.
-            finally:
-                for descriptor in descriptors:
-                    os.close(descriptor)
-        pidfd = linux.open_pidfd(process.pid)
-    except OSError as error:
-        _logger.warning("cannot delete paths=%s until the agent's next start: %s", paths, error)
-        return
-    loop = asyncio.get_running_loop()
-
-    def reap_process() -> None:
-        loop.remove_reader(pidfd)
-        os.close(pidfd)
-        if process.wait() not in (0, -signal.SIGKILL):
-            _logger.warning("cannot delete paths=%s: exit code %d", paths, process.returncode)
-
-    loop.add_reader(pidfd, reap_process)
+            self.deletions.start_deletion(paths)
 
 
 class PrivateDirectories:

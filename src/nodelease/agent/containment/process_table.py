@@ -101,16 +101,16 @@ class ProcessTable:
     def __init__(self) -> None:
         # The main thread's comes last, because it adopts the children of a thread that exits.
         self._children_descriptors = [os.open("/proc/thread-self/children", os.O_RDONLY)]
-        self._thread_descriptors = {threading.current_thread(): self._children_descriptors[0]}
+        self._thread_descriptors = {threading.get_ident(): self._children_descriptors[0]}
         self._own_proc_pid = int(os.readlink("/proc/self"))
         self._is_proc_private = self._own_proc_pid == 1
         self._depth = len(_get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
 
     def add_current_thread(self) -> None:
         """A thread must call it before it starts a process. It may raise OSError."""
-        if (thread := threading.current_thread()) not in self._thread_descriptors:
-            self._thread_descriptors[thread] = os.open("/proc/thread-self/children", os.O_RDONLY)
-            self._children_descriptors.insert(0, self._thread_descriptors[thread])
+        if (thread_id := threading.get_ident()) not in self._thread_descriptors:
+            self._thread_descriptors[thread_id] = os.open("/proc/thread-self/children", os.O_RDONLY)
+            self._children_descriptors.insert(0, self._thread_descriptors[thread_id])
 
     def list_unknown_children(self, known_pids: set[int]) -> list[tuple[int, int]]:
         """Return (pid, proc_pid) of each child besides `known_pids`."""
@@ -119,10 +119,10 @@ class ProcessTable:
             return [(pid, pid) for pid in set(map(int, listing.split())) - known_pids]
         return [child for child in self._list_children() if child[0] not in known_pids]
 
-    def find_child(self, thread: threading.Thread, tag: int) -> int:
+    def find_child(self, thread_id: int, tag: int) -> int:
         """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
         # The child precedes its descendants, which the main thread may have adopted and which have its tag.
-        for pid, proc_pid in self._read_children(self._thread_descriptors[thread]):
+        for pid, proc_pid in self._read_children(self._thread_descriptors[thread_id]):
             if read_attempt_tag(proc_pid) == tag:
                 return pid
         return 0

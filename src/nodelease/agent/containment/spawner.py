@@ -1,7 +1,7 @@
-"""Starts an init's commands. A hung file system or account lookup blocks only the starts that need it.
+"""Creates the processes of an init's commands. A hung file system blocks only the starts that need it.
 
-The lookup of the account, the search of PATH and posix_spawn are each a `Call`. The child inherits limits
-that the whole init shares, so the event loop waits until the child exists. It never waits for a blocked exec.
+The search of PATH and posix_spawn are each a `Call`. The child inherits limits that the whole init shares, so
+the event loop waits until the child exists. It never waits for a blocked exec.
 """
 
 import contextlib
@@ -9,11 +9,10 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
-from typing import Any
 
-from nodelease.agent.account import Account
+from msgspec import Struct
+
 from nodelease.agent.containment.call_threads import Call, CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
@@ -48,8 +47,7 @@ def is_node_error(error: Exception) -> bool:
     return isinstance(error, OSError) and error.errno not in _COMMAND_ERROR_NUMBERS
 
 
-@dataclass(slots=True, eq=False)
-class Spawn:
+class Spawn(Struct, eq=False):
     start: StartProcess
     command: Command
     defaults: EncodedVariables  # The rest of its environment.
@@ -62,64 +60,25 @@ class Spawn:
 
 
 class Spawner:
-    """`on_account` is called once, with the account that this process has just become."""
-
     def __init__(
-        self,
-        threads: CallThreads,
-        process_table: ProcessTable,
-        cgroups: ContainmentCgroups | None,
-        on_account: Callable[[Account], None],
+        self, threads: CallThreads, process_table: ProcessTable, cgroups: ContainmentCgroups | None
     ) -> None:
         self._threads = threads
         self._process_table = process_table
         self._cgroups = cgroups
-        self._on_account = on_account
         self._descriptor_limit = DescriptorLimit()
         self._cgroup_context = contextlib.ExitStack()
         self._umask = os.umask(0)
         os.umask(self._umask)
-        self._account: Account | None = None
-        self._lookup_callbacks: list[Callable[[Exception | None], None]] = []
-
-    def require_account(self, user: str, callback: Callable[[Exception | None], None]) -> None:
-        """Become `user`, then call `callback`. After a failed lookup, the next call tries again."""
-        if self._account is not None:
-            callback(OSError(self._account.error) if self._account.error else None)
-            return
-        self._lookup_callbacks.append(callback)
-        if len(self._lookup_callbacks) == 1:
-            self._run_call(partial(Account, user), self._finish_lookup)
 
     def start_process(self, spawn: Spawn) -> None:
-        """It needs a successful `require_account`."""
+        """This process must have become the owner's account."""
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
         elif "/" in spawn.command.argv[0] and not spawn.start.stale_directories:
             self._submit_spawn(spawn, spawn.command.argv[0], None)
         else:
-            self._run_call(partial(_find_program, spawn), partial(self._submit_spawn, spawn))
-
-    def prepare_thread(self) -> None:
-        """Give the calling thread the capabilities that the account's lookup has given to another."""
-        if self._account is not None:
-            self._account.limit_thread_capabilities()
-
-    def _run_call(
-        self, function: Callable[[], Any], on_done: Callable[[Any, Exception | None], None]
-    ) -> None:
-        self._threads.submit_call(Call(function, lambda call: on_done(call.result, call.error)))
-
-    def _finish_lookup(self, account: Account, error: Exception | None) -> None:
-        if error is None and not account.error:
-            self._account = account
-            account.drop_privileges(may_kill_any_process=True)
-            self._on_account(account)
-        if error is None and account.error:
-            error = OSError(account.error)
-        callbacks, self._lookup_callbacks = self._lookup_callbacks, []
-        for callback in callbacks:
-            callback(error)
+            self._threads.submit_function(partial(_find_program, spawn), partial(self._submit_spawn, spawn))
 
     def _submit_spawn(self, spawn: Spawn, path: str, error: Exception | None) -> None:
         if spawn.is_abandoned:
@@ -153,9 +112,8 @@ class Spawner:
         return True
 
     def _await_fork(self, spawn: Spawn, call: Call) -> None:
-        assert call.thread is not None
         pid = 0
-        while not call.is_done and not (pid := self._process_table.find_child(call.thread, spawn.tag)):
+        while not call.is_done and not (pid := self._process_table.find_child(call.thread_id, spawn.tag)):
             time.sleep(_FORK_POLL_INTERVAL_S)
         self._record_fork(spawn, pid or call.result)
 
@@ -170,9 +128,11 @@ class Spawner:
     def _finish_spawn(self, spawn: Spawn, call: Call) -> None:
         if not call.is_blocked:
             self._record_fork(spawn, call.result)
-        if isinstance(error := call.error, OSError) and call.thread is not None:
+        if isinstance(error := call.error, OSError) and call.thread_id:
             spawn.on_fork(0)
-            self._run_call(partial(_raise_cause, error, spawn), lambda _, cause: spawn.on_end(cause))
+            self._threads.submit_function(
+                partial(_raise_cause, error, spawn), lambda _, cause: spawn.on_end(cause)
+            )
         else:
             spawn.on_end(error)
 

@@ -3,6 +3,7 @@
 import itertools
 from functools import partial
 
+from nodelease.agent.containment.account_switch import AccountSwitch
 from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.environment import Environments
 from nodelease.agent.containment.pipes import OutputPipes
@@ -24,10 +25,16 @@ _MAX_ERROR_LENGTH = 1000
 
 class Starter:
     def __init__(
-        self, supervisor: Supervisor, spawner: Spawner, pipes: OutputPipes, environments: Environments
+        self,
+        supervisor: Supervisor,
+        accounts: AccountSwitch,
+        spawner: Spawner,
+        pipes: OutputPipes,
+        environments: Environments,
     ) -> None:
         self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
         self._supervisor = supervisor
+        self._accounts = accounts
         self._spawner = spawner
         self._pipes = pipes
         self._environments = environments
@@ -36,14 +43,14 @@ class Starter:
     def open_grant(self, grant: OpenContainment) -> None:
         self._grant = grant
         if grant.queue_id:
-            self._spawner.require_account(grant.user, lambda _: None)
+            self._accounts.require_account(grant.user, lambda _: None)
 
     def start_attempt(self, start: StartProcess) -> None:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
         self._supervisor.attempts[start.attempt_id] = attempt
         if start.start_by_s is not None:
             self.timed_starts.append(attempt)
-        self._spawner.require_account(self._grant.user, partial(self._spawn_command, attempt))
+        self._accounts.require_account(self._grant.user, partial(self._spawn_command, attempt))
 
     def apply_deadlines(self, now_s: float) -> list[float]:
         """End each start whose `start_by_s` has passed, and return that time of the others."""
@@ -79,7 +86,7 @@ class Starter:
                     return
                 command = worker.command
                 descriptors = {0: worker.child_socket.fileno(), 1: writers[1], 2: writers[1]}
-            defaults = self._environments.get_defaults(command.inheritance, tuple(command.environment))
+            defaults = self._environments.get_defaults(command)
         except (OSError, ValueError) as error:
             self._end_start(attempt, error)
             return
