@@ -11,11 +11,14 @@ import shutil
 import stat
 from collections.abc import Iterable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from nodelease.files import sync_path
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
-from nodelease.protocol.tasks import TaskSpec
+
+if TYPE_CHECKING:  # Every agent imports this module.
+    from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 
@@ -46,7 +49,7 @@ def wrap_command(
     return ("/bin/sh", "-c", script, "nodelease", *command)
 
 
-def get_submitted_command(task: TaskSpec) -> tuple[str, ...]:
+def get_submitted_command(task: "TaskSpec") -> tuple[str, ...]:
     """Return the command without what `wrap_command` has put before it."""
     is_wrapped = STAGING_VARIABLE in task.environment and task.command[3:4] == ("nodelease",)
     return (task.command[4:] if is_wrapped else ()) or task.command

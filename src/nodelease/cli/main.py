@@ -12,7 +12,6 @@ import typer
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.cli.errors import format_error
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
-from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.version import VERSION
 
 NOUNS = {
@@ -145,6 +144,8 @@ def _create_overview() -> typer.Typer:
 
 
 def _report_error(error: NodeleaseError, options: Collection[str] = ()) -> int:
+    from nodelease.protocol.resources import ErrorBody  # An agent would keep that module's 1 MB for nothing.
+
     # A path may have undecodable bytes.
     message = format_error(error, options).encode(errors="backslashreplace").decode()
     try:

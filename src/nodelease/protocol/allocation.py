@@ -10,10 +10,12 @@ from typing import Annotated, Literal
 from msgspec import Meta
 from msgspec.structs import replace
 
-from nodelease.protocol.limits import Count, FiniteFloat, ShortText, truncate_text
-from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, LeaseTimeouts, Message, Part
+from nodelease.protocol.limits import Count, FiniteFloat, truncate_text
+from nodelease.protocol.message import LeaderAnnouncement, LeaseTimeouts, Message, Part
 from nodelease.protocol.node import NodeDescription, NodeSize
 from nodelease.protocol.resources import PilotSpec
+from nodelease.protocol.service_host import PilotFenced as PilotFenced
+from nodelease.protocol.service_host import PilotHello as PilotHello
 
 TaskStateName = Annotated[str, Meta(max_length=32)]
 OfferKind = Literal["regrow", "grow", "loan", "extension"]
@@ -24,15 +26,6 @@ ReleaseReason = Literal["drained", "idle", "unreachable", "faulty"]
 # stopping: its nodes are revoked; it records their outcomes, then sends `Renew(is_settled=True)`.
 # ended:    it only serves its task queue to clients.
 PilotPhase = Literal["active", "stopping", "ended"]
-
-
-class PilotHello(Message):
-    """The first message to every replica."""
-
-    name: str
-    incarnation: int
-    endpoint: ShortText  # "https://host:port" of the task API.
-    witness: ClockWitness | None = None
 
 
 class NodeCost(Part, frozen=True):
@@ -183,10 +176,6 @@ class LeaseRenewed(Message):
     clock_s: float
     cluster_time_s: float
     node_sizes: list[NodeSize] = []  # A task must fit one of them. If there are none, any task is accepted.
-
-
-class PilotFenced(Message):
-    """This incarnation is replaced or no longer needed, and exits."""
 
 
 PilotToScheduler = PilotHello | Renew | Release | Propose | Accept

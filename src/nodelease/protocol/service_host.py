@@ -1,4 +1,7 @@
-"""Messages between the scheduler and a service host, which runs pilot processes."""
+"""Messages between the scheduler and a service host, which runs pilot processes.
+
+The first and the last message of a pilot process are here too, so that agents need not load allocation.py.
+"""
 
 from nodelease.protocol.limits import ShortText
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
@@ -7,6 +10,19 @@ from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
 class PilotProcess(Part, frozen=True):
     name: str
     incarnation: int
+
+
+class PilotHello(Message):
+    """The first message to every replica."""
+
+    name: str
+    incarnation: int
+    endpoint: ShortText  # "https://host:port" of the task API.
+    witness: ClockWitness | None = None
+
+
+class PilotFenced(Message):
+    """This incarnation is replaced or no longer needed, and exits."""
 
 
 class ServiceHello(Message):

@@ -8,11 +8,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from nodelease.config import SchedulerReplica
-from nodelease.protocol.allocation import PilotFenced, PilotHello
 from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, NodeReport, Probe, Revoke
-from nodelease.protocol.service_host import ServiceHello
+from nodelease.protocol.service_host import PilotFenced, PilotHello, ServiceHello
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
 from nodelease.transport.tls import Identity
