@@ -17,11 +17,11 @@ def main() -> bool:
     parser.add_argument("calls", type=Path, help="the file of scale_shift.py --calls")
     parser.add_argument("faults", type=Path, nargs="+", help="the outputs of head_faults.py")
     parser.add_argument("--window", type=float, default=0.5, help="seconds")
+    parser.add_argument("--agents", choices=("model", "real"), help="only the requests for these")
     options = parser.parse_args()
     with options.calls.open() as calls_file:
-        calls = [
-            (float(row["send_time"]), float(row["start_latency_s"])) for row in csv.DictReader(calls_file)
-        ]
+        rows = [row for row in csv.DictReader(calls_file) if options.agents in (None, row["agents"])]
+    calls = [(float(row["send_time"]), float(row["start_latency_s"])) for row in rows]
     faults = [json.loads(line) for path in options.faults for line in path.read_text().splitlines()]
     samples: dict[str, list[float]] = defaultdict(list)
     for fault in sorted(faults, key=lambda fault: fault["time"]):

@@ -31,6 +31,7 @@ from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import start_listener
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
+from nodelease.transport.tls_layer import HandshakePool
 from nodelease.verify.evidence import Record, RecordKind
 
 sys.path.append(str(Path(__file__).parent.parent))
@@ -88,10 +89,10 @@ class ModelAgent(TimerNode):
         self._identity = Identity("agent", name)
         self._client_context = create_context(config.tls_directory, self._identity, is_server=False)
 
-    async def run(self, *, accepts_pilots: bool) -> None:
+    async def run(self, pool: HandshakePool, *, accepts_pilots: bool) -> None:
         if accepts_pilots:
             await self._listen_for_pilots()
-        await self._link.run(self._config.scheduler, self._client_context)
+        await self._link.run(self._config.scheduler, self._client_context, pool)
 
     async def _listen_for_pilots(self) -> None:
         handler = Handler(
@@ -175,7 +176,9 @@ def run_model_agents(
     async def serve_agents() -> None:
         asyncio.get_running_loop().set_exception_handler(exit_on_exception)
         agents = [ModelAgent(config, name, address, slots, writer) for name, address in addresses.items()]
-        runs = (agent.run(accepts_pilots=accepts_pilots) for agent in agents)
+        # One thread. On the event loop, a replica's restart would stall all these agents for seconds.
+        pool = HandshakePool(len(os.sched_getaffinity(0)))
+        runs = (agent.run(pool, accepts_pilots=accepts_pilots) for agent in agents)
         await asyncio.gather(finish_tasks(agents), run_collections(), *runs)
 
     run_daemon(serve_agents)

@@ -15,6 +15,7 @@ from nodelease.protocol.service_host import PilotFenced, PilotHello, ServiceHell
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
 from nodelease.transport.tls import Identity
+from nodelease.transport.tls_layer import HandshakePool
 
 Hello = AgentHello | ServiceHello | PilotHello
 
@@ -34,13 +35,16 @@ class LeaderLink:
         self._term, self._nonce = 0, 0.0
         self._leader: Connection | None = None
 
-    async def run(self, replicas: Sequence[SchedulerReplica], context: ssl.SSLContext) -> None:
+    async def run(
+        self, replicas: Sequence[SchedulerReplica], context: ssl.SSLContext, pool: HandshakePool | None = None
+    ) -> None:
+        """`pool` is for a process with many links, whose handshakes would stall its event loop."""
         async with asyncio.TaskGroup() as group:
             for replica in replicas:
                 peer = Identity("scheduler", replica.name)
                 group.create_task(
                     maintain_connection(
-                        replica.address, context, peer, self._handler, None, self._server_name
+                        replica.address, context, peer, self._handler, pool, self._server_name
                     )
                 )
 
