@@ -1,11 +1,14 @@
 """Open-loop urgent requests: each is sent at its time, whether or not the earlier ones are answered."""
 
 import asyncio
+import functools
 import gc
 import itertools
 import math
+import multiprocessing
 import random
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +20,8 @@ from nodelease.verify.history import UrgentCall
 
 BEAMLINE_COUNT = 36
 WALLTIME_S = 60.0
+SENDER_COUNT = 4
+SENDER_START_S = 3.0
 
 
 class Request(NamedTuple):
@@ -24,6 +29,9 @@ class Request(NamedTuple):
     node_count: int
     agent_kind: str  # The value of the label "agent".
     duration_s: float
+
+
+Arguments = tuple[Request, UrgentCall, tuple[str, ...]]  # With the command.
 
 
 def create_storm(count: int, node_count: int, agent_kind: str, interval_s: float) -> list[Request]:
@@ -49,11 +57,16 @@ def create_shift(
         yield Request(delay_s, node_count, agent_kind, generator.uniform(0.5, 1.5))
 
 
-def send_requests(
-    config_path: Path, requests: Sequence[tuple[Request, UrgentCall, tuple[str, ...]]]
-) -> list[UrgentCall]:
-    """Return the calls with their answers. Run it in a process of its own, which nothing else delays."""
+def send_requests(config_path: Path, requests: Sequence[Arguments]) -> list[UrgentCall]:
+    """Return the calls with their answers. A single process would be the bottleneck after a failover."""
+    started_at_s = read_clock_s() + SENDER_START_S
+    send_share = functools.partial(_send_share, config_path, started_at_s)
+    with ProcessPoolExecutor(SENDER_COUNT, multiprocessing.get_context("spawn")) as executor:
+        shares = list(executor.map(send_share, [requests[i::SENDER_COUNT] for i in range(SENDER_COUNT)]))
+    return [shares[index % SENDER_COUNT][index // SENDER_COUNT] for index in range(len(requests))]
 
+
+def _send_share(config_path: Path, started_at_s: float, requests: Sequence[Arguments]) -> list[UrgentCall]:
     async def send_request(
         client: AsyncClient, request: Request, call: UrgentCall, command: tuple[str, ...]
     ) -> None:
@@ -75,7 +88,6 @@ def send_requests(
     async def send_all_requests() -> None:
         async with AsyncClient(config_path) as client, asyncio.TaskGroup() as group:
             await client.get_status()
-            started_at_s = read_clock_s()
             for request, call, command in requests:
                 call.sent_at_s = started_at_s + request.delay_s  # A late sender counts as latency.
                 while (delay_s := call.sent_at_s - read_clock_s()) > 0:

@@ -15,10 +15,8 @@ import contextlib
 import functools
 import gc
 import json
-import multiprocessing
 import time
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -108,8 +106,7 @@ def run_phase(line: str, workload: ScaleWorkload, site: Site, options: argparse.
         arguments.append((request, call, workload.evidence.create_command(call.owner, request.duration_s)))
     term, before = client.get_status().term, read_leader_metrics(site.config_path)
     started_at_s, start_time = read_clock_s(), time.time()
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        calls = executor.submit(send_requests, site.config_path, arguments).result()
+    calls = send_requests(site.config_path, arguments)
     time.sleep(max((calls[0].sent_at_s if calls else started_at_s) + duration_s - read_clock_s(), 0.0))
     history.urgent_calls += calls
     status, after = client.get_status(), read_leader_metrics(site.config_path)
