@@ -158,6 +158,8 @@ class Driver:
                     self._stop_leader()  # The commit is durable, and its messages are lost.
                     return False
             self._read_events()
+            if any(getattr(record, "state", None) == "queued" for record in output.records):
+                self._read_queue()  # No topic announces that a starting entry is queued again.
         for owner in output.changed_topics:
             if owner in state.entries:
                 self._read_entry(state.entries[owner])
@@ -232,7 +234,9 @@ class Driver:
     def _send_report(self, node):
         now_s = self.state.now_s
         if self._scheduler and not node.fault and node.name in self._connected_names:
-            self._scheduler.handle_agent_message(node.name, node.agent.build_report(now_s), now_s)
+            report = node.agent.build_report(now_s)
+            node.has_reported_estimate = report.exit_estimate_s is not None
+            self._scheduler.handle_agent_message(node.name, report, now_s)
         if (timer_s := node.agent.get_timer(now_s)) != node.timer_s:
             node.timer_s = timer_s
             self.call_at(timer_s, partial(self._handle_agent_timer, node, timer_s))

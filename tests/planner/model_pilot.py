@@ -29,6 +29,7 @@ class Tasks:
     duration_s: float
     start_time_s: float
     stop_time_s: float  # In the past while the node is idle.
+    has_work: bool = False
     has_stopped_for_reclaim: bool = False
 
     def get_task_start(self, now_s):
@@ -144,6 +145,9 @@ class ModelPilot:
                 else:
                     tasks.stop_time_s = end_s + max(0.0, limit_s - end_s) // duration_s * duration_s
             is_busy = now_s < tasks.stop_time_s
+            if has_work and not (is_busy or tasks.has_work):
+                tasks.stop_time_s = now_s  # Until now, it was idle for lack of work.
+            tasks.has_work = has_work
             tasks.has_stopped_for_reclaim = has_work and not is_busy
             busy_count += is_busy
             has_changed |= is_busy != was_busy

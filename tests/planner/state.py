@@ -22,6 +22,7 @@ class Node:
         self.fault = None  # "silent", "disconnected" or "rebooted"; the node then gets no messages.
         self.fault_time_s = self.repair_time_s = -math.inf
         self.timer_s = math.inf
+        self.has_reported_estimate = False  # In its latest report.
         self._return_margin_s = return_margin_s
         self._boot_count = 0
         self.start_agent()

@@ -189,7 +189,9 @@ class Scheduler:
                 pass
             case Accept():
                 offer = pilot.offers.get(message.offer_id)
-                with self._planner.hold_current_plan(is_needed=offer is not None and offers.is_firm(offer)):
+                with self._planner.hold_current_plan(
+                    is_needed=offer is not None and offers.is_firm(ledger, offer)
+                ):
                     offers.apply_acceptance(ledger, pilot, message)
 
     def handle_pilot_disconnect(self, process: PilotProcess, now_s: float) -> None:

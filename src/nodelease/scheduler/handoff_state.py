@@ -29,7 +29,12 @@ class Handoff:
 
     @property
     def is_complete(self) -> bool:
-        return self.assignment is not None and 0 < self.assignment.commit_node_count <= len(self.ready)
+        assignment = self.assignment
+        return (
+            assignment is not None
+            and not assignment.is_deferred
+            and 0 < assignment.commit_node_count <= len(self.ready)
+        )
 
     @property
     def failure_count(self) -> int:

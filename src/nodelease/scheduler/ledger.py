@@ -302,6 +302,15 @@ class Ledger:
             return 0
         return len(self.unreported_names)
 
+    @property
+    def recovery_time_s(self) -> float:
+        """Until this time, a new leader expects the first reports of the nodes that are alive."""
+        return self.elected_time_s + self.timeouts.substitution_timeout_s
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.now_s < self.recovery_time_s and self.count_unreported_nodes() > 0
+
     def get_headroom(self) -> int:
         return self.policy.get_headroom(len(self.nodes))
 

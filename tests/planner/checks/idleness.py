@@ -31,7 +31,7 @@ class IdlenessCheck(Check):
         if (pilots or state.queue) and (idle_nodes := self._list_unclaimed_nodes()):
             if pilots and (not state.queue or self._can_lend()):
                 for node in self._exclude_scarce_nodes(idle_nodes) if state.queue else idle_nodes:
-                    if pilot := next((pilot for pilot in pilots if pilot.can_use(node)), None):
+                    if pilot := next((pilot for pilot in pilots if self._may_get(pilot, node)), None):
                         conditions["idle_node", f"{node.name} is idle beside {pilot.entry.owner}"] = (
                             IDLE_TIMEOUT_S
                         )
@@ -61,11 +61,24 @@ class IdlenessCheck(Check):
             and state.now_s < pilot.entry.resource.end_time - MIN_LOAN_WINDOW_S
         )
 
+    def _may_get(self, pilot, node):
+        """A node of a pilot's minimum is firm, so it may break a demand that only some nodes can serve."""
+        state = self.state
+        demands = [*state.pending_requests, *(r for r in state.reservations if r.end_time_s > state.now_s)]
+        is_scarce = any(
+            node in d.matching_nodes and len(d.matching_nodes) < len(state.nodes) for d in demands
+        )
+        return pilot.can_use(node) and not (is_scarce and self._is_below_its_minimum(pilot))
+
+    def _is_below_its_minimum(self, pilot):
+        nodes = (self.state.nodes[name] for name, tasks in pilot.tasks.items() if not tasks.grant.is_loan)
+        return sum(node.is_usable for node in nodes) < pilot.spec.min_nodes
+
     def _is_held_back_by_its_minimum(self, pilot):
         """No request could take the next node of such a pilot, so it must leave the headroom."""
         state = self.state
         headroom = state.get_headroom() * state.config.policy.headroom_limits_jobs
-        return len(pilot.tasks) < pilot.spec.min_nodes and count_least_available_nodes(state) <= headroom
+        return self._is_below_its_minimum(pilot) and count_least_available_nodes(state) <= headroom
 
     def _list_unclaimed_nodes(self):
         """Return the idle nodes that no request is about to use."""

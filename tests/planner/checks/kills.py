@@ -12,11 +12,14 @@ from dataclasses import dataclass
 from nodelease.protocol.allocation import Release
 from tests.planner.bounds import may_be_met
 from tests.planner.checks.base import COMMIT_MARGIN_S, FAILOVER_DELAY_S, Check
+from tests.planner.state import group_nodes
 from tests.planner.traffic import SLOT_COUNT
 
 MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unless other nodes still exit.
 DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
 WITHDRAWAL_TIMEOUT_S = 1.0
+PLAN_DELAY_S = 0.1
+MAX_EXIT_FOR_GROWTH_S = 10.0
 SAME_ROUND_S = 0.2  # A node that is revoked later than this after another's kill is a substitute.
 DRY_RUN_MARGIN_S = 2.0
 DRY_RUN_TOLERANCE_S = 3.5
@@ -52,6 +55,7 @@ class KillCheck(Check):
         super().__init__(state)
         self._emptied_nodes = {}  # By node, until its next grant.
         self._released_grants = set()
+        self._delayed_entries = set()  # They are starting, and a slow node may have delayed them.
         self._dry_runs = {}  # By request, while nothing else happens.
 
     def _list_recipients(self, node, pilot):
@@ -59,7 +63,9 @@ class KillCheck(Check):
         state = self.state
         requests = [r for r in state.pending_requests if node in r.matching_nodes and may_be_met(state, r)]
         recipients = {request.owner for request in requests}
-        if self.state.count_held_nodes(pilot) > pilot.spec.nodes:
+        # The grant of a node with a fault reaches the pilot only after this commit's revocations.
+        unseen_count = sum(bool(n.fault) and n.name not in pilot.tasks for n in state.nodes.values())
+        if state.count_held_nodes(pilot) + unseen_count > pilot.spec.nodes:
             recipients.update(entry.owner for entry in state.queue if node in entry.matching_nodes)
             recipients.update(
                 other.entry.owner
@@ -95,7 +101,9 @@ class KillCheck(Check):
             is_new = (name, epoch) not in self._released_grants
             self._released_grants.add((name, epoch))
             if is_new and message.reason == "drained" and tasks.has_stopped_for_reclaim:
-                self._record_emptying(node, pilot, tasks, tasks.stop_time_s)
+                # The pilot may drain a node before the plan that withdraws its reclaim.
+                is_outdated = self.state.has_changed(PLAN_CHANGES, self.state.now_s - PLAN_DELAY_S)
+                self._record_emptying(node, pilot, tasks, tasks.stop_time_s, is_outdated=is_outdated)
 
     def handle_revoke(self, node, revoke):
         state, agent = self.state, node.agent
@@ -106,17 +114,34 @@ class KillCheck(Check):
         if agent.has_processes or tasks.has_stopped_for_reclaim:
             self._record_emptying(node, pilot, tasks, min(tasks.stop_time_s, state.now_s))
 
-    def _record_emptying(self, node, pilot, tasks, idle_since_s):
+    def _record_emptying(self, node, pilot, tasks, idle_since_s, *, is_outdated=False):
         state = self.state
         if self._has_own_cause(node, pilot):
             self._dry_runs.clear()  # Its loss may or may not be charged to a request.
             return
         self._record_ongoing_changes()
         recipients = self._list_recipients(node, pilot)
-        if not recipients and not self.is_after_failover():
+        if not (recipients or is_outdated or self.is_after_failover()):
             state.report_violation("no_demand", f"{pilot.entry.owner} loses {node.name}")
         # A pilot releases a node up to one task and one notice before the kill, when no more tasks fit.
-        drain_s = 0.0 if tasks.duration_s == math.inf else tasks.duration_s + pilot.spec.notice_s
+        # The recipient may wait as long for another pilot's task, whose work that saves.
+        victims = (
+            p
+            for p in state.list_running_pilots()
+            if p is pilot or any(t.grant.reclaim_time_s for t in p.tasks.values())
+        )
+        drain_s = max(
+            (
+                p.model.task_duration_s + p.spec.notice_s
+                for p in victims
+                if p.model.task_duration_s < math.inf
+            ),
+            default=0.0,
+        )
+        # What a running pilot needs, and what the queue leaves it, can change while a very slow node exits.
+        is_unpredictable = node.model.exit_duration_s > MAX_EXIT_FOR_GROWTH_S and any(
+            state.entries[owner].is_running for owner in recipients
+        )
         emptied = self._emptied_nodes[node] = EmptiedNode(
             node.name,
             pilot.entry.owner,
@@ -125,7 +150,7 @@ class KillCheck(Check):
             SLOT_COUNT * tasks.compute_age(state.now_s),
             MAX_IDLE_S + drain_s,
             recipients,
-            is_excused=not recipients,
+            is_excused=is_outdated or not recipients or is_unpredictable,
         )
         state.counts["emptied_nodes"] += 1
         state.counts["lost_slot_s"] += emptied.killed_slot_s
@@ -136,6 +161,9 @@ class KillCheck(Check):
         self._dry_runs = {
             request: run for request, run in self._dry_runs.items() if request.owner == grant.owner
         }
+        for other, emptied in self._emptied_nodes.items() if grant.owner in self.state.pilots else ():
+            # A pilot with a backlog does not wait for a slow node while another is idle.
+            emptied.is_excused |= self._is_exiting_slowly(other) and grant.owner in emptied.recipients
         if emptied := self._emptied_nodes.pop(node, None):
             self._close_emptying(node, emptied, grant.owner)
 
@@ -148,9 +176,13 @@ class KillCheck(Check):
         state = self.state
         state.counts["lost_slot_s"] += SLOT_COUNT * (state.now_s - emptied.idle_since_s)
         is_for_nobody = owner is None or owner == emptied.owner
-        is_for_nobody |= owner not in emptied.recipients and owner in state.pilots
+        if owner in state.pilots and state.entries[owner].submit_time_s <= emptied.time_s:
+            is_for_nobody |= owner not in emptied.recipients
         state.counts["nodes_emptied_for_nobody"] += is_for_nobody
-        if emptied.is_excused or (not emptied.is_overdue and self._is_excused(emptied)):
+        self._record_ongoing_changes()
+        if emptied.is_excused or (
+            not emptied.is_overdue and (self._is_excused(emptied) or self._has_slow_peer(node, emptied))
+        ):
             return
         detail = f"{emptied.owner} lost {node.name} at {emptied.time_s:.3f}, and {owner or 'nobody'} gets it"
         if is_for_nobody:
@@ -158,6 +190,16 @@ class KillCheck(Check):
             state.report_violation("kill_for_nobody", detail)
         elif emptied.is_overdue:
             state.report_violation("early_kill", detail)
+
+    def _has_slow_peer(self, node, emptied):
+        """A demand for one value of a label leaves all nodes of a value that has a slow one."""
+        entries = (self.state.entries[owner] for owner in emptied.recipients)
+        return any(
+            node in group and any(map(self._is_exiting_slowly, group))
+            for entry in entries
+            if getattr(entry.spec, "same_label", None)
+            for group in group_nodes(entry.matching_nodes, entry.spec)
+        )
 
     def _is_excused(self, emptied):
         state = self.state
@@ -168,7 +210,7 @@ class KillCheck(Check):
 
     def _record_ongoing_changes(self):
         state, now_s = self.state, self.state.now_s
-        if any(node.fault for node in state.nodes.values()):
+        if any(node.fault or node.repair_time_s == now_s for node in state.nodes.values()):
             state.change_times_s["fault"] = now_s + 1e-6
         for pilot in state.list_running_pilots():
             if pilot.decline_time_s == now_s or (
@@ -176,20 +218,43 @@ class KillCheck(Check):
             ):
                 state.change_times_s["decline"] = now_s + 1e-6
         for request in state.pending_requests:
+            if request.deadline_s - now_s < DRY_RUN_MARGIN_S and may_be_met(state, request):
+                state.change_times_s["deadline_risk"] = now_s + 1e-6  # Its start was not certain until now.
             deadline_s = self._get_latest_start(request)
             for node in request.matching_nodes:
                 agent = node.agent
                 # "Slow is not dead": a substitute is right only if the node needs half of the remaining time.
-                risk_time_s = min((agent.kill_time_s + deadline_s) / 2, deadline_s - 5)
+                risk_time_s = min((agent.kill_time_s + deadline_s - COMMIT_MARGIN_S) / 2, deadline_s - 5)
                 risk_time_s = risk_time_s if node.is_slow else request.deadline_s - COMMIT_MARGIN_S
                 if agent.get_state(now_s) == "draining" and agent.empty_time_s > risk_time_s:
                     state.change_times_s["deadline_risk"] = now_s + 1e-6
+        # An entry that has waited for a slow node may no longer end before a later demand needs its nodes.
+        states = {entry: entry.resource.state for entry in state.queue if entry.resource}
+        if any(states.get(entry) == "queued" for entry in self._delayed_entries):
+            state.change_times_s["deadline_risk"] = now_s + 1e-6
+        self._delayed_entries = {
+            entry
+            for entry, entry_state in states.items()
+            if entry_state == "starting"
+            and (
+                entry in self._delayed_entries
+                or any(self._is_exiting_slowly(node) for node in entry.matching_nodes)
+            )
+        }
+
+    def _is_exiting_slowly(self, node):
+        return node.is_slow and self._is_exiting(node)
+
+    def _is_exiting(self, node):
+        """The plan that commits a job can be `SAME_ROUND_S` after the one that chose its nodes."""
+        return node.agent.is_revoked and node.agent.empty_time_s > self.state.now_s - SAME_ROUND_S
 
     def _get_latest_start(self, request):
-        """A request may have to end before a reservation or an advance notice starts."""
+        """A request may have to end before a reservation or another request starts."""
         state = self.state
         times_s = [reservation.spec.start_time for reservation in state.reservations]
-        times_s += (other.earliest_start_s for other in state.pending_requests if other is not request)
+        others = [other for other in state.pending_requests if other is not request]
+        times_s += (time_s for other in others for time_s in (other.earliest_start_s, other.deadline_s))
         starts_s = (time_s - request.spec.walltime_s for time_s in times_s)
         return min(
             [request.deadline_s, *(start_s for start_s in starts_s if start_s > request.submit_time_s)]
@@ -246,20 +311,33 @@ class KillCheck(Check):
             self._dry_runs[request] = DryRun(estimate, [])
 
     def handle_answer(self, entry):
+        if entry.resource.state == "refused" and self.is_after_failover():
+            self.state.change_times_s["deadline_risk"] = self.state.now_s + 1e-6
         self._excuse_replaced_nodes(entry)
         self._check_dry_run(entry)
 
     def _excuse_replaced_nodes(self, entry):
-        """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot."""
+        """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot.
+
+        Any exiting node may be replaced by an idle one.
+        """
         names = entry.resource.nodes
+        candidates = {n: e for n, e in self._emptied_nodes.items() if names and entry.owner in e.recipients}
         granted = [emptied for emptied in self._emptied_nodes.values() if emptied.name in names]
-        for node, emptied in self._emptied_nodes.items():
-            is_exiting = node.is_slow and node.agent.get_state(self.state.now_s) == "draining"
-            if names and is_exiting and entry.owner in emptied.recipients:
-                emptied.is_excused |= all(
-                    other.time_s < node.agent.kill_time_s + SAME_ROUND_S or emptied.owner in other.recipients
-                    for other in granted
-                )
+        exiting_nodes = [
+            node
+            for node in candidates
+            if node.name not in names and (self._is_exiting(node) or self.is_after_failover())
+        ]
+        own_count = sum(candidates[node].recipients == {entry.owner} for node in exiting_nodes)
+        has_idle_nodes = entry.kind == "urgent" and len(names) - len(granted) >= max(1, own_count)
+        for node in exiting_nodes:
+            emptied = candidates[node]
+            is_free_of_cost = all(
+                other.time_s < node.agent.kill_time_s + SAME_ROUND_S or emptied.owner in other.recipients
+                for other in granted
+            )
+            emptied.is_excused |= has_idle_nodes or (node.is_slow and is_free_of_cost)
 
     def _check_dry_run(self, request):
         state, dry_run = self.state, self._dry_runs.pop(request, None)
@@ -279,7 +357,11 @@ class KillCheck(Check):
         now_s, names, node_count = self.state.now_s, request.resource.nodes, len(request.resource.nodes)
         emptied_nodes = [e for e in emptied_nodes if e.name in names or e.recipients == {request.owner}]
         # A dry run states what is certain, which a start in the last moments is not.
-        is_last_moment = node_count > 0 and now_s > request.deadline_s - DRY_RUN_MARGIN_S
+        grants = (self.state.nodes[name].agent.grant for name in names)
+        margin_s = DRY_RUN_MARGIN_S + self.state.config.timeouts.return_margin_s * any(
+            g and g.is_loan for g in grants
+        )
+        is_last_moment = node_count > 0 and now_s > request.deadline_s - margin_s
         if estimate.is_feasible != (node_count > 0) and not is_last_moment:
             return f"is {request.resource.status}"
         if not estimate.is_feasible:

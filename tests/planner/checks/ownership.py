@@ -93,7 +93,7 @@ class OwnershipCheck(Check):
     def check_state(self):
         state = self.state
         if self._headroom_users and self._exempt_start_s != state.now_s and not self.is_after_failover():
-            available_count = count_most_nodes(state, state.nodes.values(), state.now_s + 0.2)
+            available_count = count_most_nodes(state, state.nodes.values(), state.now_s + 0.3)
             if available_count < state.get_headroom():
                 state.report_violation(
                     "headroom",

@@ -33,7 +33,10 @@ class RequestCheck(Check):
     def handle_change(self, kind):
         if kind in ADVERSE_CHANGES or len(self.state.pending_requests) > 1:
             self._feasible_counts.clear()
-        if kind != "failover":
+        if kind not in (
+            "failover",
+            "fault",
+        ):  # A node that reconnects has yet to report, and to get its terms.
             self._update_feasibility()
         for request, reservation in list(self._covered_requests.items()):
             if not self._is_covered(request, reservation):
@@ -52,8 +55,7 @@ class RequestCheck(Check):
                     del self._feasible_counts[request]
 
     def _has_hidden_risk(self, node):
-        is_estimated = node.agent.build_report(self.state.now_s).exit_estimate_s is not None
-        return node.fault == "silent" or (node.is_slow and not is_estimated)
+        return node.fault == "silent" or (node.is_slow and not node.has_reported_estimate)
 
     def check_state(self):
         state, conditions = self.state, {}
@@ -236,7 +238,12 @@ class RequestCheck(Check):
         demands = [Demand(node_count, group_nodes(own_nodes, request.spec))]
         for other in state.pending_requests:
             if other is not request and self._is_competitor(other, request):
-                demands.append(Demand(other.spec.nodes, group_nodes(list_nodes(other), other.spec)))
+                nodes = list_nodes(other)
+                if other.spec.priority > request.spec.priority:  # It need not risk a node that is slow.
+                    nodes = [node for node in nodes if not self._has_hidden_risk(node)]
+                if not self._can_defer_others(request):
+                    nodes = [node for node in nodes if not node.is_firmly_held]
+                demands.append(Demand(other.spec.nodes, group_nodes(nodes, other.spec)))
         end_s = request.deadline_s + request.spec.walltime_s + REUSE_MARGIN_S
         for reservation in state.reservations:
             is_concurrent = reservation.spec.start_time < end_s and reservation.end_time_s > state.now_s
@@ -248,7 +255,13 @@ class RequestCheck(Check):
                     if n.is_usable and not n.is_slow and not n.is_firmly_held
                 ]
                 demands.append(Demand(reservation.spec.nodes, [nodes]))
-        return can_assign(demands, compute_lower_limits(state, lambda node: has_slow or not node.is_slow))
+        # A pilot may lose any node of a label's value before that value turns out to have a slow node.
+        groups = group_nodes(request.matching_nodes, request.spec) if request.spec.same_label else []
+        risky_nodes = {node for group in groups if any(n.is_slow for n in group) for node in group}
+        limits = compute_lower_limits(
+            state, lambda node: has_slow or not (node.is_slow or node in risky_nodes)
+        )
+        return can_assign(demands, limits)
 
     def _is_competitor(self, other, request):
         """Return False if `other` must not keep a node from `request`."""
@@ -262,6 +275,17 @@ class RequestCheck(Check):
             return False
         end_s = request.deadline_s + request.spec.walltime_s + margin_s
         # A short deadline waits neither behind a long one nor behind a later advance notice.
-        return end_s > (
-            other.earliest_start_s if other.spec.priority > request.spec.priority else other.deadline_s
-        )
+        if other.spec.priority > request.spec.priority or not self._can_defer_others(request):
+            return end_s > other.earliest_start_s
+        return end_s > other.deadline_s
+
+    def _can_defer_others(self, request):
+        """Return False if a later start of another request could collide with a third or a reservation."""
+        state = self.state
+        specs = [r.spec for r in state.pending_requests if r is not request]
+        specs += (r.spec for r in state.reservations if r.end_time_s > state.now_s)
+        nodes = [node for node in state.nodes.values() if node.is_usable and not node.is_firmly_held]
+        demands = [
+            Demand(spec.nodes, group_nodes([n for n in nodes if n.matches(spec)], spec)) for spec in specs
+        ]
+        return len(specs) == 1 or can_assign(demands, compute_lower_limits(state, lambda _: True))

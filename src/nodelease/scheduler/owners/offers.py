@@ -10,6 +10,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Loan
 from nodelease.scheduler.ownership.transitions import AmendGrant, apply_event, grant_node
 from nodelease.scheduler.planning.loans import is_extendable
+from nodelease.scheduler.planning.offers import is_below_minimum
 from nodelease.scheduler.planning.results import OfferTerms
 from nodelease.scheduler.records import OfferRecord
 
@@ -32,10 +33,11 @@ def open_offer(ledger: Ledger, terms: OfferTerms, nodes: list[Node]) -> None:
     ledger.timers.set(f"offer/{offer.id}", offer.expiry_time_s, lambda: _decline_offer(ledger, offer))
 
 
-def is_firm(offer: OpenOffer) -> bool:
+def is_firm(ledger: Ledger, offer: OpenOffer) -> bool:
     """Return whether an acceptance would keep nodes from urgent requests, so that it needs a current plan."""
-    return (
-        offer.return_time_s is not None or offer.pilot.regular_node_count < offer.pilot.record.spec.min_nodes
+    ledger.availability.refresh()
+    return offer.return_time_s is not None or is_below_minimum(
+        ledger, offer.pilot, offer.pilot.regular_node_count
     )
 
 

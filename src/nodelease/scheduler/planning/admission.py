@@ -5,20 +5,21 @@ while it can be met, unless a request of higher priority needs its nodes.
 """
 
 import contextlib
+import functools
 import itertools
 import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
+from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
-from nodelease.scheduler.planning.lateness import get_late_time
+from nodelease.scheduler.planning.lateness import is_late
 from nodelease.scheduler.planning.pools import Partition, Pool
 from nodelease.scheduler.planning.reservations import ReservationBookings
-from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
+from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Booking, Timeline, distribute_nodes
 
 MAX_PERMUTED_REQUEST_COUNT = 4  # Every order of this many requests is tried, and three orders of more.
 # The next two bound the time of one plan. Further requests are admitted only if they can start at once.
@@ -36,10 +37,13 @@ class UrgentSchedule:
         self.timeline = Timeline(ledger, partition, is_urgent=True)
         self.claims = Claims(ledger, partition)
         self.bookings: dict[Demand, Booking] = {}  # Of the admitted requests.
-        self.waiting_requests: list[Demand] = []
+        self.waiting_requests: dict[Demand, Booking | None] = {}  # With what each gets if lost nodes rejoin.
         self.reservations = ReservationBookings(ledger, self.timeline, self.bookings)
+        self._has_competition = len(requests) > 1
         self._substitute_counts: dict[Demand, int] = {}  # Booked beyond what the request commits.
         self._reorder_budget, self._search_budget = MAX_REORDERED_BOOKING_COUNT, MAX_SEARCH_STEP_COUNT
+        # A use counts against the user's first reservation that it suits, so the scarcest one is first.
+        reservations.sort(key=lambda demand: self.timeline.count_possible_nodes(demand, self._now_s))
         for reservation in reservations:
             self.reservations.book_reservation(reservation)
         self._admit_requests(requests)
@@ -53,21 +57,70 @@ class UrgentSchedule:
     def _admit_requests(self, requests: list[Demand]) -> None:
         ranked = sorted(requests, key=lambda d: (-d.priority, self._get_previous_start_time(d), d.sequence))
         for _, group in itertools.groupby(ranked, key=lambda demand: demand.priority):
-            demands = list(group)
-            for demand in demands:
-                if not self._admit_request(demand, demand.min_node_count):
-                    self.waiting_requests.append(demand)
-            for demand in demands:
-                if demand in self.bookings and demand.min_node_count < demand.node_count:
-                    self._enlarge_booking(demand)
-        for demand in ranked:
-            if demand in self.bookings and self.bookings[demand].start_time_s <= self._now_s:
-                self._book_substitutes(demand)
+            self._admit_peers(list(group))
+        for booking in filter(None, self.waiting_requests.values()) if self._ledger.is_recovering else ():
+            self.timeline.remove_booking(booking)
         # A request may still wait for the earlier booking of one that has since been enlarged.
         if any(demand.min_node_count < demand.node_count for demand in self.bookings):
             for booking in sorted(self.bookings.values(), key=lambda booking: booking.start_time_s):
                 if booking.start_time_s > self.get_first_start_time(booking.demand):
                     self._advance_booking(booking)
+
+    def _admit_peers(self, demands: list[Demand]) -> None:
+        """Book requests of one priority. The minimum of each precedes the optional nodes of the others."""
+        for is_new, group in itertools.groupby(demands, key=lambda d: d.id not in self._ledger.handoffs):
+            peers = list(group)
+            for demand in peers:
+                if not self._admit_again(demand) and not self._admit_minimum(demand, demands):
+                    self.waiting_requests[demand] = self._book_lost_nodes(demand)
+            for demand in () if is_new else peers:
+                if demand.min_node_count == demand.node_count:
+                    self._book_substitutes(demand)
+        for demand in demands:
+            if demand in self.bookings:
+                self._enlarge_booking(demand)
+        for demand in demands:
+            if demand.min_node_count < demand.node_count or demand.id not in self._ledger.handoffs:
+                self._book_substitutes(demand)
+
+    def _book_lost_nodes(self, demand: Demand) -> Booking | None:
+        """Return the booking that `demand` would get if the lost nodes rejoined."""
+        timeline = self.timeline
+        pools = timeline.list_pools(demand, self.get_first_start_time(demand), with_lost=True)
+        if all(pool.health == "usable" for pool in pools):
+            return None
+        with self.lift_reservations(demand):
+            booking = self.find_booking(
+                demand, demand.min_node_count, self.count_present_nodes(demand), pools
+            )
+            if booking and self._ledger.is_recovering:  # No later request is admitted on these nodes.
+                timeline.add_booking(booking)
+        return booking
+
+    def _admit_again(self, demand: Demand) -> bool:
+        """Book the optional nodes of the previous plan at once, so that no other request is put on them."""
+        handoff = self._ledger.handoffs.get(demand.id)
+        count = handoff.assignment.node_count if handoff and handoff.assignment else 0
+        return count > demand.min_node_count and self._admit_request(demand, count)
+
+    def _admit_minimum(self, demand: Demand, peers: list[Demand]) -> bool:
+        if self._admit_request(demand, demand.min_node_count):
+            return True
+        enlarged = [
+            p
+            for p in peers
+            if p in self.bookings and self.get_node_count(self.bookings[p]) > p.min_node_count
+        ]
+        previous_bookings, shift_count = dict(self.bookings), self.timeline.shift_count
+        for peer in enlarged:
+            self._book_request(peer, peer.min_node_count, self.count_present_nodes(peer))
+        if enlarged and not self._admit_request(demand, demand.min_node_count):
+            self._restore_bookings(previous_bookings, shift_count)
+        return demand in self.bookings
+
+    def _restore_bookings(self, bookings: dict[Demand, Booking], shift_count: int) -> None:
+        self.timeline.undo_shifts(shift_count)
+        self._replace_bookings(bookings)
 
     @property
     def is_exhaustive(self) -> bool:
@@ -88,8 +141,27 @@ class UrgentSchedule:
         """Return how many nodes the request is to get."""
         return booking.node_count - self._substitute_counts.get(booking.demand, 0)
 
+    def _get_end_time(self, demand: Demand, start_time_s: float) -> float:
+        """A handoff in progress has used a part of its margin."""
+        handoff = self._ledger.handoffs.get(demand.id)
+        previous_time_s = handoff.assignment.start_time_s if handoff and handoff.assignment else math.inf
+        used_s = (
+            min(start_time_s - previous_time_s, self._margin_s / 2)
+            if previous_time_s < start_time_s <= self._now_s
+            else 0.0
+        )
+        return start_time_s + self._margin_s - used_s + demand.duration_s
+
     def _iterate_start_times(self, demand: Demand, node_count: int, pools: list[Pool]) -> Iterator[float]:
         timeline, first_time_s = self.timeline, self.get_first_start_time(demand)
+        previous_time_s = self._get_previous_start_time(demand)
+        # A loan ends `return_margin_s` early. Gaining that time is worth no further victim.
+        latest_time_s = first_time_s + self._ledger.timeouts.return_margin_s + ENDING_TOLERANCE_S
+        if (
+            first_time_s < previous_time_s <= latest_time_s
+            and sum(timeline.unowned_counts[p] for p in pools) < node_count
+        ):
+            yield previous_time_s
         yield first_time_s
         if demand in self._substitute_counts or self._search_budget <= 0:
             return
@@ -111,12 +183,15 @@ class UrgentSchedule:
         timeline = self.timeline
         pools = pools or timeline.list_pools(demand, self.get_first_start_time(demand))
         for start_time_s in self._iterate_start_times(demand, node_count, pools):
-            end_time_s = start_time_s + self._margin_s + demand.duration_s
+            end_time_s = self._get_end_time(demand, start_time_s)
             free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, node_count)
             quotas = timeline.choose_quotas(demand, start_time_s, free_counts, node_count, present_counts)
             if sum(quotas.values()) >= node_count:
                 counts = distribute_nodes(quotas, node_count, present_counts)
-                return Booking(demand, start_time_s, end_time_s, counts)
+                is_movable = not self.reservations.has_user(demand.user)
+                return Booking(
+                    demand, start_time_s, end_time_s, counts, present_counts if is_movable else None
+                )
         return None
 
     def count_obtainable_nodes(self, demand: Demand) -> int:
@@ -133,23 +208,20 @@ class UrgentSchedule:
         def rank_booking(booking: Booking | None) -> tuple[bool, float]:
             return (True, math.inf) if booking is None else (self._is_at_risk(booking), booking.start_time_s)
 
-        timeline.keep_label_value(demand, present_counts)
+        if present_counts:
+            start_time_s = max(first_time_s, self._get_previous_start_time(demand))
+            end_time_s = self._get_end_time(demand, start_time_s)
+            timeline.keep_present_nodes(demand, present_counts, start_time_s, end_time_s)
         booking = self.find_booking(demand, node_count, present_counts)
-        if booking and (displaced_counts := _count_displaced_nodes(booking, present_counts)):
-            shift = timeline.make_room(list(displaced_counts), displaced_counts.total())
-            other = self.find_booking(demand, node_count, present_counts) if shift else None
-            if other and rank_booking(other) <= rank_booking(booking):
-                booking = other
-            else:
-                timeline.undo_shift(shift)
         if rank_booking(booking) > (False, first_time_s) and self._search_budget > 0:
             all_pools = timeline.list_pools(demand, first_time_s)
             for pools in timeline.list_alternatives(demand, all_pools, node_count):
-                if shift := timeline.make_room(pools):
+                shift_count = timeline.shift_count
+                if timeline.make_room(pools):
                     other = self.find_booking(demand, node_count, present_counts, pools)
                     if rank_booking(other) < rank_booking(booking):
                         return other
-                    timeline.undo_shift(shift)
+                    timeline.undo_shifts(shift_count)
         return booking
 
     def _is_at_risk(self, booking: Booking) -> bool:
@@ -194,7 +266,7 @@ class UrgentSchedule:
             self.bookings
         ):
             return is_booked
-        previous_bookings = dict(self.bookings)
+        previous_bookings, shift_count = dict(self.bookings), self.timeline.shift_count
         counts = {other: booking.node_count for other, booking in previous_bookings.items()} | {
             demand: node_count
         }
@@ -202,18 +274,26 @@ class UrgentSchedule:
         for order in orders:
             self._reorder_budget -= len(counts)
             self._replace_bookings({})
-            if all(self._book_request(other, counts[other], {}) for other in order):
+            if all(
+                self._book_request(other, counts[other], self._count_proven_nodes(other)) for other in order
+            ):
                 if not (is_booked and self._is_at_risk(self.bookings[demand])):
                     return True
             elif order[0] is demand and not self.bookings:
                 break  # It does not fit even alone.
         if orders:
-            self._replace_bookings(previous_bookings)
+            self._restore_bookings(previous_bookings, shift_count)
         return is_booked
+
+    def _count_proven_nodes(self, demand: Demand) -> Counter[Pool]:
+        """Count the nodes of a request that is about to commit. Any other may be moved to other pools."""
+        nodes = [node for node in self.claims.list_previous_nodes(demand.id) if node.is_clean]
+        return self.claims.count_by_pool(nodes if len(nodes) >= demand.node_count else ())
 
     def _enlarge_booking(self, demand: Demand) -> None:
         """Book as many nodes as can be had by the deadline."""
-        low_count, high_count, count = demand.min_node_count, demand.node_count, demand.node_count
+        low_count = self.get_node_count(self.bookings[demand])
+        high_count = count = demand.node_count
         while low_count < high_count:
             if self._admit_request(demand, count):
                 low_count = count
@@ -222,14 +302,26 @@ class UrgentSchedule:
             count = (low_count + high_count + 1) // 2
 
     def _book_substitutes(self, demand: Demand) -> None:
-        """Book one more node for each that is late, if other requests have time to wait for it."""
-        nodes = self.claims.list_previous_nodes(demand.id) if len(self.bookings) > 1 else []
-        kill_times_s = {n: n.state.kill_time_s for n in nodes if n.is_usable and isinstance(n.state, Fenced)}
-        late_times_s = (get_late_time(self._ledger, demand, node, t) for node, t in kill_times_s.items())
-        if late_count := sum(time_s <= self._now_s for time_s in late_times_s):
+        """Book one more node for each that is late, if the admitted requests have time to wait for it."""
+        booking = self.bookings.get(demand)
+        if booking is None or booking.start_time_s > self.get_first_start_time(demand):
+            return
+        # A request with a later start has not taken its nodes yet, so it may get those of no demand.
+        nodes = self.claims.list_previous_nodes(demand.id) if self._has_competition else []
+        late_nodes = [node for node in nodes if is_late(self._ledger, demand, node)]
+        if booking.start_time_s > self._now_s:
+            late_nodes += (n for n in self._overdue_nodes if n.expected_empty_time_s > demand.cutoff_time_s)
+        late_count = sum(self.claims.get_pool(node) in booking.counts for node in late_nodes)
+        if late_count:
             self._substitute_counts[demand] = late_count
-            if not self._admit_request(demand, self.bookings[demand].node_count + late_count):
+            if not self._admit_request(demand, booking.node_count + late_count):
                 del self._substitute_counts[demand]
+
+    @functools.cached_property
+    def _overdue_nodes(self) -> list[Node]:
+        """The emptying nodes of no demand whose agents predict when they will be empty."""
+        nodes = itertools.chain(*self._ledger.availability.groups["emptying"].values())
+        return [node for node in nodes if node.expected_empty_time_s > self._now_s and node.demand_id is None]
 
     def _advance_booking(self, booking: Booking) -> None:
         demand = booking.demand
@@ -239,13 +331,6 @@ class UrgentSchedule:
             if earliest is not None and earliest.start_time_s < booking.start_time_s:
                 booking = earliest
             self.bookings[demand] = self.timeline.add_booking(booking)
-
-
-def _count_displaced_nodes(booking: Booking, present_counts: Mapping[Pool, int]) -> Counter[Pool]:
-    """Count the usable nodes that the request would give up for others."""
-    counts = Counter({pool: count for pool, count in present_counts.items() if pool.health == "usable"})
-    booked_counts = Counter(booking.counts)
-    return counts - booked_counts if booked_counts - counts else Counter()
 
 
 def _list_orders(demand: Demand, admitted: list[Demand]) -> list[list[Demand]]:

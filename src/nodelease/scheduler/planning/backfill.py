@@ -12,9 +12,9 @@ from nodelease.scheduler.ownership.states import Reclaiming, Revoked
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
-from nodelease.scheduler.planning.results import Assignment, Plan, QueueHead
+from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan, QueueHead
 from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_count
-from nodelease.scheduler.planning.timeline import Booking, Shift, Timeline, distribute_nodes
+from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
 from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
@@ -64,7 +64,7 @@ class QueueTimelines:
             need = self._count_firm_need(demand)
             all_pools = self.urgent.list_all_pools(with_lost=with_lost)
             firm_counts = self.urgent.count_by_pool(all_pools, *interval, max(limit, need))
-            if sum(firm_counts.values()) < need:
+            if self.urgent.count_total_nodes(firm_counts, *interval, need, with_lost=with_lost) < need:
                 return None
             other_count = demand.node_count - demand.firm_node_count
             quotas = {
@@ -78,19 +78,23 @@ class QueueTimelines:
             else None
         )
 
-    def _make_room(self, pools: list[Pool]) -> tuple[Shift, Shift]:
-        return self.supply.make_room(pools), self.urgent.make_room(pools)
+    def _make_room(self, pools: list[Pool]) -> bool:
+        return self.supply.make_room(pools) | self.urgent.make_room(pools)
 
-    def _undo_shifts(self, shifts: tuple[Shift, Shift]) -> None:
-        self.supply.undo_shift(shifts[0])
-        self.urgent.undo_shift(shifts[1])
+    def _get_shift_marks(self) -> tuple[int, int]:
+        return self.supply.shift_count, self.urgent.shift_count
+
+    def _undo_shifts(self, marks: tuple[int, int]) -> None:
+        self.supply.undo_shifts(marks[0])
+        self.urgent.undo_shifts(marks[1])
 
     def find_quotas_by_shifts(
         self, demand: Demand, start_time_s: float, kill_time_s: float, present_counts: Mapping[Pool, int] = {}
     ) -> PoolCounts | None:
         """If the quotas do not suffice, make room for `demand` in each of its alternatives."""
-        for timeline in (self.supply, self.urgent):
-            timeline.keep_label_value(demand, present_counts)
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        for timeline in (self.supply, self.urgent) if demand.firm_node_count else (self.supply,):
+            timeline.keep_present_nodes(demand, present_counts, *interval)
         if quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts):
             return quotas
         pools = self.supply.list_pools(demand, start_time_s)
@@ -98,19 +102,42 @@ class QueueTimelines:
         for alternative in (
             self.supply.list_alternatives(demand, pools, demand.node_count) if is_restricted else ()
         ):
-            if any(shifts := self._make_room(alternative)):
+            marks = self._get_shift_marks()
+            if self._make_room(alternative):
                 if quotas := self.find_quotas(
                     demand, start_time_s, kill_time_s, present_counts, pools=alternative
                 ):
                     return quotas
-                self._undo_shifts(shifts)
-        if self.ledger.reservations and demand.firm_node_count and demand.same_label is None:
-            shift = self.urgent.make_room(
-                list(self.supply.count_by_pool(pools, self.ledger.now_s, self.ledger.now_s, 1))
-            )
-            if shift and (quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts)):
+                self._undo_shifts(marks)
+        return self._find_quotas_beside_reservations(demand, start_time_s, kill_time_s, present_counts, pools)
+
+    def _find_quotas_beside_reservations(
+        self,
+        demand: Demand,
+        start_time_s: float,
+        kill_time_s: float,
+        present_counts: Mapping[Pool, int],
+        pools: list[Pool],
+    ) -> PoolCounts | None:
+        """Move the reservations and the pilots' minimums off the nodes that `supply` has for `demand`."""
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        if not demand.firm_node_count or len(self.urgent.totals) == 1:
+            return None
+        supply_counts = self.supply.count_by_pool(pools, *interval, demand.node_count)
+        if sum(supply_counts.values()) < demand.node_count:
+            return None
+        with_lost = any(pool.health == "lost" for pool in pools)
+        for counts in self.supply.partition.split_by_label(demand, supply_counts):
+            marks, firm_counts = self._get_shift_marks(), self.urgent.count_by_pool(counts, *interval)
+            needed_counts = distribute_nodes(counts, demand.firm_node_count, firm_counts)
+            self.urgent.split_reservations(start_time_s)
+            if self.urgent.keep_free_nodes(needed_counts, *interval) and (
+                quotas := self.find_quotas(
+                    demand, start_time_s, kill_time_s, present_counts, with_lost=with_lost, pools=pools
+                )
+            ):
                 return quotas
-            self.urgent.undo_shift(shift)
+            self._undo_shifts(marks)
         return None
 
     def find_head(self, demand: Demand) -> QueueHead | None:
@@ -118,14 +145,20 @@ class QueueTimelines:
         pools = self.supply.list_pools(demand, self.ledger.now_s, with_lost=True)
         best: tuple[QueueHead, list[Pool]] | None = None
         for alternative in self.supply.list_alternatives(demand, pools, demand.node_count):
-            shifts = self._make_room(alternative)
+            marks = self._get_shift_marks()
+            self._make_room(alternative)
             if head := self._find_start(demand, alternative, best[0].due_time_s if best else math.inf):
                 best = head, alternative
-            self._undo_shifts(shifts)
+            self._undo_shifts(marks)
         if best is None:
             return None
         self._make_room(best[1])
-        return best[0]
+        head = best[0]
+        if demand.firm_node_count:
+            end_time_s = self.get_end_time(demand, head.due_time_s)
+            self.urgent.split_reservations(head.due_time_s)
+            self.urgent.keep_free_nodes(head.counts, head.due_time_s, end_time_s)
+        return head
 
     def _find_start(self, demand: Demand, pools: list[Pool], limit_time_s: float) -> QueueHead | None:
         """Return the earliest start on `pools` that is before `limit_time_s`."""
@@ -146,19 +179,22 @@ class QueueTimelines:
         gain_times_s = self.supply.list_gain_times(pools, now_s, limit_time_s)
         times_s = [now_s, *sorted(gain_times_s | self.urgent.list_gain_times(all_pools, now_s, limit_time_s))]
         for time_s in times_s[bisect_left(times_s, True, key=has_capacity) :]:
-            if quotas := self.find_quotas(demand, time_s, time_s, with_lost=True, pools=pools):
+            if quotas := self.find_quotas(
+                demand, time_s, time_s, with_lost=True, pools=pools
+            ) or self._find_quotas_beside_reservations(demand, time_s, time_s, {}, pools):
                 return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count))
         return None
 
     def add_bookings(
         self, demand: Demand, start_time_s: float, kill_time_s: float, counts: PoolCounts
-    ) -> None:
+    ) -> list[tuple[Timeline, Booking]]:
         interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
-        self.supply.add_booking(Booking(demand, *interval, counts))
+        bookings = [(self.supply, Booking(demand, *interval, counts))]
         if demand.firm_node_count:
             pools = sorted(counts, key=lambda pool: (pool.contention[0], pool.matches))
             firm_counts = distribute_nodes({pool: counts[pool] for pool in pools}, demand.firm_node_count)
-            self.urgent.add_booking(Booking(demand, *interval, firm_counts))
+            bookings.append((self.urgent, Booking(demand, *interval, firm_counts)))
+        return [(timeline, timeline.add_booking(booking)) for timeline, booking in bookings]
 
 
 class QueuePlanner:
@@ -199,9 +235,15 @@ class QueuePlanner:
         plan, timelines = self._plan, self.timelines
         entries = sorted(entries, key=lambda demand: demand.queue_position)
         starting = [demand for demand in entries if demand.id not in self._ledger.waiting]
+        holds = {}  # So that an entry which exchanges a slow node leaves the others their nodes.
         for demand in starting:
             self._claims.protect_previous_nodes(demand.id)
-        for demand in starting:
+            nodes = (node for node in self._claims.list_previous_nodes(demand.id) if node.owner is None)
+            counts = {} if self._is_exempt(demand) else dict(self._claims.count_by_pool(nodes))
+            holds[demand] = timelines.add_bookings(demand, self._now_s, self._now_s, counts)
+        for demand in sorted(starting, key=self._is_exempt):
+            for timeline, booking in holds[demand]:
+                timeline.remove_booking(booking)
             self._continue_start(demand)
         free_count = self._count_free_nodes()
         for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
@@ -213,16 +255,28 @@ class QueuePlanner:
             elif plan.head is None and (head := timelines.find_head(demand)):
                 plan.head = head
                 timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
+        assignments = [a for a in plan.assignments.values() if a.demand.kind == "entry"]
+        if any(get_required_headroom(self._ledger, assignment.demand) for assignment in assignments):
+            for assignment in assignments:  # The others could not start after one that takes the headroom.
+                assignment.is_deferred = self._is_exempt(assignment.demand)
         if plan.head:
             self._reclaim_for_head(plan.head)
+
+    def _is_backfilled(self, demand: Demand) -> bool:
+        head = self._ledger.plan and self._ledger.plan.head
+        return bool(head and head.demand.queue_position < demand.queue_position)
+
+    def _is_exempt(self, demand: Demand) -> bool:
+        """Return whether `demand` holds nodes firmly, and need not leave the headroom."""
+        return demand.firm_node_count > 0 and not get_required_headroom(self._ledger, demand)
 
     def _takes_headroom_of_head(self, demand: Demand) -> bool:
         """An entry that is exempt from the headroom would delay a head that is not."""
         head, ledger = self._plan.head, self._ledger
         return (
             head is not None
-            and demand.firm_node_count > 0
-            and get_required_headroom(ledger, demand) < get_required_headroom(ledger, head.demand)
+            and self._is_exempt(demand)
+            and get_required_headroom(ledger, head.demand) > 0
             and self.timelines.get_end_time(demand, self._now_s + demand.grace_s) > head.due_time_s
         )
 
@@ -275,6 +329,9 @@ class QueuePlanner:
         quotas = self.timelines.find_quotas_by_shifts(demand, start_time_s, kill_time_s, present_counts)
         if quotas is None:
             return False
+        if self._is_backfilled(demand):  # It is planned before the head, so it could take the head's pools.
+            present_quotas = {pool: min(count, present_counts[pool]) for pool, count in quotas.items()}
+            quotas = present_quotas if sum(present_quotas.values()) >= demand.node_count else quotas
         assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()
         if len(assignment.kill_times_s) < demand.node_count:
             for node in assignment.kill_times_s:
@@ -287,15 +344,24 @@ class QueuePlanner:
         return True
 
     def _is_overtaken(self, head: QueueHead) -> bool:
-        """Return whether a distant request will start to hold free nodes before the head has them."""
+        """Return whether a request will take the nodes that become free for the head.
+
+        That is one that starts to hold free nodes about then, or one whose victims still run then.
+        """
         hold_end_s = head.due_time_s + self._ledger.timeouts.start_margin_s + MAX_IDLE_HOLD_S
-        return any(
-            booking.demand.kind == "urgent"
-            and self._now_s + MAX_IDLE_HOLD_S < booking.start_time_s < hold_end_s
-            and head.due_time_s < booking.end_time_s
-            and not booking.counts.keys().isdisjoint(head.counts)
-            for booking in self.timelines.urgent.bookings
-        )
+        for booking in self.timelines.urgent.bookings:
+            if booking.demand.kind == "urgent" and not booking.counts.keys().isdisjoint(head.counts):
+                assignment = self._plan.assignments.get(booking.demand.id)
+                if assignment and any(
+                    n.owner and head.due_time_s < t < NO_KILL for n, t in assignment.kill_times_s.items()
+                ):
+                    return True
+                if (
+                    self._now_s + MAX_IDLE_HOLD_S < booking.start_time_s < hold_end_s
+                    and head.due_time_s < booking.end_time_s
+                ):
+                    return True
+        return False
 
     def _reclaim_for_head(self, head: QueueHead) -> None:
         """Pilots get their whole grace before the planned start, not after it."""

@@ -62,6 +62,17 @@ class Claims:
         nodes = handoff.nodes.values() if handoff else ()
         return [node for node in nodes if self.demand_ids.get(node, demand_id) == demand_id]
 
+    def has_previous_demand(self, node: Node) -> bool:
+        """Return whether the previous plan gave `node` to a demand that still exists."""
+        if node.demand_id is None:
+            return False
+        demands = self._ledger.demands
+        return (
+            node.demand_id in demands["urgent"]
+            or node.demand_id in demands["entry"]
+            or node.demand_id.startswith("growth:")
+        )
+
     def protect_previous_nodes(self, demand_id: str) -> None:
         for node in self.list_previous_nodes(demand_id):
             self.add_node(node, demand_id)

@@ -4,7 +4,10 @@ import math
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Fenced
+from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.results import Assignment
 
 MAX_ENTRY_EMPTYING_S = 600.0  # A queue entry has no deadline.
 
@@ -28,3 +31,36 @@ def get_late_time(ledger: Ledger, demand: Demand, node: Node, kill_time_s: float
     halfway_time_s = kill_time_s + max(timeout_s, (demand.cutoff_time_s - kill_time_s) / 2)
     # Until it has reported to this leader, a node that is empty looks like one that is not.
     return max(halfway_time_s, node.expected_empty_time_s + timeout_s, ledger.elected_time_s + timeout_s)
+
+
+def is_late(ledger: Ledger, demand: Demand, node: Node) -> bool:
+    state = node.state
+    return (
+        isinstance(state, Fenced) and get_late_time(ledger, demand, node, state.kill_time_s) <= ledger.now_s
+    )
+
+
+def exchange_late_nodes(ledger: Ledger, claims: Claims, assignments: list[Assignment]) -> None:
+    """Exchange a node that is late for one request for a clean one of a request that can wait for it."""
+
+    for assignment in assignments if len(assignments) > 1 else ():
+        demand, nodes = assignment.demand, assignment.kill_times_s
+        late_nodes = [node for node in nodes if is_late(ledger, demand, node)]
+        for node in late_nodes[: max(0, assignment.commit_node_count - len(nodes) + len(late_nodes))]:
+            is_predicted = node.expected_empty_time_s > ledger.now_s
+            candidates = (
+                (other, candidate)
+                for other in assignments
+                if (is_predicted or other.demand.priority <= demand.priority)
+                and not is_late(ledger, other.demand, node)
+                for candidate in other.kill_times_s
+                if candidate.is_clean and claims.get_pool(candidate) == claims.get_pool(node)
+            )
+            if match := next(candidates, None):
+                other, candidate = match
+                nodes[candidate], other.kill_times_s[node] = (
+                    nodes.pop(node),
+                    other.kill_times_s.pop(candidate),
+                )
+                claims.add_node(candidate, demand.id)
+                claims.add_node(node, other.demand.id)

@@ -107,7 +107,7 @@ class LoanPlanner:
 
     def lend_reserved_nodes(self, idle_nodes: IdleNodes) -> None:
         offers = self._offers
-        pools = [pool for pool in idle_nodes.pools if offers.spare_counts.get(pool, 1) <= 0]
+        pools = [pool for pool in idle_nodes.pools if pool in offers.spare_counts]
         has_borrower = any(offers.count_backlog_nodes(pilot) > 0 for pilot in offers.pilots)
         if pools and has_borrower and self._is_long_enough(self._return_time_s):
             pools = [pool for pool in pools if pool.leave_time_s >= self._return_time_s]

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Mapping
 from nodelease.protocol.allocation import OfferKind
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Clean
+from nodelease.scheduler.ownership.states import Clean, Revoked
 from nodelease.scheduler.planning.availability import Group, NodeSet
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
@@ -19,18 +19,21 @@ from nodelease.scheduler.planning.timeline import Timeline
 MIN_REMAINING_WALLTIME_S = 1.0
 
 
+def is_below_minimum(ledger: Ledger, pilot: Pilot, node_count: int) -> bool:
+    """Return whether no request could take the pilot's next node. Unusable nodes count for no minimum."""
+    if not pilot.record.spec.min_nodes:
+        return False
+    kinds = ledger.availability.get_reclaimable_nodes(pilot.owner).by_kind
+    unusable_count = sum(len(nodes) for kind, nodes in kinds.items() if kind.health != "usable")
+    return node_count - unusable_count < pilot.record.spec.min_nodes
+
+
 class IdleNodes:
     """The nodes of some groups, by pool. They are read only as far as they are taken."""
 
-    def __init__(
-        self, plan: Plan, claims: Claims, groups: Mapping[Group, NodeSet], max_end_time_s: float = -math.inf
-    ) -> None:
-        """It omits the groups that have a preferred pilot, or an owner after `max_end_time_s`."""
-        node_sets = (
-            n
-            for group, n in groups.items()
-            if not group.preferred_pilot and group.end_time_s <= max_end_time_s
-        )
+    def __init__(self, plan: Plan, claims: Claims, groups: Mapping[Group, NodeSet]) -> None:
+        """It omits the groups that have a preferred pilot."""
+        node_sets = (nodes for group, nodes in groups.items() if not group.preferred_pilot)
         subsets = [
             subset for nodes in node_sets for subset in nodes.by_kind.items() if subset[0].health == "usable"
         ]
@@ -68,6 +71,9 @@ class OfferPlanner:
         # With the nodes that are offered, or that will be once they are clean.
         self.regular_counts = {pilot: pilot.regular_node_count for pilot in self.pilots}
         self.expected_counts: Counter[Pilot] = Counter()  # Of those, the nodes that are not clean yet.
+        self.returning_counts: Counter[Pilot] = (
+            Counter()
+        )  # Of those, the nodes for which no offer is planned.
         self._loan_counts = {pilot: len(pilot.loaned_nodes) for pilot in self.pilots}
         self.spare_counts: PoolCounts = {}  # What the head can spare of each pool that it uses.
         self._firm_counts: Counter[Pool] = Counter()  # That the offers keep from urgent requests.
@@ -112,17 +118,23 @@ class OfferPlanner:
         return (
             pilot.endpoint is not None
             and pilot.next_offer_times_s.get(kind, 0.0) <= now_s
-            and pilot.end_time_s > now_s + MIN_REMAINING_WALLTIME_S
+            and pilot.end_time_s > now_s + self.ledger.timeouts.return_margin_s + MIN_REMAINING_WALLTIME_S
         )
 
     def _needs_spare_node(self, pool: Pool, terms: OfferTerms) -> bool:
-        """Return whether the head can use `pool`, and the offer is not a loan that returns in time."""
+        """Return whether the head can use `pool`, and the pilot would hold the node beyond its start."""
         head = self.plan.head
         return (
             head is not None
-            and (terms.return_time_s or math.inf) > head.due_time_s
+            and (terms.return_time_s or terms.pilot.end_time_s + self.ledger.timeouts.return_margin_s)
+            > head.due_time_s
             and pool in self.spare_counts
         )
+
+    def _has_spare_node(self) -> bool:
+        """Return whether the head could do without a node of any pool, by taking one of another."""
+        head = self.plan.head
+        return head is None or (head.demand.same_label is None and sum(self.spare_counts.values()) > 0)
 
     def _has_firm_node(self, pool: Pool, start_time_s: float, end_time_s: float, headroom: int) -> bool:
         """Return whether urgent requests and reservations can do without one more node of `pool`."""
@@ -130,15 +142,19 @@ class OfferPlanner:
         if key not in self._urgent_free_counts:
             self._urgent_free_counts[key] = timeline.count_by_pool(timeline.list_all_pools(), *key)
         free_counts = self._urgent_free_counts[key]
-        return (
-            free_counts.get(pool, 0) > self._firm_counts[pool]
-            and sum(free_counts.values()) - self._firm_counts.total() > headroom
-        )
+        need = self._firm_counts.total() + 1 + headroom
+        if timeline.count_total_nodes(free_counts, *key, need) < need:
+            return False
+        if free_counts.get(pool, 0) > self._firm_counts[pool]:
+            return True
+        if timeline.keep_free_nodes(self._firm_counts + Counter([pool]), *key):
+            self._urgent_free_counts.clear()
+        return timeline.count_free_nodes(pool, *key) > self._firm_counts[pool]
 
     def _is_firm(self, terms: OfferTerms) -> bool:
-        return (
-            terms.return_time_s is not None
-            or self.regular_counts[terms.pilot] < terms.pilot.record.spec.min_nodes
+        pilot = terms.pilot
+        return terms.return_time_s is not None or is_below_minimum(
+            self.ledger, pilot, self.regular_counts[pilot] - self.returning_counts[pilot]
         )
 
     def allows_offer(
@@ -204,6 +220,31 @@ class OfferPlanner:
                         self.add_offer(node, terms)
                     else:
                         self.plan.unneeded_nodes.append(node)
+
+    def plan_emptied_nodes(self, state_type: type[Revoked]) -> None:
+        """Offer each node that was emptied for a pilot's backlog to that pilot, whatever its share is now."""
+        now_s = self.ledger.now_s
+        for demand_id in self.ledger.handoffs:
+            pilot = self.ledger.running_pilots.get(demand_id.removeprefix("growth:"))
+            if pilot is None:
+                continue
+            demand = create_growth_demand(pilot)
+            for node in self.claims.list_previous_nodes(demand_id):
+                pool, is_regrowth = self.claims.get_pool(node), self.count_entitled_nodes(pilot) > 0
+                terms = OfferTerms(pilot, "regrow" if is_regrowth else "grow")
+                if (
+                    isinstance(node.state, state_type)
+                    and node.is_usable
+                    and node.preferred_pilot is None
+                    and (is_regrowth or self.count_growth_nodes(pilot) > 0)
+                    and self.can_offer(pilot, terms.kind)
+                    and self.plan.partition.filter_pools(demand, [pool], now_s)
+                    and self.allows_offer(terms, pool, now_s, is_return=self._has_spare_node())
+                ):
+                    self.add_offer(node, terms)
+                    if not node.is_clean:
+                        self.plan.get_assignment(demand).kill_times_s[node] = node.state.kill_time_s
+                        self.claims.add_node(node, demand_id)
 
     def plan_growth(self, idle_nodes: IdleNodes) -> None:
         self.share_nodes(idle_nodes, idle_nodes.pools, "regrow", self.count_entitled_nodes)

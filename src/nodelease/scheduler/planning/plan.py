@@ -4,9 +4,10 @@ import math
 from collections.abc import Collection
 
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Clean, Fenced
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.backfill import QueuePlanner
-from nodelease.scheduler.planning.demands import Demand, create_growth_demand
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import get_partition
@@ -26,9 +27,11 @@ def create_schedule(
     demands = ledger.demands
     requests = [*demands["urgent"].values(), *(demand for demand in new_demands if demand.kind == "urgent")]
     end_times_s = (demand.end_time_s + demand.grace_s for demand in (*requests, *new_demands))
-    end_time_s = max(end_time_s, ledger.now_s, *end_times_s) + ledger.timeouts.substitution_timeout_s
+    horizon_s = (
+        max(ledger.now_s, max(end_times_s, default=-math.inf)) + ledger.timeouts.substitution_timeout_s
+    )
     all_reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
-    reservations = [demand for demand in all_reservations if demand.start_time_s <= end_time_s]
+    reservations = [demand for demand in all_reservations if demand.start_time_s <= horizon_s]
     first_demands = [
         *all_reservations,
         *sorted(requests, key=lambda demand: demand.queue_position),
@@ -44,7 +47,13 @@ def create_schedule(
     elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
         constraints += ledger.plan.partition.constraints
         label_keys += ledger.plan.partition.label_keys
-    return UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations)
+    schedule = UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations)
+    # These are booked after the requests, so that every scope gives a request the same nodes.
+    for demand in all_reservations:
+        if horizon_s < demand.start_time_s <= end_time_s + ledger.timeouts.substitution_timeout_s:
+            schedule.timeline.split_reservations(horizon_s)
+            schedule.reservations.book_reservation(demand)
+    return schedule
 
 
 def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] = ()) -> Plan:
@@ -88,11 +97,10 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
             if idle_count := queue.idle_head_counts[pool]:  # A pilot's tasks on these would soon be killed.
                 spare_count = min(spare_count, supply.unowned_counts[pool] - idle_count)
             offers.spare_counts[pool] = spare_count
-    if ledger.reservations:  # They use the nodes that are not idle, so that the idle ones can be lent.
-        queue.timelines.urgent.make_room(list(+supply.unowned_counts))
     loans = LoanPlanner(offers, queue.timelines)
     offers.keep_open_offers(loans.is_loan_valid)
     offers.plan_returns()
+    offers.plan_emptied_nodes(Clean)
     clean_nodes = IdleNodes(plan, offers.claims, groups["clean"])
     if ledger.policy.lends_nodes:
         loans.lend_holder_nodes(clean_nodes)
@@ -103,8 +111,19 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
         loans.extend_loans()
     if ledger.waiting or any(offers.count_backlog_nodes(pilot) > 0 for pilot in offers.pilots):
         pinned_pilots = queue.timelines.urgent.list_pinned_pilots()
+        if any(demand.constraints != ANY_NODE for demand in ledger.demands["reservation"].values()):
+            # The node that such a pilot is about to get may be one that a reservation needs.
+            pilots = {terms.pilot for terms in plan.offers.values()} | {
+                p for p in offers.pilots if p.preferred_nodes
+            }
+            pinned_pilots.update(pilot for pilot in pilots if pilot.record.spec.min_nodes)
         plan.releasing_pilots = set(ledger.running_pilots.values()) - pinned_pilots
     # No surplus is reclaimed for a backlog that other nodes will serve about as soon.
+    offers.plan_emptied_nodes(Fenced)
     soon_s = ledger.now_s + ledger.policy.reclaim_grace_s
-    offers.plan_growth(IdleNodes(plan, offers.claims, groups["emptying"] | groups["firm"], soon_s))
+    ending_groups = {
+        g: nodes for g, nodes in groups["reclaimable"].items() if supply.get_available_time(g) <= soon_s
+    }
+    ending_groups.update(item for item in groups["firm"].items() if item[0].end_time_s <= soon_s)
+    offers.plan_growth(IdleNodes(plan, offers.claims, groups["emptying"] | ending_groups))
     SurplusBalancer(offers, supply).plan_moves()

@@ -5,28 +5,26 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.offers import OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
-from nodelease.scheduler.planning.results import Assignment, OfferTerms, Plan
-from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.results import OfferTerms, Plan
+from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch
 
+MIN_RECIPIENT_WALLTIME_S = 60.0  # No task is killed for a pilot that ends this soon after the grace.
 DRAIN = Demand("drain", "drain")
 
 
 def plan_drains(ledger: Ledger, plan: Plan, claims: Claims) -> None:
-    kill_times_s = {
-        node: node.drain.kill_time_s for node in ledger.availability.drained_victims if node.drain
-    }
-    if kill_times_s:
-        plan.assignments[DRAIN.id] = Assignment(DRAIN, plan.partition, 0.0, kill_times_s)
-    for node in kill_times_s:
-        claims.add_node(node, DRAIN.id)
+    for node in ledger.availability.drained_victims:
+        if node.drain:
+            plan.get_assignment(DRAIN).kill_times_s[node] = node.drain.kill_time_s
+            claims.add_node(node, DRAIN.id)
 
 
 def plan_limits(ledger: Ledger, plan: Plan, claims: Claims) -> None:
@@ -44,7 +42,7 @@ def _assign_victims(
 ) -> None:
     """Take `max_count` nodes of each source: first those of the previous plan, and then the cheapest."""
     now_s, sources_by_pilot = ledger.now_s, {source.pilot: source for source in sources}
-    kill_times_s: dict[Node, float] = {}
+    kill_times_s = plan.get_assignment(demand).kill_times_s
     for node in claims.list_previous_nodes(demand.id):
         pilot, pool = ledger.get_reclaimable_pilot(node), claims.get_pool(node)
         source = sources_by_pilot.get(pilot) if pilot else None
@@ -65,7 +63,6 @@ def _assign_victims(
         for node, kill_time_s in search.select_victims(count).kill_times_s.items():
             kill_times_s[node] = kill_time_s
             claims.add_node(node, demand.id)
-    plan.assignments[demand.id] = Assignment(demand, plan.partition, 0.0, kill_times_s)
 
 
 class SurplusBalancer:
@@ -95,16 +92,22 @@ class SurplusBalancer:
         if not self._donors:
             return
         offers, ledger = self._offers, self._ledger
+        soon_s = ledger.now_s + max(ledger.policy.reclaim_grace_s, ENDING_TOLERANCE_S)
         for pilot in offers.pilots:
             # Its own nodes come back without a kill, so it waits a while for those that a request has.
             nodes = (
                 node for node in pilot.preferred_nodes if node.is_usable and node not in self._plan.offers
             )
             if pilot.preferred_nodes and self._has_lasting_backlog(pilot):
-                nodes = (node for node in nodes if node.owner is None and node not in self._claims.demand_ids)
+                nodes = (
+                    node
+                    for node in nodes
+                    if node.end_time_s <= soon_s and node not in self._claims.demand_ids
+                )
             count = sum(1 for _ in nodes)
             offers.regular_counts[pilot] += count
             offers.expected_counts[pilot] += count
+            offers.returning_counts[pilot] = count
         is_regrowth = {pilot: offers.count_entitled_nodes(pilot) > 0 for pilot in offers.pilots}
         demands = {pilot: create_growth_demand(pilot) for pilot in offers.pilots if self._is_recipient(pilot)}
         for pilot, demand in demands.items():
@@ -142,7 +145,9 @@ class SurplusBalancer:
 
     def _is_recipient(self, pilot: Pilot) -> bool:
         """A pilot that has declined its latest offer would also decline nodes that were emptied for it."""
-        offers, now_s = self._offers, self._ledger.now_s
+        offers, policy = self._offers, self._ledger.policy
+        if pilot.end_time_s < self._ledger.now_s + policy.reclaim_grace_s + MIN_RECIPIENT_WALLTIME_S:
+            return False
         if (
             offers.count_backlog_nodes(pilot) <= 0
             and offers.regular_counts[pilot] >= pilot.record.spec.min_nodes
@@ -156,10 +161,7 @@ class SurplusBalancer:
             or "grow" in pilot.declined_kinds
         ):
             return False
-        return (
-            self._has_lasting_backlog(pilot)
-            and pilot.end_time_s > now_s + 2 * self._ledger.policy.reclaim_grace_s
-        )
+        return self._has_lasting_backlog(pilot)
 
     def _has_lasting_backlog(self, pilot: Pilot) -> bool:
         due_time_s = pilot.backlog_time_s + self._ledger.policy.idle_release_s

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
@@ -24,6 +24,10 @@ class ReservationBookings:
     def list_users(self) -> list[str]:
         return list(self._bookings)
 
+    def has_user(self, user: str) -> bool:
+        """Return whether the pools of the user's requests decide what a reservation still needs."""
+        return user in self._bookings
+
     def book_reservation(self, reservation: Demand) -> int:
         """Return the most nodes that `reservation` lacks at any time."""
         timeline = self._timeline
@@ -31,21 +35,32 @@ class ReservationBookings:
         pools = self._list_pools(reservation, start_time_s)
         uses = list(self._iterate_uses(reservation, pools))
         times_s = {t for start_s, end_s, _ in uses for t in (start_s, end_s) if start_time_s < t < end_time_s}
+        free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, reservation.node_count)
+        if sum(free_counts.values()) < reservation.node_count:  # It gets each node when that becomes free.
+            times_s |= timeline.list_gain_times(pools, start_time_s, end_time_s)
         bookings = self._bookings[reservation.user][reservation] = []
         missing_count = 0
         for start_s, end_s in itertools.pairwise([start_time_s, *sorted(times_s), end_time_s]):
             used_count = max(0, sum(count for s, e, count in uses if s <= start_s < e))
             count = max(0, reservation.node_count - used_count)
-            counts = distribute_nodes(timeline.count_by_pool(pools, start_s, end_s, count), count)
-            bookings.append(timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts)))
+            free_counts = timeline.count_by_pool(pools, start_s, end_s, count)
+            if (shortage := count - sum(free_counts.values())) > 0 and timeline.make_room(pools, shortage):
+                free_counts = timeline.count_by_pool(pools, start_s, end_s, count)
+            # So that the same nodes stay free for other users, it adds those that owners have released since.
+            preferred_counts = Counter(bookings[-1].counts if bookings else {})
+            for pool in free_counts if bookings else ():
+                released_count = timeline.count_released_nodes(pool, bookings[-1].start_time_s)
+                preferred_counts[pool] += timeline.count_released_nodes(pool, start_s) - released_count
+            counts = distribute_nodes(free_counts, count, preferred_counts)
+            bookings.append(
+                timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts, {}))
+            )
             missing_count = max(missing_count, count - bookings[-1].node_count)
         return missing_count
 
     def _list_pools(self, reservation: Demand, start_time_s: float) -> list[Pool]:
         """A new leader books first the nodes that are yet to report, so that no open handoff is displaced."""
-        ledger = self._ledger
-        is_recovering = ledger.now_s < ledger.elected_time_s + ledger.timeouts.substitution_timeout_s
-        with_lost = is_recovering and ledger.count_unreported_nodes() > 0
+        with_lost = self._ledger.is_recovering
         pools = self._timeline.list_pools(reservation, start_time_s, with_lost=with_lost)
         return sorted(pools, key=lambda pool: pool.health == "usable") if with_lost else pools
 

@@ -32,6 +32,7 @@ class Assignment:
     kill_times_s: dict[Node, float] = field(default_factory=dict)
     node_count: int = 0  # That an urgent request has booked.
     commit_node_count: int = 0  # The handoff commits when this many nodes are clean; with 0, it does not.
+    is_deferred: bool = False  # It commits only after a later plan.
     ready_time_s: float = -math.inf  # The latest SIGKILL that was ever planned for it.
     waste_slot_s: float = 0.0  # Of the victims that the previous plan did not have.
 
@@ -64,6 +65,10 @@ class Plan:
     # When time alone outdates the part for urgent requests, and the rest.
     urgent_expiry_time_s: float = math.inf
     expiry_time_s: float = math.inf
+
+    def get_assignment(self, demand: Demand) -> Assignment:
+        """Return the assignment of a demand that no handoff commits. Add an empty one if it has none."""
+        return self.assignments.setdefault(demand.id, Assignment(demand, self.partition, 0.0))
 
     def limit_validity(self, demand: Demand | None, now_s: float, *times_s: float) -> None:
         """Have the part for `demand` expire at the first of `times_s` that is after `now_s`."""

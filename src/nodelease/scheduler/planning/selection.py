@@ -67,23 +67,35 @@ class NodeSelector:
             self._take_any_clean_nodes(clean)
             lost_count = min(handoff.failure_count, self._count_missing_nodes())
             spare_count = max(spare_count, LAST_ROUND_SPARES_PER_FAILURE * lost_count) if lost_count else 0
+        if late and now_s + 2 * ledger.timeouts.substitution_timeout_s > demand.last_reclaim_time_s:
+            spare_count = max(
+                spare_count, failure_count
+            )  # No further round of substitutes could follow this one.
 
         self._target_count = self.node_count + spare_count
-        self._take_nodes(clean + emptying)
+        self._take_nodes(clean)
+        if demand.kind == "urgent" and self.start_time_s <= now_s:
+            self._take_nodes(self._iterate_replacements(emptying))
+        self._take_nodes(emptying)
         if len(self._kill_times_s) + len(slow) + len(victims) >= self.node_count:
             self._target_count = self.node_count
-        self._take_unowned_nodes("clean")
+        foreign_nodes: list[Node] = []
+        self._take_unowned_nodes("clean", foreign_nodes)
+        self._take_nodes(foreign_nodes if late else ())
         self._take_nodes(slow)
-        slow = self._take_unowned_nodes("emptying")
+        slow = self._take_unowned_nodes("emptying", foreign_nodes)
         self._take_nodes(itertools.chain(self._iterate_nodes("firm"), self._iterate_nodes("reclaimable")))
         self._take_victims(victims)
+        self._take_nodes(foreign_nodes)  # After its own victims, or the other demand would need new ones.
         if late:  # The next demand has more time to replace them.
             self._take_from_unfinished_demands(lambda node: node.is_clean)
         self._target_count = min(self._target_count, get_max_node_count(self.node_count) - len(late))
-        if may_reclaim:
+        if may_reclaim and sum(node.is_clean for node in self._kill_times_s) < self.node_count:
             assignment.waste_slot_s = self._take_new_victims()
         self._target_count = self.node_count - len(late)
-        self._take_from_unfinished_demands(lambda node: may_reclaim or node.owner is None)
+        self._take_from_unfinished_demands(
+            lambda node: may_reclaim if node.owner else node.is_clean or self._get_late_time(node) > now_s
+        )
         self._take_nodes(slow)
         self._target_count = get_max_node_count(self.node_count)
         self._take_nodes(late)
@@ -196,21 +208,32 @@ class NodeSelector:
                     break
                 yield node
 
-    def _take_unowned_nodes(self, status: Status) -> list[Node]:
-        """Take first the nodes that no offer and no other handoff has. Return the slow ones untaken."""
-        contested_nodes, slow_nodes = [], []
+    def _iterate_replacements(self, nodes: list[Node]) -> Iterator[Node]:
+        """Yield idle nodes of the pools of `nodes`. They cost no work, and cannot turn out to be slow."""
+        counts = self.claims.count_by_pool(nodes if self.ledger.availability.groups["clean"] else ())
+        for node in self._iterate_nodes("clean") if counts else ():
+            pool = self.claims.get_pool(node)
+            if counts[pool] > 0 and not (node.demand_id or node.offer or node in self.claims.demand_ids):
+                counts[pool] -= 1
+                yield node
+
+    def _take_unowned_nodes(self, status: Status, foreign_nodes: list[Node]) -> list[Node]:
+        """Take offered nodes last, add those of other demands to `foreign_nodes`, and return slow ones."""
+        offered_nodes, slow_nodes = [], []
 
         def iterate_uncontested_nodes() -> Iterator[Node]:
             for node in self._iterate_nodes(status):
                 if status == "emptying" and self._is_unlikely_in_time(node):
                     slow_nodes.append(node)
-                elif node.offer is None and node.demand_id is None:
+                elif self.claims.has_previous_demand(node):
+                    foreign_nodes.append(node)
+                elif node.offer is None:
                     yield node
                 else:
-                    contested_nodes.append(node)
+                    offered_nodes.append(node)
 
         self._take_nodes(iterate_uncontested_nodes())
-        self._take_nodes(sorted(contested_nodes, key=lambda node: node.demand_id is not None))
+        self._take_nodes(offered_nodes)
         return sorted(slow_nodes, key=lambda node: node.expected_empty_time_s)
 
     def _is_unlikely_in_time(self, node: Node) -> bool:
@@ -249,7 +272,9 @@ class NodeSelector:
         """Prefer clean nodes to those that are still emptying, also if a later demand has them."""
         self._target_count = self.node_count
         self._take_nodes(own_nodes)
-        self._take_unowned_nodes("clean")
+        foreign_nodes: list[Node] = []
+        self._take_unowned_nodes("clean", foreign_nodes)
+        self._take_nodes(foreign_nodes)
         self._take_from_unfinished_demands(lambda node: node.is_clean)
 
     def _take_from_unfinished_demands(self, is_suitable: Callable[[Node], bool]) -> None:
@@ -279,6 +304,9 @@ class NodeSelector:
         if self._count_missing_nodes() <= 0:
             return 0.0
         ledger = self.ledger
+        kept_times_s = (
+            time_s for node, time_s in self._kill_times_s.items() if node.owner and time_s != NO_KILL
+        )
         search = VictimSearch(
             ledger.availability,
             self.plan.partition,
@@ -286,9 +314,9 @@ class NodeSelector:
             self.quotas,
             self.claims,
             ledger.now_s,
-            self._get_earliest_kill_time(),
+            max(self._get_earliest_kill_time(), max(kept_times_s, default=-math.inf)),
             self.latest_kill_time_s,
-            sum(node.description.slots for node in self._kill_times_s if node.owner is None),
+            sum(node.description.slots for node in self._kill_times_s),
         )
         victims = select_victims(search, self._count_missing_nodes(), ledger.running_pilots, self._get_source)
         for node, kill_time_s in victims.kill_times_s.items():

@@ -1,5 +1,6 @@
 """How many nodes of each pool a class of demands can get at each time, less what the plan has booked."""
 
+import dataclasses
 import functools
 import itertools
 import math
@@ -8,6 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
@@ -18,7 +20,6 @@ from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
-Shift = list[Callable[[], None]]  # What `Timeline.make_room` has done, as calls that reverse it.
 _Subset = tuple[Pool, dict[Node, None]]
 
 
@@ -28,10 +29,19 @@ class Booking:
     start_time_s: float
     end_time_s: float
     counts: PoolCounts
+    # The part of `counts` that `Timeline.make_room` leaves in its pools. With None, that is all of it.
+    fixed_counts: Mapping[Pool, int] | None = None
+    remainder: "Booking | None" = None  # What `Timeline.split_reservations` has made of its later part.
 
     @property
     def node_count(self) -> int:
         return sum(self.counts.values())
+
+
+class _Need(NamedTuple):
+    counts: Mapping[Pool, int]
+    start_time_s: float
+    end_time_s: float
 
 
 class _StepFunction:
@@ -94,6 +104,7 @@ class Timeline:
         self._available_subsets: dict[tuple[Status, float], list[_Subset]] = {}
         self._booked_counts: dict[Pool, _StepFunction] = {}
         self.bookings: dict[Booking, None] = {}
+        self._shifts: list[Callable[[], None]] = []  # What `make_room` has done, as calls that reverse it.
 
     @functools.cached_property
     def allowances(self) -> dict[Pilot, PoolCounts]:
@@ -111,12 +122,12 @@ class Timeline:
     def get_available_time(self, group: Group) -> float:
         """Return when the nodes of `group` are available without a reclaim."""
         if group.status == "reclaimable":
-            return self._ledger.pilots[(group.owner or "").removeprefix("pilot:")].end_time_s
-        time_s = min(group.end_time_s, self._end_times_s.get(group.owner or "", math.inf))
-        if time_s <= self._ledger.now_s + ENDING_TOLERANCE_S:
-            time_s = min(time_s, self._ledger.now_s)
+            return self._get_end_time(self._ledger.pilots[(group.owner or "").removeprefix("pilot:")])
+        time_s = self._round_end_time(
+            min(group.end_time_s, self._end_times_s.get(group.owner or "", math.inf))
+        )
         if group.preferred_pilot is not None and not self.is_urgent:
-            time_s = max(time_s, self._ledger.pilots[group.preferred_pilot].end_time_s)
+            time_s = max(time_s, self._get_end_time(self._ledger.pilots[group.preferred_pilot]))
         return time_s
 
     def list_available_subsets(self, status: Status, time_s: float) -> list[_Subset]:
@@ -142,6 +153,13 @@ class Timeline:
             self._available_subsets[status, time_s] = [(pools[kind], members) for kind, _, members in subsets]
         return self._available_subsets[status, time_s]
 
+    def _round_end_time(self, time_s: float) -> float:
+        now_s = self._ledger.now_s
+        return min(time_s, now_s) if time_s <= now_s + ENDING_TOLERANCE_S else time_s
+
+    def _get_end_time(self, pilot: Pilot) -> float:
+        return self._round_end_time(pilot.end_time_s)
+
     @functools.cached_property
     def _released_counts(self) -> dict[Pool, _StepFunction]:
         """The nodes that have become available by each time. Most urgent requests need none of them."""
@@ -155,8 +173,13 @@ class Timeline:
         for pilot, allowance in self._floor_allowances.items():
             for pool, count in self._count_reclaimable_nodes(pilot).items():
                 if count > allowance.get(pool, 0):
-                    releases[pool][pilot.end_time_s] += count - allowance.get(pool, 0)
+                    releases[pool][self._get_end_time(pilot)] += count - allowance.get(pool, 0)
         return {pool: _StepFunction(increments) for pool, increments in releases.items()}
+
+    def count_released_nodes(self, pool: Pool, time_s: float) -> int:
+        """Return how many owned nodes of `pool` need no reclaim for a start at `time_s`."""
+        released = self._released_counts.get(pool)
+        return released.get_value(time_s + ENDING_TOLERANCE_S) if released else 0
 
     def count_free_nodes(
         self, pool: Pool, start_time_s: float, end_time_s: float, limit: float = math.inf
@@ -199,6 +222,29 @@ class Timeline:
         counts = ((pool, self.count_free_nodes(pool, start_time_s, end_time_s, limit)) for pool in pools)
         return {pool: count for pool, count in counts if count}
 
+    def count_total_nodes(
+        self,
+        free_counts: PoolCounts,
+        start_time_s: float,
+        end_time_s: float,
+        limit: int,
+        *,
+        with_lost: bool = False,
+    ) -> int:
+        """Return the fewest nodes that are free at any time of the interval, or at least `limit`.
+
+        That exceeds the sum of the interval's `free_counts` if pools have their minima at different times.
+        """
+        pools, count = self.list_all_pools(with_lost=with_lost), sum(free_counts.values())
+        if count >= limit or len(pools) == 1:
+            return count
+        times_s = {b.start_time_s for b in self.bookings if start_time_s < b.start_time_s < end_time_s}
+        return (
+            min(sum(self.count_by_pool(pools, t, t).values()) for t in (start_time_s, *times_s))
+            if times_s
+            else count
+        )
+
     def list_gain_times(self, pools: list[Pool], first_time_s: float, last_time_s: float) -> set[float]:
         """Return the times after `first_time_s` at which `pools` can gain free nodes."""
         releases = (self._released_counts[pool].times_s for pool in pools if pool in self._released_counts)
@@ -218,15 +264,22 @@ class Timeline:
         alternatives = self.partition.split_by_label(demand, {pool: self.totals[pool] for pool in pools})
         return [list(totals) for totals in alternatives if sum(totals.values()) >= node_count]
 
-    def make_room(
-        self, pools: list[Pool], limit: int = sys.maxsize, *, moves_requests: bool = False
-    ) -> Shift:
-        """Free as many nodes of `pools` as possible, at the cost of unbooked nodes of other pools.
+    def make_room(self, pools: list[Pool], limit: int = sys.maxsize, kept: _Need | None = None) -> bool:
+        """Free nodes of `pools` at the cost of unbooked nodes of others, and return whether any has moved.
 
-        A pilot can keep its floor on any of its nodes, and a reservation can use any node that suits it.
-        With `moves_requests`, so can an urgent request that starts later. Each moves at most `limit` nodes.
+        A pilot can keep its floor on any of its nodes, and a booking can use any node that suits it, except
+        for its `fixed_counts`. Each moves at most `limit` nodes, and leaves those of `kept` free.
         """
-        shift: Shift = []
+
+        def count_spare_nodes(pool: Pool, start_time_s: float, end_time_s: float, count: int) -> int:
+            count = self.count_free_nodes(pool, start_time_s, end_time_s, count)
+            if count and kept and (kept_count := kept.counts.get(pool, 0)):
+                overlap = max(start_time_s, kept.start_time_s), min(end_time_s, kept.end_time_s)
+                if overlap[0] < overlap[1]:
+                    return max(0, self.count_free_nodes(pool, *overlap, count + kept_count) - kept_count)
+            return count
+
+        shift_count = self.shift_count
         for pool in (pool for pool in pools if pool.health == "usable"):
             for pilot, held_count in self._divided_pilots.get(pool, ()):
                 allowance = self.allowances[pilot]
@@ -234,27 +287,51 @@ class Timeline:
                     other for other in allowance if other not in pools and other.health == "usable"
                 ]:
                     count = min(held_count - allowance.get(pool, 0), allowance[other], limit)
-                    if count := count and self.count_free_nodes(
+                    if count := count and count_spare_nodes(
                         other, self._ledger.now_s, pilot.end_time_s, count
                     ):
                         self._move_allowance(pilot, other, pool, count)
-                        shift.append(functools.partial(self._move_allowance, pilot, pool, other, count))
-        for booking in list(self.bookings):
-            is_later = booking.start_time_s > self._ledger.now_s and booking.demand.same_label is None
-            is_movable = booking.demand.kind == "reservation" or (moves_requests and is_later)
-            if is_movable and (count := sum(booking.counts.get(pool, 0) for pool in pools)):
-                others = [
-                    pool
-                    for pool in self.list_pools(booking.demand, booking.start_time_s)
-                    if pool not in pools
-                ]
-                if free_counts := self.count_by_pool(others, booking.start_time_s, booking.end_time_s, count):
-                    other_counts = Counter({p: n for p, n in booking.counts.items() if p not in pools})
-                    other_counts.update(distribute_nodes(free_counts, min(count, limit)))
-                    counts = distribute_nodes(booking.counts | other_counts, booking.node_count, other_counts)
-                    shift.append(functools.partial(self._move_booking, booking, booking.counts))
-                    self._move_booking(booking, counts)
-        return shift
+                        self._shifts.append(
+                            functools.partial(self._move_allowance, pilot, pool, other, count)
+                        )
+        for booking in list(self.bookings) if len(self.totals) > len(pools) else ():
+            fixed_counts, interval = booking.fixed_counts, (booking.start_time_s, booking.end_time_s)
+            if fixed_counts is None or (
+                kept and (interval[0] >= kept.end_time_s or interval[1] <= kept.start_time_s)
+            ):
+                continue
+            movable_counts = +Counter({p: booking.counts.get(p, 0) - fixed_counts.get(p, 0) for p in pools})
+            if count := min(movable_counts.total(), limit):
+                others = (pool for pool in self._list_substitute_pools(booking) if pool not in pools)
+                if added_counts := distribute_nodes(
+                    {p: count_spare_nodes(p, *interval, count) for p in others}, count
+                ):
+                    counts = Counter(booking.counts) + Counter(added_counts)
+                    counts -= Counter(distribute_nodes(movable_counts, sum(added_counts.values())))
+                    self._shifts.append(functools.partial(self._move_booking, booking, booking.counts))
+                    self._move_booking(booking, dict(counts))
+        return self.shift_count > shift_count
+
+    def split_reservations(self, time_s: float) -> None:
+        """Let `make_room` give them other nodes from `time_s` on, as a plan that is made then could."""
+        for booking in list(self.bookings) if self._ledger.reservations else ():
+            if booking.demand.kind == "reservation" and booking.start_time_s < time_s < booking.end_time_s:
+                remainder = dataclasses.replace(booking, start_time_s=time_s)
+                self._shifts.append(functools.partial(self._join_booking, booking))
+                booking.end_time_s, booking.remainder, self.bookings[remainder] = time_s, remainder, None
+
+    def _join_booking(self, booking: Booking) -> None:
+        if remainder := booking.remainder:
+            del self.bookings[remainder]
+            booking.end_time_s, booking.remainder = remainder.end_time_s, remainder.remainder
+
+    def _list_substitute_pools(self, booking: Booking) -> list[Pool]:
+        """Return the pools that suit the booking's demand, and have the value of its `same_label`."""
+        pools = self.list_pools(booking.demand, booking.start_time_s)
+        alternatives = self.list_alternatives(booking.demand, pools, 1)
+        if booking.demand.same_label is None:
+            return pools
+        return next((pools for pools in alternatives if not booking.counts.keys().isdisjoint(pools)), [])
 
     def list_pinned_pilots(self) -> set[Pilot]:
         """Return the pilots that must keep their idle nodes, or their floors could break a reservation."""
@@ -275,28 +352,47 @@ class Timeline:
                 pinned_pilots.update(+losses)
         return pinned_pilots
 
-    def keep_label_value(self, demand: Demand, present_counts: Mapping[Pool, int]) -> None:
-        """Make room where a demand for one value of a label already has nodes, so that it need not move."""
+    def keep_present_nodes(
+        self, demand: Demand, present_counts: Mapping[Pool, int], start_time_s: float, end_time_s: float
+    ) -> None:
+        """Make room where `demand` already has nodes, so that it need not exchange them for others."""
         if demand.same_label and present_counts:
             for pools in self.list_alternatives(demand, self.list_pools(demand, self._ledger.now_s), 1):
                 if any(pool in present_counts for pool in pools):
-                    self.make_room(pools, moves_requests=demand.kind == "urgent")
+                    self.make_room(pools)
+        self.keep_free_nodes(present_counts, start_time_s, end_time_s)
 
-    def undo_shift(self, shift: Shift) -> None:
-        for undo_move in reversed(shift):
-            undo_move()
+    def keep_free_nodes(self, counts: Mapping[Pool, int], start_time_s: float, end_time_s: float) -> bool:
+        """Make room until `counts` are free during the interval, and return whether anything has moved."""
+        has_moved = False
+        for pool, count in counts.items():
+            if missing_count := count - self.count_free_nodes(pool, start_time_s, end_time_s, count):
+                has_moved |= self.make_room([pool], missing_count, _Need(counts, start_time_s, end_time_s))
+        return has_moved
+
+    @property
+    def shift_count(self) -> int:
+        return len(self._shifts)
+
+    def undo_shifts(self, shift_count: int) -> None:
+        """Reverse the moves that were made since `shift_count` was read."""
+        while len(self._shifts) > shift_count:
+            self._shifts.pop()()
 
     def _move_booking(self, booking: Booking, counts: PoolCounts) -> None:
-        self._change_counts(booking, -1)
-        booking.counts = counts
-        self._change_counts(booking, 1)
+        if booking in self.bookings:  # Otherwise it has been replaced since the move that is reversed.
+            self._change_counts(booking, -1)
+            booking.counts = counts
+            self._change_counts(booking, 1)
 
     def _move_allowance(self, pilot: Pilot, source: Pool, target: Pool, count: int) -> None:
         released_counts, allowance = self._released_counts, self.allowances[pilot]
         for pool, change in ((source, -count), (target, count)):
             allowance[pool] = allowance.get(pool, 0) + change
             self._available_counts[pool] += change
-            released_counts.setdefault(pool, _StepFunction({})).add_value(pilot.end_time_s, math.inf, -change)
+            released_counts.setdefault(pool, _StepFunction({})).add_value(
+                self._get_end_time(pilot), math.inf, -change
+            )
 
     def choose_quotas(
         self,
@@ -322,8 +418,8 @@ class Timeline:
                     node for node in handoff.nodes.values() if not node.owner
                 )
         prompt_counts = unowned_counts - slow_counts
-        for pool, released in self._released_counts.items():
-            unowned_counts[pool] += released.get_value(start_time_s + ENDING_TOLERANCE_S)
+        for pool in free_counts:
+            unowned_counts[pool] += self.count_released_nodes(pool, start_time_s)
 
         def rank_alternative(counts: PoolCounts) -> tuple[int, ...]:
             def count_nodes(limits: Mapping[Pool, int]) -> int:
@@ -366,6 +462,8 @@ class Timeline:
     def remove_booking(self, booking: Booking) -> None:
         del self.bookings[booking]
         self._change_counts(booking, -1)
+        if booking.remainder:
+            self.remove_booking(booking.remainder)
 
     def _change_counts(self, booking: Booking, sign: int) -> None:
         for pool, count in booking.counts.items():

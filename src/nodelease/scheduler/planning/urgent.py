@@ -1,15 +1,20 @@
 """Gives the admitted urgent requests their nodes, and refuses those that cannot wait any longer."""
 
+from collections import Counter
+
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.lateness import exchange_late_nodes
 from nodelease.scheduler.planning.pools import PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan
 from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_count
 from nodelease.scheduler.planning.timeline import Booking, distribute_nodes
 
 MAX_IDLE_HOLD_S = 10.0  # Until this long before a request's start, pilots can use the idle nodes.
+MIN_SUBSTITUTE_GRACE_S = 5.0  # For a victim that is named shortly before a planned start.
 IDLE_REPORT_WAIT_S = 0.1  # A new leader kills no task for this long while idle nodes have not reported.
 
 
@@ -17,31 +22,68 @@ class RequestPlanner:
     def __init__(self, ledger: Ledger, plan: Plan, schedule: UrgentSchedule) -> None:
         self._ledger, self._plan, self._schedule, self._now_s = ledger, plan, schedule, ledger.now_s
         self._timeline, self._claims = schedule.timeline, schedule.claims
+        # What waiting requests keep from jobs and loans. These can overlap each other and other bookings.
+        self._holds: list[Booking] = []
 
     def _list_bookings(self, *, is_distant: bool) -> list[Booking]:
         horizon_s = self._now_s + MAX_IDLE_HOLD_S
-        bookings = (b for b in self._schedule.bookings.values() if (b.start_time_s > horizon_s) == is_distant)
+        bookings = (
+            booking
+            for booking in self._schedule.bookings.values()
+            if (booking.start_time_s > horizon_s) == is_distant
+            and booking.demand.id not in self._plan.assignments
+        )
         return sorted(bookings, key=lambda b: (b.start_time_s, -b.demand.priority, b.demand.cutoff_time_s))
 
     def assign_imminent_requests(self) -> None:
+        self._await_reports()
         bookings = self._list_bookings(is_distant=False)
         for booking in bookings:
             if booking.start_time_s <= self._now_s:
                 self._claims.protect_previous_nodes(booking.demand.id)
         for booking in bookings:
             self._assign_nodes(booking, is_distant=False)
+        assignments = [self._plan.assignments[booking.demand.id] for booking in bookings]
+        exchange_late_nodes(self._ledger, self._claims, assignments)
         for demand in self._schedule.waiting_requests:
             with self._schedule.lift_reservations(demand):
-                self._plan_waiting_request(demand)
+                self._holds += self._plan_waiting_request(demand)
+        self._add_holds()
+
+    def _add_holds(self) -> None:
+        for booking in self._holds:
+            self._timeline.add_booking(booking)
+
+    def _await_reports(self) -> None:
+        """A new leader leaves a request as it is while unreported nodes could serve it better."""
+        ledger, schedule = self._ledger, self._schedule
+        if not ledger.is_recovering:
+            return
+        for demand in (*schedule.bookings, *schedule.waiting_requests):
+            booking, first_time_s = schedule.bookings.get(demand), schedule.get_first_start_time(demand)
+            is_met = (
+                booking and booking.start_time_s <= first_time_s and booking.node_count >= demand.node_count
+            )
+            if not is_met and self._now_s < demand.last_kill_time_s:
+                self._plan.limit_validity(
+                    demand, self._now_s, ledger.recovery_time_s, demand.last_kill_time_s
+                )
+                booking = booking or schedule.waiting_requests[demand]
+                self._keep_previous_nodes(
+                    demand, booking.start_time_s if booking else demand.cutoff_time_s, with_victims=True
+                )
 
     def assign_distant_requests(self) -> None:
         """Their victims are named now, so that the pilots start only tasks that end in time."""
         counted_nodes = []
+        for booking in self._holds:
+            self._timeline.remove_booking(booking)
         for booking in self._list_bookings(is_distant=True):
             counted_nodes += self._assign_nodes(booking, is_distant=True)
             self._plan.limit_validity(booking.demand, self._now_s, booking.start_time_s - MAX_IDLE_HOLD_S)
         for node in counted_nodes:
             self._claims.remove_node(node)
+        self._add_holds()
 
     def _assign_nodes(self, booking: Booking, *, is_distant: bool) -> list[Node]:
         """Return the nodes that a distant request counts on, but does not hold."""
@@ -61,7 +103,11 @@ class RequestPlanner:
             else:
                 assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
             taken_counts = self._claims.count_by_pool([*assignment.kill_times_s, *counted_nodes])
-            booking.counts = distribute_nodes(quotas, max(count, taken_counts.total()), taken_counts)
+            booking.counts = distribute_nodes(
+                quotas, max(booking.node_count, taken_counts.total()), taken_counts
+            )
+            if booking.fixed_counts is not None:
+                booking.fixed_counts = self._claims.count_by_pool(assignment.kill_times_s)
             self._timeline.add_booking(booking)
         if booking.start_time_s <= self._now_s:
             # A new leader does not settle for fewer nodes before it has heard from all.
@@ -84,10 +130,12 @@ class RequestPlanner:
         free_counts = timeline.count_by_pool(pools, start_time_s, booking.end_time_s + delay_s, limit)
         if delay_s:  # If these suffice, there is no victim and no delay.
             counts = timeline.count_by_pool(pools, start_time_s, booking.end_time_s, limit)
-            free_counts = {
-                pool: max(free_counts.get(pool, 0), min(count, timeline.unowned_counts[pool]))
-                for pool, count in counts.items()
-            }
+            for pool, count in counts.items():
+                if count > free_counts.get(pool, 0):
+                    unowned_count = timeline.unowned_counts[pool] + timeline.count_released_nodes(
+                        pool, start_time_s
+                    )
+                    free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
     def _create_selector(self, booking: Booking, node_count: int) -> NodeSelector:
@@ -97,46 +145,54 @@ class RequestPlanner:
         if start_time_s <= self._now_s and previous and previous.commit_node_count:
             start_time_s = previous.start_time_s
         kill_time_s = start_time_s + demand.grace_s
+        if start_time_s > self._now_s:  # The grace counts from when the first victims were named.
+            opened_time_s = handoff.opened_time_s if handoff else self._now_s
+            min_grace_s = min(demand.grace_s, MIN_SUBSTITUTE_GRACE_S)
+            kill_time_s = max(start_time_s, opened_time_s + demand.grace_s, self._now_s + min_grace_s)
         delay_s = max(0.0, min(kill_time_s, demand.last_kill_time_s) - booking.start_time_s)
         quotas = self._count_quotas(booking, node_count, delay_s)
-        if delay_s and sum(quotas.values()) < node_count:
+        if delay_s and sum(quotas.values()) < booking.node_count:
             # The next request on these nodes leaves no time for a grace.
             kill_time_s, quotas = start_time_s, self._count_quotas(booking, node_count, 0.0)
         kill_time_s = max(self._now_s, min(kill_time_s, demand.last_kill_time_s))
         context = self._ledger, self._plan, self._claims, self._timeline
         return NodeSelector(*context, demand, start_time_s, kill_time_s, node_count, quotas)
 
-    def _plan_waiting_request(self, demand: Demand) -> None:
+    def _plan_waiting_request(self, demand: Demand) -> list[Booking]:
         """Refuse `demand`, or keep jobs and loans from the nodes that it needs if running work ends early."""
         schedule, timeline, count = self._schedule, self._timeline, demand.min_node_count
         first_time_s = schedule.get_first_start_time(demand)
-        pools = timeline.list_pools(demand, first_time_s, with_lost=True)
-        booking = None
-        if any(pool.health == "lost" for pool in pools):
-            booking = schedule.find_booking(demand, count, schedule.count_present_nodes(demand), pools)
+        booking = schedule.waiting_requests[demand]
         if (
             self._now_s >= demand.cutoff_time_s
             or (demand.is_immediate and booking is None and schedule.is_exhaustive)
             or timeline.count_possible_nodes(demand, first_time_s) < count
         ):
             self._plan.refusals[demand.id] = schedule.count_obtainable_nodes(demand)
-            return
+            return []
         self._plan.limit_validity(demand, self._now_s, demand.cutoff_time_s)
         if booking is None:
             end_time_s = demand.cutoff_time_s + self._ledger.timeouts.substitution_timeout_s
-            usable_pools = (pool for pool in pools if pool.health == "usable")
-            free_counts = timeline.count_by_pool(usable_pools, first_time_s, end_time_s, count)
-            booking = Booking(demand, first_time_s, end_time_s, distribute_nodes(free_counts, count))
-        elif demand.id in self._ledger.handoffs:
-            self._keep_emptied_nodes(booking)
-        if booking.counts:
-            timeline.add_booking(booking)
+            pools = timeline.list_pools(demand, first_time_s)
+            free_counts = timeline.count_by_pool(pools, first_time_s, first_time_s, count)
+            later_counts = timeline.count_by_pool(pools, demand.cutoff_time_s, demand.cutoff_time_s, count)
+            counts = distribute_nodes(Counter(free_counts) | Counter(later_counts), count, free_counts)
+            booking = Booking(demand, first_time_s, end_time_s, counts)
+        elif booking.start_time_s <= self._now_s and demand.id not in self._plan.assignments:
+            # It waits for lost nodes. If it gave the others back, it might empty them a second time.
+            self._keep_previous_nodes(demand, self._now_s, with_victims=False)
+        return [booking] if booking.counts else []
 
-    def _keep_emptied_nodes(self, booking: Booking) -> None:
-        """The request waits for lost nodes. If it gave the others back, it might empty them a second time."""
-        demand, plan = booking.demand, self._plan
-        assignment = plan.assignments[demand.id] = Assignment(demand, plan.partition, booking.start_time_s)
+    def _keep_previous_nodes(self, demand: Demand, start_time_s: float, *, with_victims: bool) -> None:
+        kill_times_s = {}
         for node in self._claims.release_previous_nodes(demand.id):
-            if node.owner is None and node.is_usable and booking.start_time_s <= self._now_s:
-                assignment.kill_times_s[node] = max(self._now_s, demand.last_kill_time_s)
-                self._claims.add_node(node, demand.id)
+            if node.owner is None and node.is_usable:
+                kill_times_s[node] = max(self._now_s, demand.last_kill_time_s)
+            elif with_victims and isinstance(node.state, Reclaiming):
+                kill_times_s[node] = node.state.kill_time_s
+        for node in kill_times_s:
+            self._claims.add_node(node, demand.id)
+        if with_victims or kill_times_s:
+            self._plan.assignments[demand.id] = Assignment(
+                demand, self._plan.partition, start_time_s, kill_times_s
+            )
