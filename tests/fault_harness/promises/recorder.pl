@@ -24,7 +24,7 @@ write_line("start");
 # The kernel's creation time of this process, in ticks of 10 ms. It excludes the time to load Perl.
 write_line("spawn", (read_fields("/proc/self/stat"))[21] / 100) unless $task_id;
 write_line("wrong_owner") if $ENV{NODELEASE_OWNER} ne $owner;
-write_line("missing_input") if $required_path && !-e $required_path;
+if ($required_path && !-e $required_path) { write_line($_) for "errno_" . ($! + 0), "missing_input" }
 if ($behavior =~ /^leaves_/ && !(fork // die "fork: $!")) {
     setpgrp;
     $SIG{TERM} = "IGNORE";
