@@ -46,7 +46,7 @@ def run_users(files, options):
     record = Record(files.record_directory, has_hook=False)
     task_users = load.start_pilots(config_path, record)
     with ThreadGroup(record, random.Random(seed)) as users:
-        load.start_users(users, config_path, record, task_users, lambda node: None)
+        load.start_users(users, config_path, record, task_users)
         for planned in sorted(plan_faults(site, first_fault_time), key=lambda fault: fault.start_time):
             time.sleep(max(0, planned.start_time + 0.1 - time.time()))
             # Some users wait for faults. The checks get the machines' own logs instead.

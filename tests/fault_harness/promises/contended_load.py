@@ -52,7 +52,7 @@ def start_pilots(config_path, record):
     return task_users
 
 
-def start_users(threads, config_path, record, task_users, kill_containment):
+def start_users(threads, config_path, record, task_users):
     threads.start(cluster_users.follow_events, config_path, record)
     threads.start_seeded(_run_rounds, config_path, record)
     for user in task_users:

@@ -53,7 +53,8 @@ def start_pilots(config_path, record):
     return task_users
 
 
-def start_users(threads, config_path, record, task_users, kill_containment):
+def start_users(threads, config_path, record, task_users, kill_containment=None):
+    """`kill_containment(node)` makes a node lose its rank. Only nodes on this machine permit that."""
     threads.start(cluster_users.submit_jobs, config_path, record)
     threads.start(cluster_users.follow_events, config_path, record)
     threads.start(cluster_users.observe_cluster, config_path, record)

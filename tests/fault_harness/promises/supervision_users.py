@@ -58,7 +58,7 @@ def _run_scenario(kill_containment, client, record, call, delay_fraction):
                 call.answer = retry_call(client.extend_urgent, call.id, EXTENDED_WALLTIME_S)
         elif call.scenario == "release":
             call.answer = retry_call(client.release_urgent, call.id)
-        elif call.scenario == "restart":
+        elif call.scenario == "restart" and kill_containment:
             kill_containment(grant.nodes[0])
         elif call.scenario == "return":
             time.sleep(RETURN_LISTING_DELAY_S)

@@ -33,7 +33,7 @@ def run_worlds(config_path, record, kill_containment, generator, is_finished):
     for index in itertools.count():
         if is_last := is_finished.is_set():
             time.sleep(LAST_ROUND_DELAY_S)
-        for scenario in SCENARIOS:
+        for scenario in (name for name in SCENARIOS if kill_containment or name != "world_loss"):
             record.supervised_calls.append(call := WorldCall(f"{scenario}{index}", scenario))
             with contextlib.suppress(NotFoundError):  # An `unavailable` request may not be recorded.
                 user.run_scenario(call)
