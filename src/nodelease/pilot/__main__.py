@@ -50,6 +50,7 @@ def main() -> None:
     parser.add_argument("--incarnation", type=int, required=True)
     options = parser.parse_args()
     gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
+    gc.freeze()  # No full collection scans the imported modules.
     try:
         config = load_site_config(options.config)
         run_daemon(

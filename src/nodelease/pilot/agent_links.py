@@ -40,7 +40,7 @@ class AgentLinks:
         self.handshakes = HandshakePool()
         self._links: dict[str, _Link] = {}
         self._connections: dict[str, Connection] = {}
-        self._unflushed_connections: list[Connection] = []
+        self._unflushed_connections: dict[str, Connection] = {}
 
     def connect(self, node: str, address: str, *, is_stalled: bool = False) -> None:
         link = self._links.get(node)
@@ -64,12 +64,12 @@ class AgentLinks:
         """Send `message`, or drop it if `node` is not connected."""
         if (connection := self._connections.get(node)) is not None:
             connection.send(message)
-            self._unflushed_connections.append(connection)
+            self._unflushed_connections[node] = connection
 
     def flush(self) -> None:
         """Write the sent messages now, not after the event loop's other work: slots wait for them."""
-        connections, self._unflushed_connections = self._unflushed_connections, []
-        for connection in connections:
+        connections, self._unflushed_connections = self._unflushed_connections, {}
+        for connection in connections.values():
             connection.flush()
 
     def _close_link(self, node: str) -> None:

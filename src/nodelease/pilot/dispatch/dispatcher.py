@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from nodelease.config import Policy, Timeouts
@@ -43,7 +44,7 @@ STALL_FRACTION = 0.5  # Of `node_timeout_s`. A connection that is silent for thi
 END_TOLERANCE_S = 5.0  # Of an outcome's arrival, when it is compared with the end of a holder job.
 
 
-class Send(NamedTuple):
+class Send(Struct, frozen=True):
     node: str
     message: PilotToAgent
 
@@ -404,16 +405,19 @@ class Dispatcher:
         return task if task.id in session.attempts else None
 
     def _record_outcomes(self, node: str, outcomes: list[Outcome], now_s: float) -> None:
+        sessions, changed_sessions = self._sessions.get(node, {}), {}
         for outcome in outcomes:
-            session = self._sessions.get(node, {}).get(outcome.epoch)
+            session = sessions.get(outcome.epoch)
             if session and (
                 task := self._locate_attempt(session, outcome.attempt_id, now_s - outcome.duration_s)
             ):
                 attempt = session.remove_attempt(task, now_s)
                 self.health.record_outcome(session, attempt, outcome, now_s)
                 self._end_attempt(session, attempt, outcome, now_s)
-                self._mark_changed(session)
-                self._close_if_unused(session)
+                changed_sessions[outcome.epoch] = session
+        for session in changed_sessions.values():
+            self._mark_changed(session)
+            self._close_if_unused(session)
         if outcomes:
             # An unknown outcome may be a successor's, and only a later commit rules that out.
             self.queue.append_barrier()

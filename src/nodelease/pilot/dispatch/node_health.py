@@ -58,17 +58,18 @@ class _Series:
 
     def record_start(self, node: str, now_s: float) -> None:
         self.nodes.add(node)
-        if (streak := self.streaks.get(node)) is not None:
+        if self.streaks and (streak := self.streaks.get(node)) is not None:
             self.failing_nodes.add(node)
             # While no failure follows, each start comes sooner, so a repaired node fills without a success.
             streak.delay_s /= 2
             streak.next_start_s = now_s + streak.delay_s
 
     def record_success(self, node: str, started_at_s: float) -> None:
-        self.success_started_at_s = max(self.success_started_at_s, started_at_s)
+        if started_at_s > self.success_started_at_s:
+            self.success_started_at_s = started_at_s
         self.success_weight = RATE_DECAY * self.success_weight + 1
         self.failure_weight *= RATE_DECAY
-        if (streak := self.streaks.pop(node, None)) is not None:
+        if self.streaks and (streak := self.streaks.pop(node, None)) is not None:
             self.failure_weight += streak.length
             self.failing_nodes.discard(node)
 
@@ -97,6 +98,7 @@ class NodeHealth:
 
     def __init__(self) -> None:
         self.faults: dict[str, str] = {}  # The evidence against each faulty node, until its grant ends.
+        self.has_failures = False  # Until the first one, every node accepts every task.
         self._starts = _Series(MAX_START_DELAY_S)  # Its failures stop any task from starting.
         self._programs: OrderedDict[Program, _Series] = OrderedDict()
 
@@ -136,7 +138,8 @@ class NodeHealth:
             series = self._programs[program] = _Series(MAX_DELAY_S)
             if len(self._programs) > MAX_PROGRAM_COUNT:
                 self._programs.popitem(last=False)
-        self._programs.move_to_end(program)
+        if len(self._programs) > 1:
+            self._programs.move_to_end(program)
         series.record_start(node, now_s)
 
     def record_outcome(
@@ -174,7 +177,7 @@ class NodeHealth:
         return None if series is None else series.find_improbable_streak(node)
 
     def _record_failure(self, series: _Series, node: str, cause: str, now_s: float) -> None:
-        streak = series.record_failure(node, cause, now_s)
+        streak, self.has_failures = series.record_failure(node, cause, now_s), True
         if (
             streak.confirmed_count >= series.compute_min_length(FAULT_PROBABILITY)
             and now_s - streak.started_at_s >= MIN_FAULT_DURATION_S

@@ -43,12 +43,14 @@ class Placement:
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
     ) -> tuple[Rank, Shape] | None:
         """Return the best task of the shapes of `candidates` that `session` should start now."""
-        if not self._health.accepts_tasks(session.record.node, now_s):
+        if self._health.has_failures and not self._health.accepts_tasks(session.record.node, now_s):
             return None
         if len(candidates) > 1:
             candidates = self._order_candidates(session, candidates, now_s)
         for first_rank, shape in candidates:
-            if not session.capacity.count_tasks(shape):
+            if not (has_capacity := session.has_capacity_for(shape)) and not session.capacity.count_tasks(
+                shape
+            ):
                 continue
             rank: Rank | None = first_rank
             if not self._is_eligible(session, first_rank[2], now_s, clock_offset_s):
@@ -59,8 +61,9 @@ class Placement:
                 continue
             if not self.ends_in_time(session, rank[2], now_s, clock_offset_s):
                 continue
-            if session.has_capacity_for(shape):
-                self._reservations.pop(shape, None)
+            if has_capacity:
+                if self._reservations:
+                    self._reservations.pop(shape, None)
                 return rank, shape
             holder = self._reservations.get(shape, session)
             if holder is session or not holder.is_held_indefinitely:
@@ -85,16 +88,15 @@ class Placement:
         )
 
     def _is_eligible(self, session: Session, task_id: int, now_s: float, clock_offset_s: float) -> bool:
-        task, is_loan = self._queue.tasks[task_id], session.grant is not None and session.grant.is_loan
-        return (
-            self._health.accepts_program(session.record.node, task.entry.program, now_s)
-            and (not task.history or self._retries.may_start(session, task, now_s))
-            and (
-                task.entry.spec.estimate_s is None
-                or not self.exceeds_longest_lifetime(task.entry)
-                or (is_loan and self.ends_in_time(session, task_id, now_s, clock_offset_s))
-            )
-        )
+        task, health = self._queue.tasks[task_id], self._health
+        if health.has_failures and not health.accepts_program(session.record.node, task.entry.program, now_s):
+            return False
+        if task.history and not self._retries.may_start(session, task, now_s):
+            return False
+        if task.entry.spec.estimate_s is None or not self.exceeds_longest_lifetime(task.entry):
+            return True
+        is_loan = session.grant is not None and session.grant.is_loan
+        return is_loan and self.ends_in_time(session, task_id, now_s, clock_offset_s)
 
     def _order_candidates(
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float

@@ -56,7 +56,10 @@ class LaunchWindow:
                     continue
                 # Only the commit of a dependency's success shows whether its publication has failed.
                 if self._queue.find_unpublished_dependency(rank[2]) is None:
-                    insort(window.launchable, rank)
+                    if window.launchable and rank < window.launchable[-1]:
+                        insort(window.launchable, rank)
+                    else:
+                        window.launchable.append(rank)
                     has_new_task = True
                 else:
                     self._queue.append(Withdrawn(rank[2]))
@@ -67,7 +70,9 @@ class LaunchWindow:
 
     def list_candidates(self) -> list[tuple[Rank, Shape]]:
         """Return the best launchable task of each shape, best first."""
-        return sorted((w.launchable[0], shape) for shape, w in self._windows.items() if w.launchable)
+        candidates = [(w.launchable[0], shape) for shape, w in self._windows.items() if w.launchable]
+        candidates.sort()
+        return candidates
 
     def list_launchable_ranks(self, shape: Shape, max_count: int) -> list[Rank]:
         return self._windows[shape].launchable[:max_count]
@@ -95,15 +100,14 @@ class LaunchWindow:
         return min(int(slot_count * (cycle_count - 1)), MAX_EXTRA_TASK_COUNT)
 
     def _refill_group(self, group: TaskGroup, size: int) -> None:
-        deferral_count = 0
+        deferral_count, window = 0, self._windows.get(group.shape)
         while deferral_count < MAX_DEFERRAL_COUNT and (rank := self._queue.get_next_rank(group)) is not None:
             if (dependency_id := self._queue.find_unpublished_dependency(rank[2])) is not None:
                 group.defer_next_item(dependency_id)
                 deferral_count += 1
                 continue
-            if group.shape not in self._windows:
-                self._windows[group.shape] = _ShapeWindow()
-            window = self._windows[group.shape]
+            if window is None:
+                window = self._windows[group.shape] = _ShapeWindow()
             if len(window.launchable) + len(window.uncommitted) >= size:
                 if not window.launchable or window.launchable[-1] < rank:
                     return

@@ -14,24 +14,33 @@ DurationState = tuple[float | None, bool, list[float]]  # It is stored in snapsh
 class DurationModel:
     """A high quantile of recent durations. `expected_s` is None until an attempt has ended."""
 
-    __slots__ = ("_samples", "expected_s", "has_completion")
+    __slots__ = ("_expected_s", "_is_stale", "_samples", "has_completion")
 
     def __init__(self) -> None:
-        self.expected_s: float | None = None
         self.has_completion = False
+        self._expected_s: float | None = None
+        self._is_stale = False  # Samples arrive far more often than the quantile is read.
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+
+    @property
+    def expected_s(self) -> float | None:
+        if self._is_stale:
+            self._is_stale = False
+            self._expected_s = sorted(self._samples)[int(QUANTILE * len(self._samples))]
+        return self._expected_s
 
     def record_completion(self, duration_s: float) -> None:
         if not self.has_completion:
             self.has_completion = True
             self._samples.clear()
-        self._add_sample(duration_s)
+        self._samples.append(duration_s)
+        self._is_stale = True
 
     def record_kill(self, duration_s: float) -> None:
         if not self.has_completion:
-            self.expected_s = max(self.expected_s or 0.0, KILLED_DURATION_FACTOR * duration_s)
+            self._expected_s = max(self.expected_s or 0.0, KILLED_DURATION_FACTOR * duration_s)
         elif duration_s > (self.expected_s or 0.0):
-            self._add_sample(KILLED_DURATION_FACTOR * duration_s)
+            self.record_completion(KILLED_DURATION_FACTOR * duration_s)
 
     def predict_duration(self, *, is_optimistic: bool) -> float:
         if is_optimistic and self.has_completion:
@@ -42,9 +51,5 @@ class DurationModel:
         return (self.expected_s, self.has_completion, list(self._samples))
 
     def import_state(self, state: DurationState) -> None:
-        self.expected_s, self.has_completion, samples = state
+        self._expected_s, self.has_completion, samples = state
         self._samples.extend(samples)
-
-    def _add_sample(self, duration_s: float) -> None:
-        self._samples.append(duration_s)
-        self.expected_s = sorted(self._samples)[int(QUANTILE * len(self._samples))]

@@ -122,9 +122,9 @@ class TaskQueue:
         return self.committed_position < self._record_position
 
     def append(self, record: Record) -> None:
-        had_jobs = bool(self.jobs)
+        had_no_jobs = not self.jobs
         self._append_record(record)
-        if self.jobs and not had_jobs:
+        if had_no_jobs and self.jobs:
             self.run_jobs()
 
     def append_barrier(self) -> None:
@@ -337,7 +337,8 @@ class TaskQueue:
         node = task.placement[0] if task.placement else ""
         task.history += (AttemptRecord(node, outcome, task.start_time, record.has_outlasted_holder),)
         self._record_duration(task.entry, outcome)
-        self.node_losses.record_attempt(task.entry, task.history[-1])
+        if outcome.kind != "exited":
+            self.node_losses.record_attempt(task.entry, task.history[-1])
         phase: TaskState
         if outcome.kind == "exited" and outcome.exit_code == 0:
             phase = "succeeded"
@@ -350,26 +351,33 @@ class TaskQueue:
         self._release_task(task, "cancelled" if phase == "queued" and task.is_cancel_requested else phase)
 
     def _record_duration(self, entry: Entry, outcome: Outcome) -> None:
-        if POOL_VARIABLE in entry.spec.environment:
+        spec, kind, duration_s = entry.spec, outcome.kind, outcome.duration_s
+        if POOL_VARIABLE in spec.environment:
             return  # Only the worker's own system knows which part of its run time was completed work.
-        if outcome.kind == "exited":
-            self.completed_slot_s += entry.spec.slots * outcome.duration_s
-        elif outcome.kind in ("reclaimed", "lost"):
+        if kind == "exited":
+            self.completed_slot_s += spec.slots * duration_s
+        elif kind in ("reclaimed", "lost"):
             unsaved_s = get_unsaved_s(outcome)
-            self.killed_slot_s += entry.spec.slots * unsaved_s
-            self.completed_slot_s += entry.spec.slots * (outcome.duration_s - unsaved_s)
-        is_completion = outcome.kind == "exited" and outcome.exit_code == 0
-        if entry.spec.estimate_s is not None or not (is_completion or outcome.kind == "reclaimed"):
+            self.killed_slot_s += spec.slots * unsaved_s
+            self.completed_slot_s += spec.slots * (duration_s - unsaved_s)
+        is_completion = kind == "exited" and outcome.exit_code == 0
+        # A task that has saved a checkpoint does not need a node until its end.
+        if spec.estimate_s is not None or not (
+            is_completion or (kind == "reclaimed" and not outcome.saved_s)
+        ):
             return
-        if outcome.saved_s and not is_completion:  # Such a task does not need a node until its end.
-            return
-        # A short killed attempt says less about an array than the rest of the queue does.
-        is_informative = is_completion or outcome.duration_s > (self.durations.expected_s or 0.0)
         array_model = self.array_durations.get(entry.ids)
-        if array_model is None and len(entry.ids) > 1 and is_informative:
+        # A short killed attempt says less about an array than the rest of the queue does.
+        if (
+            array_model is None
+            and len(entry.ids) > 1
+            and (is_completion or duration_s > (self.durations.expected_s or 0.0))
+        ):
             array_model = self.array_durations[entry.ids] = DurationModel()
-        for model in filter(None, (self.durations, array_model)):
-            (model.record_completion if is_completion else model.record_kill)(outcome.duration_s)
+        record_sample = DurationModel.record_completion if is_completion else DurationModel.record_kill
+        record_sample(self.durations, duration_s)
+        if array_model is not None:
+            record_sample(array_model, duration_s)
 
     def _release_task(self, task: TaskStatus, phase: TaskState) -> None:
         """Queue `task` again, or finish it."""
