@@ -8,10 +8,8 @@ import math
 from collections.abc import Hashable, Iterable
 
 from nodelease.agent.effects import (
-    PENDING_COPY_ERROR,
     RANK_ATTEMPT_ID,
     CloseContainment,
-    DeleteOutcome,
     Effect,
     KillAttempt,
     OpenContainment,
@@ -22,14 +20,14 @@ from nodelease.agent.effects import (
     SignalProcesses,
     SpoolOutcome,
 )
-from nodelease.agent.ownership import Ownership
+from nodelease.agent.outcome_delivery import OutcomeDelivery
+from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, Ownership
 from nodelease.config import Timeouts
 from nodelease.protocol.attempts import (
     AgentToPilot,
     Attach,
     Attached,
     AttemptId,
-    AttemptsEnded,
     Authority,
     Cancel,
     ConfirmOutcomes,
@@ -37,7 +35,6 @@ from nodelease.protocol.attempts import (
     LeaseExtended,
     Outcome,
     OutcomeKind,
-    OwnershipEnded,
     Rejected,
     RejectReason,
     RenewLease,
@@ -53,7 +50,6 @@ from nodelease.protocol.node import (
     SchedulerToAgent,
 )
 
-EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
@@ -78,11 +74,7 @@ class Fence:
         self._description = description
         self._timeouts = timeouts
         self._ownership: Ownership | None = None  # Of the latest applied Grant.
-        self._outcomes: dict[str, dict[AttemptId, Outcome]] = {}  # Unconfirmed, by queue.
-        # (queue, outcome, start time) by epoch and attempt. To pilots they run until their files are saved.
-        self._unsaved: dict[tuple[int, AttemptId], tuple[str, Outcome, float]] = {}
-        self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
-        self._end_subscribers: dict[tuple[Hashable, int], None] = {}  # (peer, epoch) for `OwnershipEnded`.
+        self._delivery = OutcomeDelivery(spooled_outcomes)
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
         self._is_shutting_down = False
         self._has_hooks = self._needs_hooks = has_hooks  # They are needed from a Grant until they succeed.
@@ -91,8 +83,6 @@ class Fence:
         self._kernel_kill_at_s = math.inf
         self._report_at_s = -math.inf
         self._effects: list[Effect] = []
-        for queue_id, outcome in spooled_outcomes:
-            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
 
     @property
     def state(self) -> AgentState:
@@ -114,7 +104,7 @@ class Fence:
 
     @property
     def has_unconfirmed_outcomes(self) -> bool:
-        return bool(self._outcomes or self._unsaved)
+        return self._delivery.has_outcomes
 
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
         ownership = self._get_live_ownership()
@@ -123,8 +113,7 @@ class Fence:
         )
 
     def get_unsaved_outcome(self, queue_id: str, attempt_id: AttemptId) -> Outcome | None:
-        entries = self._unsaved.items()
-        return next((each[1] for key, each in entries if (each[0], key[1]) == (queue_id, attempt_id)), None)
+        return self._delivery.get_unsaved_outcome(queue_id, attempt_id)
 
     def get_timer(self) -> float:
         """Return the time of the next `handle_timer`."""
@@ -136,7 +125,7 @@ class Fence:
             if not ownership.is_signalled:
                 times_s.append(ownership.signal_at_s)
         elif ownership is not None and ownership.is_revoked and not ownership.is_faulty:
-            times_s.append(_get_faulty_time(ownership))
+            times_s.append(ownership.faulty_at_s)
         return min(times_s)
 
     def handle_timer(self, now_s: float) -> list[Effect]:
@@ -171,16 +160,15 @@ class Fence:
         if isinstance(message, Attach):
             self._attach(peer, message, now_s)
         elif isinstance(message, ConfirmOutcomes):
-            self._confirm_outcomes(message)
+            self._effects += self._delivery.confirm_outcomes(message)
         elif (reason := self._apply_command(peer, message, now_s)) is not None:
             attempt_id = message.attempt_id if isinstance(message, Launch) else None
             self._reject(peer, message.authority, reason, attempt_id)
         return self._finish_step(now_s)
 
     def handle_disconnect(self, peer: Hashable) -> None:
-        self._sessions = {key: None for key in self._sessions if key[0] != peer}
+        self._delivery.remove_peer(peer)
         self._early_attaches = {key: attach for key, attach in self._early_attaches.items() if key[0] != peer}
-        self._end_subscribers = {key: None for key in self._end_subscribers if key[0] != peer}
 
     def handle_rank_start(self, is_started: bool, now_s: float) -> list[Effect]:
         """The Grant's command was executed, or its `start_by_s` had passed."""
@@ -221,13 +209,13 @@ class Fence:
         started_at_s = now_s - outcome.duration_s
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == outcome.epoch:
             started_at_s = ownership.running.pop(outcome.attempt_id).started_at_s
-        self._unsaved[outcome.epoch, outcome.attempt_id] = (queue_id, outcome, started_at_s)
+        self._delivery.add_unsaved_outcome(queue_id, outcome, started_at_s)
         return self._finish_step(now_s)
 
     def handle_saved_outcome(self, outcome: Outcome, now_s: float) -> list[Effect]:
-        queue_id = self._unsaved.pop((outcome.epoch, outcome.attempt_id))[0]
+        queue_id = self._delivery.remove_unsaved_outcome(outcome)
         self._effects.append(SpoolOutcome(queue_id, outcome))
-        self._offer_outcomes(queue_id, [outcome])
+        self._effects += self._delivery.offer_outcomes(queue_id, [outcome])
         self._announce_ownership_end(outcome.epoch)
         return self._finish_step(now_s)
 
@@ -324,7 +312,7 @@ class Fence:
         is_late = rank is not None and now_s > rank.start_by_s
         if rank is not None and not is_late:
             ownership.apply_start_delay(rank, now_s)
-        ownership.end_reason = "start_missed" if is_late else _get_expiry_reason(ownership, now_s)
+        ownership.end_reason = "start_missed" if is_late else ownership.get_expiry_reason(now_s)
         if ownership.end_reason is not None:
             ownership.is_empty = True
             return
@@ -360,25 +348,21 @@ class Fence:
             if reason is not None:
                 self._reject(peer, attach.authority, reason)
                 return
-        self._sessions[peer, attach.queue_id] = None
-        outcomes = list(self._outcomes.get(attach.queue_id, {}).values())
-        unsaved = [(key[1], entry[2]) for key, entry in self._unsaved.items() if key[0] == epoch]
+        outcomes = self._delivery.open_session(peer, attach.queue_id)
+        unsaved = self._delivery.list_unsaved_attempts(epoch)
         answer = Attached(epoch, self._boot_id, now_s, "draining" if unsaved else "ended", unsaved, outcomes)
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == epoch:
             answer.state = "active" if ownership.is_active and not ownership.is_signalled else "draining"
             answer.running += [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
         if answer.state != "ended":
-            self._end_subscribers[peer, epoch] = None
+            self._delivery.subscribe_to_end(peer, epoch)
         self._send(peer, answer)
 
     def _announce_ownership_end(self, epoch: int) -> None:
         """Send `OwnershipEnded` if every process of `epoch` is dead and every outcome has been sent."""
         ownership = self._get_live_ownership()
-        is_live = ownership is not None and ownership.grant.epoch == epoch
-        if not is_live and all(key[0] != epoch for key in self._unsaved):
-            for key in [key for key in self._end_subscribers if key[1] == epoch]:
-                del self._end_subscribers[key]
-                self._send(key[0], OwnershipEnded(epoch))
+        if ownership is None or ownership.grant.epoch != epoch:
+            self._effects += self._delivery.announce_end(epoch)
 
     def _apply_command(
         self, peer: Hashable, command: Launch | Cancel | RenewLease, now_s: float
@@ -398,10 +382,8 @@ class Fence:
             self._send(peer, LeaseExtended(command.authority.epoch, now_s, saved))
         elif isinstance(command, Cancel):
             self._kill_attempt(ownership, command.attempt_id, "cancelled")
-        elif not (
-            command.attempt_id in ownership.running
-            or command.attempt_id in self._outcomes.get(ownership.grant.queue_id, ())
-            or (ownership.grant.epoch, command.attempt_id) in self._unsaved
+        elif command.attempt_id not in ownership.running and not self._delivery.has_outcome(
+            ownership.grant.queue_id, ownership.grant.epoch, command.attempt_id
         ):
             if ownership.is_signalled:
                 return "ended"
@@ -415,14 +397,6 @@ class Fence:
             attempt.kill_kind, attempt.time_out_at_s = attempt.kill_kind or kind, math.inf
             self._effects.append(KillAttempt(attempt_id, kind))
 
-    def _confirm_outcomes(self, confirmation: ConfirmOutcomes) -> None:
-        outcomes = self._outcomes.get(confirmation.queue_id, {})
-        for attempt_id in confirmation.attempt_ids:
-            if (outcome := outcomes.pop(attempt_id, None)) is not None:
-                self._effects.append(DeleteOutcome(outcome))
-        if not outcomes:
-            self._outcomes.pop(confirmation.queue_id, None)
-
     def _publish_outcomes(self, ownership: Ownership, outcomes: Iterable[Outcome]) -> None:
         queue_id, new_outcomes = ownership.grant.queue_id, []
         for outcome in outcomes:
@@ -433,25 +407,18 @@ class Fence:
             elif outcome.kind == "exited":
                 ownership.exit_code = outcome.exit_code
                 self._request_report()
-        self._offer_outcomes(queue_id, new_outcomes)
-
-    def _offer_outcomes(self, queue_id: str, outcomes: list[Outcome]) -> None:
-        for outcome in outcomes:
-            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
-        for peer, session_queue_id in self._sessions:
-            if outcomes and session_queue_id == queue_id:
-                self._send(peer, AttemptsEnded(outcomes))
+        self._effects += self._delivery.offer_outcomes(queue_id, new_outcomes)
 
     def _apply_deadlines(self, now_s: float) -> None:
         ownership = self._get_live_ownership()
         if ownership is None:
             return
         if ownership.close_kind is not None:
-            if self.state == "draining" and now_s >= _get_faulty_time(ownership):
+            if self.state == "draining" and now_s >= ownership.faulty_at_s:
                 ownership.is_faulty = True
                 ownership.detail = f"killed processes have made no progress for {EXIT_PROGRESS_TIMEOUT_S:g} s"
                 self._request_report()
-        elif (reason := _get_expiry_reason(ownership, now_s)) is not None:
+        elif (reason := ownership.get_expiry_reason(now_s)) is not None:
             self._end_grant(ownership, reason, now_s)
         elif ownership.is_revoked and (now_s >= ownership.kill_at_s or not ownership.running):
             self._close_containment(ownership, "reclaimed", now_s)
@@ -507,30 +474,7 @@ class Fence:
 
     def _create_report(self, now_s: float) -> NodeReport:
         report = NodeReport(self.epoch, self.state, now_s)
-        if (ownership := self._ownership) is not None:
-            # The result of the Grant's command stays in the report until the next Grant.
-            report.is_started, report.exit_code = ownership.is_started, ownership.exit_code
-            report.output_error, report.start_delay_s = ownership.output_error, ownership.start_delay_s
-            if not ownership.is_empty and now_s <= ownership.expected_empty_at_s:
-                report.exit_estimate_s = ownership.expected_empty_at_s - now_s
-            if not ownership.is_revoked:
-                report.version, report.end_reason = ownership.version, ownership.end_reason
-            if ownership.log_sync_count and ownership.is_revoked:
-                report.output_error = report.output_error or PENDING_COPY_ERROR
-            elif ownership.log_sync_count:  # The leader reads no report after the one that ends the rank.
-                report.state, report.exit_code, report.end_reason = "owned", None, None
-            if report.state != "clean":
-                report.detail = ownership.detail
-                report.lease_until_s = ownership.lease_until_s if ownership.lease_until_s < math.inf else None
+        if self._ownership is not None:
+            self._ownership.complete_report(report, now_s)
         report.detail = self._hook_error or report.detail
         return report
-
-
-def _get_faulty_time(ownership: Ownership) -> float:
-    return max(ownership.kill_at_s, ownership.exit_progress_at_s) + EXIT_PROGRESS_TIMEOUT_S
-
-
-def _get_expiry_reason(ownership: Ownership, now_s: float) -> EndReason | None:
-    if now_s < min(ownership.lease_until_s, ownership.end_at_s):
-        return None
-    return "lease_expired" if ownership.lease_until_s < ownership.end_at_s else "end_time"

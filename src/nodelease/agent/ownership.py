@@ -6,16 +6,17 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from nodelease.agent.effects import RANK_ATTEMPT_ID, ResourceLimits, StartProcess
+from nodelease.agent.effects import PENDING_COPY_ERROR, RANK_ATTEMPT_ID, ResourceLimits, StartProcess
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import EndReason, Grant, NodeDescription, RankCommand
+from nodelease.protocol.node import EndReason, Grant, NodeDescription, NodeReport, RankCommand
 from nodelease.protocol.packed_lists import unpack_host_list
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
 # A containment that was asked to close is destroyed after this long.
 CLOSE_TIMEOUT_S = 2.0
+EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
 MAX_DEFERRAL_S = 0.5
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
@@ -92,6 +93,32 @@ class Ownership:
     @property
     def kernel_kill_at_s(self) -> float:
         return min(self.lease_until_s, self.end_by_s - self._end_margin_s, self.kill_at_s + CLOSE_TIMEOUT_S)
+
+    @property
+    def faulty_at_s(self) -> float:
+        return max(self.kill_at_s, self.exit_progress_at_s) + EXIT_PROGRESS_TIMEOUT_S
+
+    def get_expiry_reason(self, now_s: float) -> EndReason | None:
+        end_at_s = self.end_at_s
+        if now_s < self.lease_until_s and now_s < end_at_s:
+            return None
+        return "lease_expired" if self.lease_until_s < end_at_s else "end_time"
+
+    def complete_report(self, report: NodeReport, now_s: float) -> None:
+        # The result of the Grant's command stays in the report until the next Grant.
+        report.is_started, report.exit_code = self.is_started, self.exit_code
+        report.output_error, report.start_delay_s = self.output_error, self.start_delay_s
+        if not self.is_empty and now_s <= self.expected_empty_at_s:
+            report.exit_estimate_s = self.expected_empty_at_s - now_s
+        if not self.is_revoked:
+            report.version, report.end_reason = self.version, self.end_reason
+        if self.log_sync_count and self.is_revoked:
+            report.output_error = report.output_error or PENDING_COPY_ERROR
+        elif self.log_sync_count:  # The leader reads no report after the one that ends the rank.
+            report.state, report.exit_code, report.end_reason = "owned", None, None
+        if report.state != "clean":
+            report.detail = self.detail
+            report.lease_until_s = self.lease_until_s if self.lease_until_s < math.inf else None
 
     def raise_incarnation(self, incarnation: int) -> None:
         if incarnation > self._incarnation:

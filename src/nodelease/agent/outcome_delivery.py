@@ -1,0 +1,82 @@
+"""The sans-I/O state of the outcomes that a node owes to pilots. It outlasts changes of the owner."""
+
+from collections.abc import Hashable, Iterable
+
+from nodelease.agent.effects import DeleteOutcome, Effect, SendToPilot
+from nodelease.protocol.attempts import AttemptId, AttemptsEnded, ConfirmOutcomes, Outcome, OwnershipEnded
+
+
+class OutcomeDelivery:
+    """An outcome is *unsaved* until its files are durable, and pilots then still see its attempt as running.
+
+    Afterwards it is offered to each session of its queue, until one of them confirms it.
+    """
+
+    def __init__(self, spooled_outcomes: Iterable[tuple[str, Outcome]]) -> None:
+        self._outcomes: dict[str, dict[AttemptId, Outcome]] = {}  # Unconfirmed, by queue.
+        # (queue, outcome, start time) by epoch and attempt.
+        self._unsaved: dict[tuple[int, AttemptId], tuple[str, Outcome, float]] = {}
+        self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
+        self._end_subscribers: dict[tuple[Hashable, int], None] = {}  # (peer, epoch) for `OwnershipEnded`.
+        for queue_id, outcome in spooled_outcomes:
+            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
+
+    @property
+    def has_outcomes(self) -> bool:
+        return bool(self._outcomes or self._unsaved)
+
+    def has_outcome(self, queue_id: str, epoch: int, attempt_id: AttemptId) -> bool:
+        return attempt_id in self._outcomes.get(queue_id, ()) or (epoch, attempt_id) in self._unsaved
+
+    def get_unsaved_outcome(self, queue_id: str, attempt_id: AttemptId) -> Outcome | None:
+        entries = self._unsaved.items()
+        return next((each[1] for key, each in entries if (each[0], key[1]) == (queue_id, attempt_id)), None)
+
+    def list_unsaved_attempts(self, epoch: int) -> list[tuple[AttemptId, float]]:
+        """Return each with its start time."""
+        return [(key[1], entry[2]) for key, entry in self._unsaved.items() if key[0] == epoch]
+
+    def add_unsaved_outcome(self, queue_id: str, outcome: Outcome, started_at_s: float) -> None:
+        self._unsaved[outcome.epoch, outcome.attempt_id] = (queue_id, outcome, started_at_s)
+
+    def remove_unsaved_outcome(self, outcome: Outcome) -> str:
+        """Return its queue."""
+        return self._unsaved.pop((outcome.epoch, outcome.attempt_id))[0]
+
+    def open_session(self, peer: Hashable, queue_id: str) -> list[Outcome]:
+        """Return the queue's unconfirmed outcomes. `peer` gets the later ones."""
+        self._sessions[peer, queue_id] = None
+        return list(self._outcomes.get(queue_id, {}).values())
+
+    def subscribe_to_end(self, peer: Hashable, epoch: int) -> None:
+        self._end_subscribers[peer, epoch] = None
+
+    def remove_peer(self, peer: Hashable) -> None:
+        self._sessions = {key: None for key in self._sessions if key[0] != peer}
+        self._end_subscribers = {key: None for key in self._end_subscribers if key[0] != peer}
+
+    def offer_outcomes(self, queue_id: str, outcomes: list[Outcome]) -> list[Effect]:
+        for outcome in outcomes:
+            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
+        peers = (peer for peer, session_queue_id in self._sessions if session_queue_id == queue_id)
+        return [SendToPilot(peer, AttemptsEnded(outcomes)) for peer in peers] if outcomes else []
+
+    def confirm_outcomes(self, confirmation: ConfirmOutcomes) -> list[Effect]:
+        outcomes = self._outcomes.get(confirmation.queue_id, {})
+        effects: list[Effect] = [
+            DeleteOutcome(outcome)
+            for attempt_id in confirmation.attempt_ids
+            if (outcome := outcomes.pop(attempt_id, None)) is not None
+        ]
+        if not outcomes:
+            self._outcomes.pop(confirmation.queue_id, None)
+        return effects
+
+    def announce_end(self, epoch: int) -> list[Effect]:
+        """Send `OwnershipEnded` unless an outcome is unsaved. Every process of `epoch` must be dead."""
+        if any(key[0] == epoch for key in self._unsaved):
+            return []
+        keys = [key for key in self._end_subscribers if key[1] == epoch]
+        for key in keys:
+            del self._end_subscribers[key]
+        return [SendToPilot(peer, OwnershipEnded(epoch)) for peer, _ in keys]
