@@ -11,9 +11,18 @@ from nodelease import AsyncClient, Client, NotFoundError, UnavailableError, Wait
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
 from nodelease.client.session import FAILOVER_TIME_S
+from nodelease.client.transport import get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.resources import ClockReading, Event, Pilot, PilotSpec, UrgentRequest, UrgentSpec
+from nodelease.protocol.resources import (
+    ClockReading,
+    Event,
+    LeaderAddress,
+    Pilot,
+    PilotSpec,
+    UrgentRequest,
+    UrgentSpec,
+)
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSpec, TaskSummary
 
 CLUSTER_CLOCK_OFFSET_S = 5000.0
@@ -262,6 +271,33 @@ def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_ap
     assert client.request_urgent(["true"], nodes=1, deadline_s="1m", walltime_s=1).status == "granted"
     assert all(spec == specs[0] for spec in specs)
     assert 0 < clock_request_times_s[0] + CLUSTER_CLOCK_OFFSET_S - specs[0].sent_cluster_time_s < 30
+
+
+def test_urgent_request_leaves_a_silent_leader_once_the_next_replica_knows_another(
+    mock_api, create_client, monkeypatch
+):
+    monkeypatch.setattr("nodelease.client.runs.CLOCK_RESPONSE_TIMEOUT_S", 3600)
+    watched_addresses = []
+
+    async def freeze(_):
+        await asyncio.Event().wait()
+
+    async def find_leader(request):
+        watched_addresses.append(request.query["other_than"])
+        leader = silent if len(watched_addresses) < 3 else successor
+        return create_response(LeaderAddress(get_address(leader)))
+
+    async def read_clock(_):
+        return create_response(ClockReading(0.0))
+
+    async def grant(request):
+        return create_response(create_answer(await read_body(request, UrgentSpec), "granted"))
+
+    silent = mock_api.start_server(web.get("/v1/clock", freeze))
+    successor = mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", grant))
+    client = create_client(silent, mock_api.start_server(web.get("/v1/leader", find_leader)), successor)
+    assert client.request_urgent(["true"], nodes=1, deadline_s="1m", walltime_s=1).status == "granted"
+    assert watched_addresses[:3] == [get_address(silent)] * 3
 
 
 @pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])

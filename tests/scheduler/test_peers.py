@@ -117,6 +117,15 @@ def test_no_timeout_runs_for_a_connected_peer_before_its_greeting(cluster):
     assert not ledger.quarantined_nodes
 
 
+def test_connected_node_that_never_reports_is_quarantined(cluster):
+    cluster.start_pilot("a", NODE_COUNT)
+    failover = Failover(cluster)
+    failover.connections["n07"].send = lambda *_: None
+    ledger = failover.start_term()
+    failover.run_steps(2 * NODE_COUNT, 1.0)
+    assert [node.name for node in ledger.quarantined_nodes] == ["n07"]
+
+
 def test_only_a_node_whose_agent_is_unchanged_and_connected_is_usable_before_its_report(cluster):
     cluster.start_pilot("a", NODE_COUNT)
     cluster.agents["n00"].boot_id = "boot2"

@@ -1,12 +1,14 @@
 """Ends the wait for a silent replica as soon as another replica knows a different leader.
 
 A machine that fails resets no connection, and a timeout that a busy leader never reaches is too long for an
-urgent request.
+urgent request. Each slow call holds a long poll at the next replica, which is the first to claim the lead, so
+its connection to the new leader is usually open before that leader starts.
 """
 
 import contextlib
 import http.client
 import os
+from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from urllib.parse import urlencode
 
@@ -24,9 +26,10 @@ RESPONSE_TIMEOUT_S = 0.5  # Beyond the long poll.
 class LeaderWatch:
     def __init__(self, transport: Transport, replicas: Sequence[str]) -> None:
         self._transport, self._replicas = transport, replicas
-        # All calls to one address share a long poll. A forked child does not have its parent's threads.
-        self._polls: dict[tuple[int, str], Task[str | None]] = {}
-        self._failure_count = 0  # Of long polls. It selects the replica that is asked.
+        # The long polls that have outlived their calls, by the watched address, for the next slow calls. The
+        # key has the pid, because a forked child does not have its parent's threads.
+        self._spare_polls: dict[tuple[int, str], deque[Task[str | None]]] = defaultdict(deque)
+        self._failure_counts: Counter[str] = Counter()  # Of long polls, by address. It selects the replica.
 
     async def send_request(
         self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
@@ -34,35 +37,48 @@ class LeaderWatch:
         """Like `Transport.send_request`, but return a redirect once another replica leads."""
         transport = self._transport
         request = transport.send_request(address, method, target, body, deadline_s)
-        if not (others := [replica for replica in self._replicas if replica != address]):
+        index = self._replicas.index(address) if address in self._replicas else -1
+        if not (others := [*self._replicas[index + 1 :], *self._replicas[: max(index, 0)]]):
             return await request
-        exchange = transport.start_task(request)
+        exchange, poll = transport.start_task(request), None
+        spare_polls = self._spare_polls[os.getpid(), address]
         try:
             await transport.wait_for_first([exchange], WATCH_DELAY_S)
             while not exchange.done():
-                poll = self._polls.get(key := (os.getpid(), address))
-                if poll is None or poll.done():
-                    poll = self._polls[key] = transport.start_task(self._poll_successor(address, others))
+                poll = _pop_running_poll(spare_polls) or transport.start_task(
+                    self._poll_successor(address, others)
+                )
                 await transport.wait_for_first([exchange, poll])
-                if not exchange.done() and not poll.cancelled() and (successor := poll.result()):
+                if not exchange.done() and (successor := poll.result()):
                     return Response(http.HTTPStatus.TEMPORARY_REDIRECT, f"https://{successor}{target}", b"")
             return exchange.result()
         finally:
             exchange.cancel()
+            if poll is not None:
+                spare_polls.append(poll)
 
     def close(self) -> None:
-        polls, self._polls = self._polls, {}
-        for poll in list(polls.values()):
-            poll.cancel()
+        for spare_polls in list(self._spare_polls.values()):
+            while poll := _pop_running_poll(spare_polls):
+                poll.cancel()
 
     async def _poll_successor(self, address: str, others: list[str]) -> str | None:
-        replica = others[self._failure_count % len(others)]
+        failure_count = self._failure_counts[address]
+        replica = others[failure_count % len(others)]
         target = f"/v1/leader?{urlencode({'other_than': address, 'wait': LONG_POLL_S})}"
         deadline_s = read_clock_s() + LONG_POLL_S + RESPONSE_TIMEOUT_S
         with contextlib.suppress(OSError, http.client.HTTPException, msgspec.DecodeError):
             response = await self._transport.send_request(replica, "GET", target, None, deadline_s)
             leader_address = msgspec.json.decode(response.body, type=LeaderAddress).address
             return None if leader_address == address else leader_address
-        self._failure_count += 1  # A replica of release 0.3.1 lacks the endpoint.
+        self._failure_counts[address] = failure_count + 1  # A replica of release 0.3.1 lacks the endpoint.
         await self._transport.sleep(WATCH_DELAY_S)
         return None
+
+
+def _pop_running_poll(polls: deque[Task[str | None]]) -> Task[str | None] | None:
+    with contextlib.suppress(IndexError):
+        while (poll := polls.popleft()).done():
+            pass
+        return poll
+    return None

@@ -6,6 +6,7 @@ owns a node.
 
 import itertools
 import math
+import operator
 from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator
 
@@ -112,7 +113,7 @@ class Ledger:
         self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
         self.quarantined_nodes: dict[Node, None] = {}
-        self.unreported_names = node_index.names  # Of the nodes without a report in this term.
+        self.unreported_names = node_index.awaited_names  # Until their first report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
         self.has_reached_majority = False
         self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
@@ -124,11 +125,18 @@ class Ledger:
         self._link_nodes(node_index)
 
     def _load_records(self, records: Iterable[Record], node_index: NodeIndex) -> None:
-        ordered_records = sorted(records, key=lambda record: getattr(record, "sequence", math.inf))
-        for record in ordered_records:
+        events, others = list[EventRecord](), list[Record]()
+        for record in records:  # Most records are events, for which `match` is too slow.
+            if type(record) is EventRecord:
+                events.append(record)
+            else:
+                others.append(record)
+        self.events.extend(sorted(events, key=operator.attrgetter("sequence")))
+        for record in sorted(others, key=lambda record: getattr(record, "sequence", math.inf)):
             match record:
-                case EventRecord():  # The most frequent ones come first.
-                    self.events.append(record)
+                case RunRecord():
+                    run = Run(record.owner, record)
+                    self.runs[run.owner] = self.owners[run.owner] = run
                 case NodeRecord():
                     node_index.put_record(record)
                 case CounterRecord():
@@ -136,8 +144,6 @@ class Ledger:
                 case PilotRecord():
                     pilot = Pilot(record.spec.name, record)
                     self.pilots[pilot.name] = self.owners[pilot.owner] = pilot
-                case RunRecord():
-                    self.runs[record.owner] = self.owners[record.owner] = Run(record.owner, record)
                 case RunSummaryRecord():
                     self.run_summary_records.append(record)
                     self.run_summaries.update(((s.owner, s.user), s) for s in record.summaries)

@@ -21,7 +21,8 @@ class NodeIndex:
     def __init__(self, hellos: Mapping[str, AgentHello] = {}) -> None:
         """`hellos` has the connected agents. The caller passes each later change to `update_connection`."""
         self.nodes: dict[str, Node] = {}
-        self.names: set[str] = set()  # Building it from `nodes` would delay the start of the term.
+        # Those whose first report can change a plan: all but the connected nodes that are only owned.
+        self.awaited_names: set[str] = set()
         self.availability = Availability()
         self.nodes_by_owner: dict[str, dict[str, Node]] = defaultdict(dict)
         self.disconnected_nodes: dict[Node, None] = {}
@@ -33,7 +34,6 @@ class NodeIndex:
         if previous := self.nodes.get(record.name):
             self._remove_from_indexes(previous)
         node = self.nodes[record.name] = load_node(record)
-        self.names.add(node.name)
         if record.owner is not None:
             self.nodes_by_owner[record.owner][node.name] = node
         if node.demand_id or node.preferred_pilot or record.loan_id is not None:
@@ -44,7 +44,7 @@ class NodeIndex:
 
     def remove_node(self, name: str) -> None:
         if node := self.nodes.pop(name, None):
-            self.names.remove(name)
+            self.awaited_names.discard(name)
             self._remove_from_indexes(node)
 
     def update_connection(self, name: str) -> None:
@@ -56,6 +56,10 @@ class NodeIndex:
         else:
             node.quarantine, node.may_rejoin = DISCONNECTED, True
             self.disconnected_nodes[node] = None
+        if node.quarantine is None and node.owner is not None and node.demand_id is None:
+            self.awaited_names.discard(name)
+        else:
+            self.awaited_names.add(name)
         self.availability.mark_node_dirty(node)
 
     def list_representative_nodes(self) -> list[Node]:

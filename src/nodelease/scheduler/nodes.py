@@ -97,9 +97,10 @@ def _quarantine_node(ledger: Ledger, node: Node, quarantine: Quarantine) -> None
 
 
 def quarantine_unreported_nodes(ledger: Ledger) -> None:
-    """End the presumption that the nodes of an inherited handoff are reachable."""
-    for name in sorted(ledger.unreported_names):
-        ledger.set_quarantine(ledger.nodes[name], ledger.nodes[name].quarantine or DISCONNECTED)
+    """End the presumption that a node is reachable because its agent had connected, or a handoff had it."""
+    for node in ledger.nodes.values():
+        if node.quarantine is None and node.report is None:
+            ledger.set_quarantine(node, DISCONNECTED)
     ledger.request_plan()
 
 

@@ -20,6 +20,7 @@ OVERDUE_FRACTION = 0.15  # Of `leader_timeout_s`: one and a half heartbeats.
 COMPUTING_SILENCE_FRACTION = 1 / 3  # So a leader in a long step is replaced after `authority_timeout_s`.
 SUSPICION_FRACTION = 0.5  # From this fraction of a heartbeat's timeout on, the guard is read more often.
 SUSPICION_POLL_FACTOR = 5
+SECOND_CANDIDATE_DELAY_S = 0.03
 CALL_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
@@ -101,14 +102,18 @@ class Election:
         has_exited: Callable[[str, float], Awaitable[bool]] | None = None,
         monitor: Monitor | None = None,
         on_change: Callable[[], None] = lambda: None,
+        predecessor_name: str | None = None,
     ) -> None:
         """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first.
 
         `has_exited` gets an overdue leader's name and a timeout. True saves the rest of `leader_timeout_s`.
-        `on_change` follows each change of `leader_name`.
+        `on_change` follows each change of `leader_name`. If a machine is lost, this replica claims first only
+        if the leader was `predecessor_name`, so that clients know where to connect meanwhile.
         """
         self._get_min_silence_s = get_min_silence_s
         self._has_exited, self._monitor, self._on_change = has_exited, monitor, on_change
+        self._predecessor_name = predecessor_name
+        self._yielded_revision = 0
         self._incarnation = 0  # Of this replica's latest claim.
         self._poll_interval_s = leader_timeout_s / POLLS_PER_TIMEOUT
         self.leader_name: str | None = None  # This replica's own name only after it has won.
@@ -172,6 +177,11 @@ class Election:
             self._set_leader_name(None if guard.writer_name in ("", self._name) else guard.writer_name)
             return None
         self._set_leader_name(None)
+        is_second = detector.heartbeat_silence_fraction >= 1 and guard.writer_name != self._predecessor_name
+        if is_second and self._yielded_revision != revision:
+            self._yielded_revision = revision
+            await asyncio.sleep(SECOND_CANDIDATE_DELAY_S)
+            return None
         try:
             writer = await self._claim_guard(guard, revision, self._name)
         except FencedError:

@@ -34,7 +34,7 @@ def recover_runs(ledger: Ledger) -> None:
             ledger.open_runs[run.owner] = run
         if record.state == "queued":
             ledger.waiting[run.owner] = run
-        elif any(state in OPEN_RANK_STATES for state in record.rank_states):
+        elif not set(OPEN_RANK_STATES).isdisjoint(record.rank_states):
             _track_ranks(ledger, run)
         elif run.owner not in ledger.open_runs:
             ledger.ended_runs.append(run)

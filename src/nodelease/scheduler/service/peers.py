@@ -25,8 +25,11 @@ from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
 
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
-# A new leader greets the agents of a handoff at once, and its other peers with about a third of its time.
+# A new leader greets the agents of a handoff at once. Its other peers take a third of its time, and less
+# while urgent requests wait: none until those that the failover has delayed are served.
 GREETINGS_PER_SECOND = 12_000
+BUSY_GREETING_FRACTION = 0.3
+BACKLOG_DURATION_S = 0.5
 MIN_GREETING_BATCH_SIZE = 100
 MAX_GREETING_BATCH_SIZE = 400
 ALLOCATED_NODES_PER_GREETING = 2  # A pilot gets its allocation and states its costs, at this relative cost.
@@ -95,10 +98,12 @@ class Peers:
         """Yield each connection at least once. Each list is a copy, because steps run between two items."""
         runs = list(ledger.open_runs.values())
         names = [name for run in runs if run.starting_rank_count for name in run.nodes]
+        names += [name for run in runs if run.record.urgent for name in run.nodes]  # They end soon.
         names += [node.name for node in ledger.iterate_unowned_nodes()]
         yield from (self._connections.get(("agent", name)) for name in names)
         yield from list(self._other_hellos)
         yield from (self._connections.get(("agent", name)) for run in runs for name in list(run.nodes))
+        yield from (self._connections.get(("agent", name)) for name in sorted(ledger.unreported_names))
         yield from list(self._ungreeted)
 
     def _greet_next_peers(self, leader: LeaderDriver) -> None:
@@ -109,8 +114,10 @@ class Peers:
         leader.scheduler.record_greeting(now_s)
         for name in [name for handoff in ledger.handoffs.values() for name in handoff.awaited]:
             self._greet_peer(self._connections.get(("agent", name)))
-        credit = self._greeting_credit + (now_s - self._credit_time_s) * GREETINGS_PER_SECOND
-        credit = min(credit, MAX_GREETING_BATCH_SIZE)
+        rate = GREETINGS_PER_SECOND * (BUSY_GREETING_FRACTION if ledger.has_urgent_demands else 1.0)
+        if ledger.has_urgent_demands and now_s < ledger.elected_time_s + BACKLOG_DURATION_S:
+            self._credit_time_s = now_s
+        credit = min(self._greeting_credit + (now_s - self._credit_time_s) * rate, MAX_GREETING_BATCH_SIZE)
         if credit >= MIN_GREETING_BATCH_SIZE:
             for connection in self._greeting_order:
                 hello = self._greet_peer(connection)
@@ -121,7 +128,7 @@ class Peers:
                     break
         self._greeting_credit, self._credit_time_s = credit, now_s
         if self._ungreeted:  # The timer only causes a step.
-            delay_s = (MIN_GREETING_BATCH_SIZE + 1 - credit) / GREETINGS_PER_SECOND
+            delay_s = (MIN_GREETING_BATCH_SIZE + 1 - credit) / rate
             ledger.timers.set("greetings", now_s + delay_s, lambda: None)
 
     def _greet_peer(self, connection: PeerConnection | None) -> Hello | None:

@@ -43,6 +43,7 @@ class Replica:
         self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self._monitor = ReplicaMonitor(config.timeouts.replica_timeout_s)
         self._has_changed = asyncio.Event()  # Of `leader` or `election.leader_name`.
+        names = [replica.name for replica in config.scheduler]
         self.election = Election(
             client,
             name,
@@ -51,6 +52,7 @@ class Replica:
             self._has_replica_exited,
             self._monitor,
             self._notify_waiters,
+            dict(zip(names, names[-1:] + names[:-1], strict=True)).get(name),
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
