@@ -280,7 +280,10 @@ class AgentService:
             self._apply_effects(self._fence.handle_saved_outcome(saved_outcome, read_clock_s()))
 
         self._apply_effects(self._fence.handle_unsaved_outcome(queue_id, outcome, read_clock_s()))
-        self._saver.save_outcome(outcome, unsaved, offer_outcome)
+        if outcome.kind == "exited":
+            self._saver.save_outcome(outcome, unsaved, offer_outcome)
+        else:  # The copy of a killed attempt's output would compete with the next owner's start.
+            self._deferral.submit_call(partial(self._saver.save_outcome, outcome, unsaved, offer_outcome))
 
     def _handle_log_sync(self, epoch: int, error: str) -> None:
         self._apply_effects(self._fence.handle_log_sync(epoch, error, read_clock_s()))
@@ -325,7 +328,7 @@ class AgentService:
         self._apply_endings([AttemptEnded(record.outcome, record.unsaved) for record in records])
         self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
-        self._saver.close_streams()
+        self._deferral.submit_call(partial(self._saver.close_streams, grant.epoch))
         self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
 
     def _apply_effects(self, effects: list[Effect]) -> None:

@@ -57,9 +57,9 @@ class OutputSaver:
         if job not in self._streams:
             self._streams[job] = _Stream(self._start_task(await_error()))
 
-    def close_streams(self) -> None:
-        """Finish the copy of each known stream, because its init has ended."""
-        for job in list(self._streams):
+    def close_streams(self, epoch: int) -> None:
+        """Finish the copy of each known stream of `epoch`, because its init has ended."""
+        for job in [job for job in self._streams if job.epoch == epoch]:
             self._close_stream(job, 0)
 
     def close_abandoned_streams(self, live_epoch: int | None) -> None:
