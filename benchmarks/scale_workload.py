@@ -20,7 +20,7 @@ from nodelease import Client
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.tasks import TaskSpec
-from nodelease.verify.evidence import Execution
+from nodelease.verify.evidence import VARIANT_WEIGHTS, Execution
 from nodelease.verify.history import LoanedNode
 from nodelease.verify.waiting import start_thread, wait_until
 from nodelease.verify.workload import CLIENT_TIMEOUT_S, Workload, compute_pilot_sizes
@@ -41,7 +41,11 @@ SUBMITTER_COUNT = 8
 
 class ScaleWorkload(Workload):
     def __init__(self, options: argparse.Namespace, config_path: Path, evidence_directory: Path) -> None:
-        super().__init__(config_path, evidence_directory, task_duration_s=options.task_duration)
+        # An array of failing tasks would look like a fault of the node that runs it.
+        weights = {variant: weight for variant, weight in VARIANT_WEIGHTS.items() if variant != "fails"}
+        super().__init__(
+            config_path, evidence_directory, task_duration_s=options.task_duration, variant_weights=weights
+        )
         self.loan_counts: list[tuple[float, int]] = []  # The nodes on loan, by time.
         self._options = options
         self._slot_counts: dict[str, int] = {}
@@ -79,10 +83,9 @@ class ScaleWorkload(Workload):
         def is_busy() -> bool:
             time.sleep(POLL_INTERVAL_S)
             self._raise_refill_errors()
-            counts = [
-                (pilot.task_counts.get("running", 0), pilot.node_count) for pilot in client.list_pilots()
-            ]
-            return all(running_count >= 0.98 * self.slots * count for running_count, count in counts)
+            status = client.get_status()
+            owned_count = options.nodes - self._batch_node_count
+            return status.task_counts.get("running", 0) >= 0.98 * self.slots * owned_count
 
         wait_until(is_busy, timeout_s, "busy pilots")
 

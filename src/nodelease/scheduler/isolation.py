@@ -15,6 +15,7 @@ from nodelease.scheduler.ownership.states import SILENT
 from nodelease.scheduler.planning.results import Scope
 
 SAMPLE_NODE_COUNT = 16
+MIN_KEPT_SAMPLE_NODE_COUNT = 2000
 ISOLATED_FRACTION = 3 / 4  # The leader resigns if this part of the sample is unreachable.
 # Of `substitution_timeout_s`. It covers a retransmission, because a failover costs more than a substitute.
 SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3
@@ -47,14 +48,22 @@ def start_isolation_check(ledger: Ledger) -> IsolationCheck:
     sample, so the replicas do not take turns while the nodes are down.
     """
     if ledger.isolation_check is None:
-        nodes = ledger.reporting_nodes.values()
-        sample = itertools.islice(nodes, 0, None, max(1, len(nodes) // SAMPLE_NODE_COUNT))
-        check = ledger.isolation_check = IsolationCheck(ledger.now_s, dict.fromkeys(sample))
+        check = ledger.isolation_check = IsolationCheck(ledger.now_s, dict.fromkeys(_select_sample(ledger)))
         ack_timeout_s = SAMPLE_ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
         for node in check.sample:
             ledger.send("agent", node.name, Probe(nonce=ledger.now_s, ack_timeout_s=ack_timeout_s))
         _set_check_timer(ledger, check, remaining_count=2)
     return ledger.isolation_check
+
+
+def _select_sample(ledger: Ledger) -> list[Node]:
+    """Reading 100,000 nodes takes 50 ms, so a large cluster keeps its sample while all of it reports."""
+    nodes, (node_count, sample) = ledger.reporting_nodes, ledger.isolation_sample
+    is_current = len(nodes) < 1.1 * node_count and all(nodes.get(node.name) is node for node in sample)
+    if len(nodes) < MIN_KEPT_SAMPLE_NODE_COUNT or not is_current:
+        sample = list(itertools.islice(nodes.values(), 0, None, max(1, len(nodes) // SAMPLE_NODE_COUNT)))
+        ledger.isolation_sample = (len(nodes), sample)
+    return sample
 
 
 def quarantine_silent_nodes(ledger: Ledger, nodes: list[Node], demand_id: str | None) -> None:

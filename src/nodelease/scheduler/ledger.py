@@ -119,6 +119,7 @@ class Ledger:
         self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
         self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
         self.isolation_check: IsolationCheck | None = None
+        self.isolation_sample: tuple[int, list[Node]] = (0, [])  # With the number of nodes that it was of.
         self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
         self._load_records(records, node_index)

@@ -181,6 +181,7 @@ def apply_heartbeats(ledger: Ledger, heartbeats: Iterable[tuple[str, NodeReport]
     If the node has not changed either, only its liveness and its clock do.
     """
     now_s, nodes, move_to_end = ledger.now_s, ledger.nodes, ledger.reporting_nodes.move_to_end
+    sample = ledger.isolation_check.sample if ledger.isolation_check else {}
     min_lease_s = RENEWAL_FRACTION * ledger.timeouts.node_lease_s
     for name, report in heartbeats:
         node = nodes[name]
@@ -191,7 +192,7 @@ def apply_heartbeats(ledger: Ledger, heartbeats: Iterable[tuple[str, NodeReport]
             and node.drain is None
             and node.demand_id is None
             and now_s < node.refresh_time_s
-            and ledger.isolation_check is None
+            and node not in sample
             and (report.lease_until_s is None or report.lease_until_s - report.clock_s >= min_lease_s)
         ):
             node.clock.record_reading(report.clock_s, now_s)
