@@ -87,6 +87,8 @@ def test_metrics_count_each_answer_once_and_report_a_dead_store_member(cluster):
         for _ in range(2):  # The second is a retry.
             refusal = client.request_urgent(["true"], id="large", nodes=5, deadline_s=60, walltime_s=60)
         assert refusal.status == "refused"
+        # The grant is answered after a second even if no node has reported its start.
+        wait_until(lambda: "started" in client.get_urgent("scan").timeline, 60, "the start of the command")
         [start_latency_s] = [r.timeline["started"] for r in client.list_urgent() if r.status == "granted"]
         members = [process for process in cluster.list_processes() if process.role == "store"]
         member = next(process for process in members if not process.is_leader)
