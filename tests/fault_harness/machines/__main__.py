@@ -17,7 +17,7 @@ from tests.fault_harness.machines import evidence
 from tests.fault_harness.machines.clocks import serve_time
 from tests.fault_harness.machines.machine import Machine, set_partition
 from tests.fault_harness.machines.schedule import plan_faults
-from tests.fault_harness.machines.site import LOADS, NODE_COUNT, Site, SiteFiles
+from tests.fault_harness.machines.site import LOADS, Site, SiteFiles
 from tests.fault_harness.promises import checks, corruptions
 from tests.fault_harness.promises.record import Fault, Record
 from tests.fault_harness.promises.recording import ThreadGroup, read_final_state, read_node_histories
@@ -28,17 +28,16 @@ RECOVERY_S = 20.0
 
 def run_users(files, options):
     seed, first_fault_time = options.seed, 0.0
-    files.create_site(
-        Site(options.host, options.heads, options.compute_hosts, options.load, seed, options.fault_duration)
-    )
-    site, load, config_path = files.install_site(), LOADS[options.load], files.state.client_config_path
+    load, hosts = LOADS[options.load], (options.host, options.heads, options.compute_hosts)
+    files.create_site(Site(*hosts, options.load, seed, options.fault_duration, load.NODE_COUNT))
+    site, config_path = files.install_site(), files.state.client_config_path
     print(site, flush=True)
     set_partition()
     start_thread(lambda: serve_time(site.client_host, lambda: first_fault_time))
 
     def is_ready():
         status = read_scheduler_status(config_path)
-        return status and status.node_counts.get("free") == NODE_COUNT and status.service_host_count
+        return status and status.node_counts.get("free") == site.node_count and status.service_host_count
 
     wait_until(is_ready, STARTUP_TIMEOUT_S, "every node")
     first_fault_time = time.time() + options.fault_delay

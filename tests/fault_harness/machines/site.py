@@ -12,7 +12,7 @@ from nodelease.local.topology import Daemon
 from tests.fault_harness.promises import contended_load, mixed_load
 
 LOADS = {"mixed": mixed_load, "contended": contended_load}
-NODE_COUNT, SLOTS = contended_load.NODE_COUNT, 2
+SLOTS = 2
 STORE_PORT, SCHEDULER_PORT, CLOCK_PORT, FIRST_AGENT_PORT = 7000, 7010, 7020, 7100
 
 
@@ -23,7 +23,7 @@ class Site(msgspec.Struct, frozen=True):
     load: str
     seed: int
     fault_duration_s: float
-    node_count: int = NODE_COUNT
+    node_count: int
 
     def list_daemons(self, host=None):
         daemons = [

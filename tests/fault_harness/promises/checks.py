@@ -5,6 +5,7 @@ import signal
 from collections import Counter
 from itertools import pairwise, zip_longest
 
+from nodelease.agent.effects import PENDING_COPY_ERROR
 from nodelease.result_directories import STAGING_VARIABLE
 from tests.fault_harness.promises import command_checks, supervision_checks, time_checks, world_checks
 from tests.fault_harness.promises.queries import (
@@ -124,6 +125,15 @@ def is_output_incomplete(task):
     return INCOMPLETE_OUTPUT_REASON in (task.reason or "")
 
 
+def _has_hung_file_system(record, node, start_time, end_time):
+    """After a partition, TCP's next retransmission can take as long again."""
+    return any(
+        fault.start_time <= end_time and start_time <= 2 * fault.end_time - fault.start_time
+        for fault in record.faults
+        if fault.kind == "cut_from_client" and node in fault.names
+    )
+
+
 def check_output_loss(record):
     """Output is reported as incomplete if it is, and it is only if it needed the disk while that was full."""
     for name, task, seen, executions, _ in _iterate_results(record):
@@ -144,6 +154,8 @@ def check_output_loss(record):
             is_complete = log == f"{call.id} 0 0\n".encode()
             times = (call.ended_answer.start_time - FAILOVER_TOLERANCE_S, call.ended_answer.end_time)
             was_disk_full = list_faults(record, "full", *times)
+            if rank.output_error == PENDING_COPY_ERROR and _has_hung_file_system(record, rank.node, *times):
+                continue  # The copy may have ended before the log was read.
             if is_complete == bool(rank.output_error) or not (is_complete or was_disk_full):
                 yield f"{rank} of {call.id} has {log=}"
 
