@@ -166,6 +166,8 @@ class Cluster:
                     self.now_s + message.ack_timeout_s,
                     lambda: self.scheduler.handle_agent_message(name, notice, self.now_s),
                 )
+        elif isinstance(message, Probe) and message.is_conditional:
+            return
         elif not agent.is_muted and isinstance(message, LeaderAnnouncement | Grant | Revoke | Probe):
             agent.nonce = self.now_s if isinstance(message, LeaderAnnouncement) else agent.nonce
             agent.apply_message(message)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.config import SchedulerReplica
+from nodelease.scheduler.nodes import build_node_message
 from tests.scheduler.harness import Cluster
 
 
@@ -91,6 +92,24 @@ def test_unreachable_victims_get_substitutes_before_the_stall_timeout(node_count
     cluster.advance_time(0.3 if lost_count > 1 else 0.11)
     assert len(cluster.list_nodes_of(f"urgent:{request_id}")) == node_count
     assert not cluster.scheduler.ledger.is_partitioned
+
+
+def test_unreachable_victim_is_replaced_while_the_others_still_make_progress():
+    cluster = create_cluster(40, 40)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    cut_off_nodes(cluster, ["n00"])
+    busy_names = list(cluster.agents)[1:8]
+    for name in busy_names:
+        cluster.agents[name].is_muted = True
+    request_id = cluster.request_urgent(8)
+    for name in busy_names:
+        cluster.advance_time(0.02)
+        agent, node = cluster.agents[name], cluster.scheduler.ledger.nodes[name]
+        agent.is_muted = False
+        agent.apply_message(build_node_message(cluster.scheduler.ledger, node))
+        cluster.send_report(name)
+    cluster.advance_time(0)
+    assert cluster.get_run(request_id).status == "granted"
 
 
 def test_stalled_agent_whose_kernel_acknowledges_keeps_its_timeout():

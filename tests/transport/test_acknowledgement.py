@@ -23,8 +23,19 @@ def drop_packets(tcp_socket):
     tcp_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
 
 
-@pytest.mark.parametrize("cut_end", [None, "sender", "receiver"])
-def test_probe_is_unacknowledged_only_if_packets_are_lost(cut_end):
+@pytest.mark.parametrize(
+    ("cut_end", "is_conditional", "has_lost_message", "is_unacknowledged"),
+    [
+        (None, False, False, False),
+        ("sender", False, False, True),
+        ("receiver", False, False, True),
+        ("receiver", True, False, False),
+        ("receiver", True, True, True),
+    ],
+)
+def test_probe_is_unacknowledged_only_if_packets_are_lost(
+    cut_end, is_conditional, has_lost_message, is_unacknowledged
+):
     async def run():
         messages = []
         handler = Handler(AgentToScheduler, Mock(), lambda _, message: messages.append(message), Mock())
@@ -36,10 +47,13 @@ def test_probe_is_unacknowledged_only_if_packets_are_lost(cut_end):
                 await asyncio.sleep(ACK_TIMEOUT_S)  # The preamble is acknowledged meanwhile.
                 if cut_end:
                     drop_packets(receiver if cut_end == "receiver" else transport.get_extra_info("socket"))
-                connection.send_probe(Probe(nonce=7.0, ack_timeout_s=ACK_TIMEOUT_S))
+                if has_lost_message:
+                    connection.send(Probe())
+                    connection.flush()
+                connection.send_probe(Probe(None, 7.0, ACK_TIMEOUT_S, is_conditional))
                 await asyncio.sleep(0)
                 await asyncio.sleep(2 * ACK_TIMEOUT_S)
                 connection.close()
         return messages
 
-    assert asyncio.run(run()) == ([ProbeUnacknowledged(7.0)] if cut_end else [])
+    assert asyncio.run(run()) == ([ProbeUnacknowledged(7.0)] if is_unacknowledged else [])

@@ -190,6 +190,7 @@ class Probe(Message):
     program_query: ProgramQuery | None = None
     nonce: float = 0.0
     ack_timeout_s: float = 0.0  # If set, the sender's end of the connection reports `ProbeUnacknowledged`.
+    is_conditional: bool = False  # That end drops it if TCP has acknowledged all earlier messages.
 
 
 class ProbeUnacknowledged(Message):

@@ -4,15 +4,14 @@ A node that answers is never taken for dead, however long it needs to empty. The
 only when the deadline is at risk.
 """
 
-import itertools
 import math
 
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.host_lists import get_sort_key
 from nodelease.protocol.node import NodeReport, Probe
+from nodelease.scheduler import isolation
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
-from nodelease.scheduler.isolation import quarantine_silent_nodes, start_isolation_check
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request
@@ -26,11 +25,6 @@ from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_vic
 # third of the stall timeout, and a second third covers a retransmission.
 READY_NODES_PER_SILENT_NODE = 4
 ANSWER_TIMEOUT_FRACTION = 2 / 3
-# Of `substitution_timeout_s`: after this time without progress, an urgent request's silent nodes are probed,
-REACHABILITY_DELAY_FRACTION = 0.04
-ACK_TIMEOUT_FRACTION = 0.1  # and their kernels have this time to acknowledge. Linux can delay that by 40 ms.
-MIN_TESTED_NODE_COUNT = 16
-START_TIMEOUT_FRACTION = 1 / 3  # After a commit. If a rank has not started, the leader may be cut off.
 MAX_PROOF_AGE_S = 1.0  # A node whose latest round trip is older is probed again before the commit.
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
@@ -81,8 +75,8 @@ def detect_silent_nodes(ledger: Ledger) -> None:
             handoff.progress_time_s = handoff.report_request_time_s = now_s
         elif handoff.awaited and now_s >= _compute_stall_time(handoff):
             _quarantine_awaited_nodes(ledger, handoff)
-        elif handoff.awaited and now_s >= _compute_reachability_test_time(ledger, handoff):
-            _test_reachability(ledger, handoff)
+        elif handoff.awaited and now_s >= isolation.compute_test_time(ledger, handoff):
+            isolation.probe_awaited_nodes(ledger, handoff)
         elif not handoff.awaited and now_s >= _compute_probe_time(ledger, handoff):
             handoff.report_request_time_s = now_s
             _probe_nodes(ledger, handoff, _list_unconfirmed_nodes(ledger, handoff))
@@ -92,7 +86,7 @@ def set_handoff_timer(ledger: Ledger) -> None:
     times_s = (
         ledger.now_s
         if handoff.report_request_step == ledger.step
-        else min(_compute_stall_time(handoff), _compute_reachability_test_time(ledger, handoff))
+        else min(_compute_stall_time(handoff), isolation.compute_test_time(ledger, handoff))
         if handoff.awaited
         else _compute_probe_time(ledger, handoff)
         for handoff in _list_committing_handoffs(ledger)
@@ -109,25 +103,6 @@ def _compute_stall_time(handoff: Handoff) -> float:
             handoff.progress_time_s + (1 - ANSWER_TIMEOUT_FRACTION) * handoff.stall_timeout_s,
         )
     return handoff.progress_time_s + handoff.stall_timeout_s
-
-
-def _compute_reachability_test_time(ledger: Ledger, handoff: Handoff) -> float:
-    if not handoff.untested_nodes or not handoff.assignment or handoff.assignment.demand.kind != "urgent":
-        return math.inf
-    delay_s = REACHABILITY_DELAY_FRACTION * ledger.timeouts.substitution_timeout_s
-    return max(handoff.progress_time_s, handoff.reachability_test_time_s) + delay_s
-
-
-def _test_reachability(ledger: Ledger, handoff: Handoff) -> None:
-    """While few nodes have answered or failed, the others are probably busy, so only some are probed."""
-    handoff.reachability_test_time_s = ledger.now_s
-    untested = {name: node for name, node in handoff.awaited.items() if name in handoff.untested_nodes}
-    count = MIN_TESTED_NODE_COUNT + len(handoff.nodes) - len(handoff.awaited) + handoff.failure_count
-    ack_timeout_s = ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
-    for name in list(itertools.islice(untested, count)):
-        ledger.send("agent", name, Probe(nonce=ledger.now_s, ack_timeout_s=ack_timeout_s))
-        del untested[name]
-    handoff.untested_nodes = untested
 
 
 def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
@@ -161,10 +136,10 @@ def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
     if len(nodes) > len(handoff.nodes) - len(nodes):
         # Most nodes are late, so the cause may be overload, which more victims would only add to.
         handoff.stall_timeout_s *= 2
-    quarantine_silent_nodes(ledger, nodes, handoff.demand_id)
+    isolation.quarantine_silent_nodes(ledger, nodes, handoff.demand_id)
     handoff.awaited.clear()
     if handoff.progress_time_s <= handoff.report_request_time_s:
-        start_isolation_check(ledger)
+        isolation.start_isolation_check(ledger)
 
 
 def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
@@ -242,18 +217,7 @@ def _commit_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
     else:
         start_run(ledger, recipient, nodes, epoch)
         if demand.kind == "urgent":
-            _watch_start(ledger, recipient)
+            isolation.watch_start(ledger, recipient)
     ledger.record_event(event_kind, recipient.owner, nodes, epoch)
     if demand.kind == "urgent":
         ledger.request_plan(f"{demand.id} has started")
-
-
-def _watch_start(ledger: Ledger, run: Run) -> None:
-    """A leader that is cut off after the proofs resigns, so that its successor sends the Grants in time."""
-
-    def check_start() -> None:
-        if run.starting_rank_count and run.record.state == "running":
-            start_isolation_check(ledger)
-
-    timeout_s = START_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
-    ledger.timers.set(f"start/{run.owner}", ledger.now_s + timeout_s, check_start)

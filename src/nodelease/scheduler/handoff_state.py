@@ -25,7 +25,8 @@ class Handoff:
     is_reprobed: bool = False
     # The awaited nodes whose reachability is not tested yet. It can also have nodes that have since answered.
     untested_nodes: dict[str, Node] = field(default_factory=dict)
-    reachability_test_time_s: float = -math.inf
+    early_test_step: int = -1  # The `report_request_step` of the latest question that has had its early test.
+    stall_test_time_s: float = -math.inf
 
     @property
     def is_complete(self) -> bool:

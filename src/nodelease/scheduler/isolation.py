@@ -6,10 +6,11 @@ down or cut off does not. A sample of all nodes then shows which side of the cut
 
 import functools
 import itertools
+import math
 
 from nodelease.protocol.node import Probe
-from nodelease.scheduler.entities import Node
-from nodelease.scheduler.handoff_state import IsolationCheck
+from nodelease.scheduler.entities import Node, Run
+from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import SILENT
 from nodelease.scheduler.planning.results import Scope
@@ -17,9 +18,64 @@ from nodelease.scheduler.planning.results import Scope
 SAMPLE_NODE_COUNT = 16
 MIN_KEPT_SAMPLE_NODE_COUNT = 2000
 ISOLATED_FRACTION = 3 / 4  # The leader resigns if this part of the sample is unreachable.
-# Of `substitution_timeout_s`. It covers a retransmission, because a failover costs more than a substitute.
-SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3
+MIN_TESTED_NODE_COUNT = 16
+MAX_EARLY_TEST_NODE_COUNT = 2000  # Each costs the leader a system call.
+# The next five are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
+EARLY_TEST_FRACTION = 0.07  # From a question, even if other nodes make progress.
+STALL_TEST_FRACTION = 0.04  # From the latest progress.
+ACK_TIMEOUT_FRACTION = 0.1
+SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3  # It covers a retransmission, because a failover costs more.
+START_TIMEOUT_FRACTION = 1 / 3  # From the commit until every rank has started.
 TIMER_KEY = "isolation"
+
+
+def compute_test_time(ledger: Ledger, handoff: Handoff) -> float:
+    """Return when an urgent request next tests whether its awaited nodes are reachable."""
+    if not handoff.untested_nodes or not handoff.assignment or handoff.assignment.demand.kind != "urgent":
+        return math.inf
+    return min(_compute_early_test_time(ledger, handoff), _compute_stall_test_time(ledger, handoff))
+
+
+def _compute_early_test_time(ledger: Ledger, handoff: Handoff) -> float:
+    if (
+        handoff.early_test_step == handoff.report_request_step
+        or len(handoff.awaited) > MAX_EARLY_TEST_NODE_COUNT
+    ):
+        return math.inf
+    return handoff.report_request_time_s + EARLY_TEST_FRACTION * ledger.timeouts.substitution_timeout_s
+
+
+def _compute_stall_test_time(ledger: Ledger, handoff: Handoff) -> float:
+    delay_s = STALL_TEST_FRACTION * ledger.timeouts.substitution_timeout_s
+    return max(handoff.progress_time_s, handoff.stall_test_time_s) + delay_s
+
+
+def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
+    """The early test skips a node that has acknowledged its question. The test after a stall does not."""
+    now_s, ack_timeout_s = ledger.now_s, ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+    untested = {name: node for name, node in handoff.awaited.items() if name in handoff.untested_nodes}
+    if is_early := now_s >= _compute_early_test_time(ledger, handoff):
+        handoff.early_test_step, names = handoff.report_request_step, list(untested)
+    else:
+        # While few nodes have answered or failed, the others are probably busy.
+        count = MIN_TESTED_NODE_COUNT + len(handoff.nodes) - len(handoff.awaited) + handoff.failure_count
+        handoff.stall_test_time_s, names = now_s, list(itertools.islice(untested, count))
+        for name in names:
+            del untested[name]
+    handoff.untested_nodes, probe = untested, Probe(None, now_s, ack_timeout_s, is_conditional=is_early)
+    for name in names:
+        ledger.send("agent", name, probe)
+
+
+def watch_start(ledger: Ledger, run: Run) -> None:
+    """A leader that is cut off after the proofs resigns, so that its successor sends the Grants in time."""
+
+    def check_start() -> None:
+        if run.starting_rank_count and run.record.state == "running":
+            start_isolation_check(ledger)
+
+    timeout_s = START_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+    ledger.timers.set(f"start/{run.owner}", ledger.now_s + timeout_s, check_start)
 
 
 def handle_unacknowledged_probe(ledger: Ledger, node: Node, nonce: float) -> None:

@@ -31,7 +31,7 @@ SERIAL_NUMBERS = itertools.count()
 
 _PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
 _LENGTH = struct.Struct("!I")
-_TCP_INFO_BYTES_ACKED = struct.Struct("=120xQ")  # `struct tcp_info` up to `tcpi_bytes_acked`.
+_TCP_INFO = struct.Struct("=24xI92xQ")  # `tcpi_unacked` and `tcpi_bytes_acked` of `struct tcp_info`.
 _ENCODER = msgspec.msgpack.Encoder()
 _logger = logging.getLogger(__name__)
 
@@ -49,10 +49,10 @@ def enable_keepalive(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
 
 
-def _read_acknowledged_bytes(transport: asyncio.Transport) -> int:
+def _read_acknowledgements(transport: asyncio.Transport) -> tuple[int, ...]:
+    """Return the number of unacknowledged segments, and that of all acknowledged bytes."""
     tcp_socket = transport.get_extra_info("socket")
-    tcp_info = tcp_socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO_BYTES_ACKED.size)
-    return int(_TCP_INFO_BYTES_ACKED.unpack(tcp_info)[0])
+    return _TCP_INFO.unpack(tcp_socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO.size))
 
 
 @dataclass(frozen=True, slots=True)
@@ -134,11 +134,13 @@ class Connection(asyncio.Protocol):
         """The handler gets `ProbeUnacknowledged` if TCP has no acknowledgement in `probe.ack_timeout_s`."""
         if (transport := self._transport) is None or transport.is_closing():
             return
-        byte_count = _read_acknowledged_bytes(transport)
+        segment_count, byte_count = _read_acknowledgements(transport)
+        if probe.is_conditional and not segment_count:
+            return
 
         def check_acknowledgement() -> None:
             is_open = self._transport is not None and not transport.is_closing()
-            if is_open and self._handler and _read_acknowledged_bytes(transport) == byte_count:
+            if is_open and self._handler and _read_acknowledgements(transport)[1] == byte_count:
                 self._handler.on_message(self, ProbeUnacknowledged(probe.nonce))
 
         self.send(probe)

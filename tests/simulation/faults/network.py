@@ -83,6 +83,8 @@ class Socket:
             loop.call_later(loop.random.uniform(0, 10), lambda: self.transmit(data))
 
     def send_probe(self, probe: Probe) -> None:
+        if probe.is_conditional and not self._in_flight:
+            return
         segment_count = self._acknowledged_count
 
         def check_acknowledgement() -> None:
