@@ -68,3 +68,25 @@ Only the last was built. It costs the correction of the drift allowance, at most
 
 The two comparisons of the wall clock with the witnesses became one method. Its first version compared the wall clock with the
 later of the witness and the stored heartbeat, so a clock that was behind by exactly the downtime confirmed itself. A review found that.
+
+## A second failover just after a wall-clock step
+
+The promise check refused feasible requests in two seeds. All schedulers restarted with a stepped wall clock, so the first leader
+started a new `clock_id`. It accepted requests and failed within a second. Its successor had not read two heartbeats, and its
+witnesses had connected before that term, so they could verify nothing ([exhaustive-search.md](exhaustive-search.md#what-it-found)).
+
+That rule was wider than its reason. An old witness misleads only if the new clock moved *ahead* of it, and here the first leader had
+taken its time from the same witnesses.
+
+| Option | Verdict |
+| --- | --- |
+| Peers restate their witness after each announcement | It needs a new message, which agents of 0.3.1 do not send and replicas of 0.3.1 reject |
+| The client reads the clock again and restates its deadline | The client knows it best, but plain HTTP clients and those of 0.3.1 would still be refused |
+| The heartbeat stores the shift between the two clocks | The shift contains the first witness's lag, so the sum is no lower bound |
+| **The heartbeat names the earliest term whose witnesses are valid** | Chosen. It changes only if an unverified election moves time by its wall clock or by an invalid witness. It serves a successor that started later, if the two wall clocks agree |
+| **A read before a term's claim bounds the age of its first heartbeat** | Chosen too. It serves a follower that was watching, with any wall clock and no witness at all, as after a power cut of the whole site |
+
+Only the last two were built. The search of cluster time now has elections that the other replica watches, and fails if a replica
+that has followed the leader starts a new `clock_id`, whatever the wall clocks say. Before, any wrong wall clock excused that, which
+is why it had not found this. Requests are still refused if the successor was not watching and either has no witness or a wall clock
+that differs from its predecessor's.
