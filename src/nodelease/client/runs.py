@@ -10,7 +10,7 @@ import msgspec
 
 from nodelease.client.inheritance import Export
 from nodelease.client.program_check import start_program_lookup
-from nodelease.client.session import Session
+from nodelease.client.session import RESPONSE_TIMEOUT_S, Session
 from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
 from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
 from nodelease.protocol.clock import PeerClock, read_clock_s
@@ -34,6 +34,10 @@ ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
 URGENT_LONG_POLL_S = 0.5
 LOG_RESPONSE_TIMEOUT_S = 6.0  # The leader reports a hung `output_directory` after 5 s.
 CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
+# Of the deadline: a request with more time waits longer. Each timeout costs a busy leader a new TLS handshake,
+# and a leader that has failed is noticed by `LeaderWatch`.
+RESPONSE_TIMEOUT_FRACTION = 0.08
+MAX_RESPONSE_TIMEOUT_S = 3.0
 # `unavailable` is returned this long before the deadline, or a twentieth of it, so that a busy client is on
 # time. The scheduler decides at least twice as early.
 MAX_ANSWER_MARGIN_S = 0.25
@@ -256,12 +260,13 @@ class RunMethods:
         sent_at_s = read_clock_s()
         is_found = start_program_lookup(spec.command) if check_program else None
         deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
+        timeout_s = min(RESPONSE_TIMEOUT_FRACTION * spec.deadline_s, MAX_RESPONSE_TIMEOUT_S)
         reading = await self._session.request(
             "GET",
             "/v1/clock",
             ClockReading,
             deadline_s=deadline_s,
-            response_timeout_s=CLOCK_RESPONSE_TIMEOUT_S,
+            response_timeout_s=max(CLOCK_RESPONSE_TIMEOUT_S, timeout_s),
             watches_leader=True,
         )
         cluster_clock = PeerClock()
@@ -279,6 +284,7 @@ class RunMethods:
                     "check_program": None if is_found and not is_found.is_set() else "false",
                 },
                 wait_s=URGENT_LONG_POLL_S,
+                response_timeout_s=max(RESPONSE_TIMEOUT_S, timeout_s),
                 deadline_s=deadline_s,
                 watches_leader=True,
             )
