@@ -34,7 +34,7 @@ ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
 URGENT_LONG_POLL_S = 0.5
 LOG_RESPONSE_TIMEOUT_S = 6.0  # The leader reports a hung `output_directory` after 5 s.
 CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
-# Of the deadline: a request with more time waits longer. Each timeout costs a busy leader a new TLS handshake,
+# Of the deadline: a request with more time waits longer. Each timeout costs a busy leader a TLS handshake,
 # and a leader that has failed is noticed by `LeaderWatch`.
 RESPONSE_TIMEOUT_FRACTION = 0.08
 MAX_RESPONSE_TIMEOUT_S = 3.0

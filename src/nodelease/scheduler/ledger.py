@@ -52,6 +52,10 @@ POOL_TOPIC = "pool"
 REJOIN_WAIT_S = 60.0  # A quarantined node defers a refusal and keeps a job's position for this long.
 ALL_SCOPES = frozenset(Scope)
 TRANSITION_LOG_LENGTH = 10_000
+MANY_PILOTS_COUNT = 32  # With more, the work for an urgent request's victims follows its start.
+LOSS_SAVE_DELAY_S = 0.5
+REMOVAL_DELAY_S = 0.2
+REMOVAL_BATCH_SIZE = 50  # Pilots.
 
 
 class Ledger:
@@ -109,6 +113,7 @@ class Ledger:
         self._changed_owners: dict[str, None] = {}
         # Connections.
         self.service_hosts: dict[str, ServiceHost] = {}
+        self._outdated_pilots: dict[Pilot, None] = {}  # See `mark_removed_grant`.
         self.bridge = Bridge()
         self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
@@ -205,8 +210,16 @@ class Ledger:
         self.outbox.records[record] = None
 
     def _save_retained_run(self, run: Run) -> None:
-        if self.runs.get(run.owner) is run:
-            self.save(run.record)
+        """The reports of many pilots share one write."""
+
+        def save_run() -> None:
+            if self.runs.get(run.owner) is run:
+                self.save(run.record)
+
+        if len(self.running_pilots) <= MANY_PILOTS_COUNT:
+            save_run()
+        elif (key := f"loss/{run.owner}") not in self.timers:
+            self.timers.set(key, self.now_s + LOSS_SAVE_DELAY_S, save_run)
 
     def delete(self, record: Record) -> None:
         self.outbox.records.pop(record, None)
@@ -361,6 +374,23 @@ class Ledger:
 
     def mark_grant(self, pilot: Pilot, node: Node) -> None:
         pilot.unsent_names[node.name] = self.outbox.pilots[pilot] = None
+
+    def mark_removed_grant(self, pilot: Pilot, node: Node) -> None:
+        """The agent tells the pilot at once. A message to each of many pilots would delay an urgent start."""
+        if len(self.running_pilots) <= MANY_PILOTS_COUNT or node.demand_id not in self.demands["urgent"]:
+            self.mark_grant(pilot, node)
+            return
+        if not self._outdated_pilots:
+            self.timers.set("removals", self.now_s + REMOVAL_DELAY_S, self._send_removals)
+        pilot.unsent_names[node.name] = self._outdated_pilots[pilot] = None
+
+    def _send_removals(self) -> None:
+        for pilot in list(itertools.islice(self._outdated_pilots, REMOVAL_BATCH_SIZE)):
+            del self._outdated_pilots[pilot]
+            if pilot.unsent_names and self.pilots.get(pilot.name) is pilot:
+                self.outbox.pilots[pilot] = None
+        if self._outdated_pilots:
+            self.timers.set("removals", self.now_s + REMOVAL_DELAY_S / 10, self._send_removals)
 
     def mark_pilot(self, pilot: Pilot) -> None:
         self.save(pilot.record)

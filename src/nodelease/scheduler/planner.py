@@ -19,14 +19,24 @@ PLAN_INTERVAL_PER_OWNER_S = 300e-6
 MIN_PLAN_INTERVAL_S = 0.02
 MAX_PLAN_INTERVAL_S = 0.5
 DEFERRAL_S = 0.05
+INTERVAL_PER_HANDOFF_NODE_S = 150e-6
+MAX_HANDOFF_INTERVAL_S = 3.0
+SMALL_HANDOFF_NODE_COUNT = 500
 REPORT_GAP_S = 2.0  # A new leader plans the queue once no further node has reported for this long.
+
+
+def _compute_handoff_interval(ledger: Ledger, id_prefix: str = "") -> float:
+    """A plan reads each node of a handoff. Without this interval, they would fill a large one's steps."""
+    sizes = (len(handoff.nodes) for key, handoff in ledger.handoffs.items() if key.startswith(id_prefix))
+    node_count = sum(size for size in sizes if size > SMALL_HANDOFF_NODE_COUNT)
+    return min(INTERVAL_PER_HANDOFF_NODE_S * node_count, MAX_HANDOFF_INTERVAL_S)
 
 
 class Planner:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._next_times_s = dict.fromkeys(Scope, ledger.now_s)
-        self._deferral_end_s = math.inf
+        self._deferral_start_s = math.inf
         self._urgent_validity_end_s = -math.inf
         self._interval_s = MIN_PLAN_INTERVAL_S
         self._deferred_acceptances: dict[tuple[Pilot, str], Accept] = {}  # By pilot and offer id.
@@ -91,12 +101,15 @@ class Planner:
 
     def _defer_other_scopes(self) -> None:
         """Leave the processor to an urgent handoff. A stream of them delays a plan by a bounded time."""
-        now_s = self._ledger.now_s
-        self._deferral_end_s = min(self._deferral_end_s, now_s + MAX_PLAN_INTERVAL_S)
-        deferral_s = MAX_PLAN_INTERVAL_S if now_s < self._ledger.request_stream.end_time_s else DEFERRAL_S
+        ledger, now_s = self._ledger, self._ledger.now_s
+        handoff_s = _compute_handoff_interval(ledger, "urgent:")
+        self._deferral_start_s = min(self._deferral_start_s, now_s)
+        deferral_end_s = self._deferral_start_s + MAX_PLAN_INTERVAL_S + handoff_s
+        is_stream = now_s < ledger.request_stream.end_time_s
+        deferral_s = max(DEFERRAL_S, MAX_PLAN_INTERVAL_S if is_stream else self._interval_s) + handoff_s
         for scope in (Scope.RETURNS, Scope.ALL):
             self._next_times_s[scope] = max(
-                self._next_times_s[scope], min(now_s + deferral_s, self._deferral_end_s)
+                self._next_times_s[scope], min(now_s + deferral_s, deferral_end_s)
             )
 
     def run_plan(self, scope: Scope) -> None:
@@ -117,13 +130,17 @@ class Planner:
         )
         # A request is booked with this margin, so a commit within it delays no other booking.
         self._urgent_validity_end_s = ledger.now_s + ledger.timeouts.substitution_timeout_s
+        urgent_s, handoff_s = _compute_handoff_interval(ledger, "urgent:"), _compute_handoff_interval(ledger)
+        self._next_times_s[Scope.URGENT] = ledger.now_s + urgent_s
+        if scope == Scope.URGENT and urgent_s:
+            self._defer_other_scopes()
         if scope >= Scope.RETURNS:
-            self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S
+            self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S + handoff_s
         if scope == Scope.ALL:
-            self._deferral_end_s = math.inf
+            self._deferral_start_s = math.inf
             ledger.timers.set("plan", plan.expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.ALL))
             interval_s = PLAN_INTERVAL_PER_OWNER_S * (len(ledger.open_runs) + len(ledger.pilots))
             self._interval_s = min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
-            self._next_times_s[Scope.ALL] = ledger.now_s + self._interval_s
+            self._next_times_s[Scope.ALL] = ledger.now_s + self._interval_s + handoff_s
             self._apply_deferred_acceptances()
         handoff.finish_handoffs(ledger, plan)

@@ -19,6 +19,7 @@ from nodelease.scheduler.records import RankFailure
 FAILURE_NOTICE_S = 1.0  # From SIGTERM to SIGKILL for the ranks that are coupled to a failed one.
 RETURN_DELAY_S = 0.2  # The nodes whose ranks end meanwhile share one commit with their exit codes.
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
+START_DELAY_MARGIN_PER_NODE_S = 0.001  # Each change is sent to every node, which delays the later starts.
 OUTAGE_CHECK_INTERVAL_S = 1.0  # The check reads every node.
 MAX_FAILURE_LENGTH = 500
 
@@ -70,7 +71,8 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         start_delay_s = report.start_delay_s
         end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
         if end_time_s > (record.end_time_s or 0.0):
-            move_end_time(ledger, run, end_time_s + START_DELAY_MARGIN_S, f"{start_delay_s=:.1f}")
+            margin_s = max(START_DELAY_MARGIN_S, START_DELAY_MARGIN_PER_NODE_S * len(record.nodes))
+            move_end_time(ledger, run, end_time_s + margin_s, f"{start_delay_s=:.1f}")
     if report.is_started:
         _set_rank_state(ledger, run, index, "running")
     if run.unconfirmed_names and has_present_terms(node):

@@ -154,7 +154,7 @@ def _remove_from_owner(ledger: Ledger, node: Node, grant: Granted) -> None:
     node.cost = None
     ledger.outbox.revoked_nodes[node.name] = grant.owner
     if isinstance(owner, Pilot):
-        ledger.mark_grant(owner, node)
+        ledger.mark_removed_grant(owner, node)
         if owner.loaned_nodes.pop(node.name, None):
             ledger.timers.cancel(f"loan/{node.name}")
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +22,8 @@ from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.views import LedgerView
 from nodelease.store.mirror import BARRIER_KEY
 from nodelease.store.writer import FencedWriter
+
+MAX_SIMILAR_LINE_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -137,7 +140,14 @@ def _wake_waiter(waiter: asyncio.Future[None]) -> None:
 
 
 def _log_events(output: Output) -> None:
-    for event in output.records:
-        if isinstance(event, EventRecord):
+    """Many events that differ only in their owners, such as one request's reclaims, share a line."""
+    events = (record for record in output.records if isinstance(record, EventRecord))
+    for (kind, detail), group in itertools.groupby(events, lambda event: (event.kind, event.detail)):
+        similar_events = list(group)
+        if len(similar_events) > MAX_SIMILAR_LINE_COUNT:
+            owners, node_count = [e.owner for e in similar_events], sum(len(e.nodes) for e in similar_events)
+            _logger.info("%s %s", kind, detail, extra={"owners": owners, "node_count": node_count})
+            continue
+        for event in similar_events:
             fields = {"owner": event.owner, "epoch": event.epoch, "node_count": len(event.nodes)}
-            _logger.info("%s %s", event.kind, event.detail, extra=fields)
+            _logger.info("%s %s", kind, detail, extra=fields)
