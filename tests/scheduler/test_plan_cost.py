@@ -3,6 +3,8 @@
 import cProfile
 import pstats
 
+import pytest
+
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
@@ -46,10 +48,12 @@ def test_job_that_exceeds_the_usable_nodes_costs_no_search():
     assert (count_queue_calls(21) - count_queue_calls(1)) / 20 < 50
 
 
-def test_plan_is_linear_in_the_requests_that_start_together():
+@pytest.mark.parametrize("has_pilot", [True, False])
+def test_plan_is_linear_in_the_requests_that_start_together(has_pilot):
     def count_request_calls(request_count):
         cluster = Cluster(4 * request_count)
-        cluster.start_pilot("a", 4 * request_count)
+        if has_pilot:
+            cluster.start_pilot("a", 4 * request_count)
         for index in range(request_count):
             spec = UrgentSpec(id=f"u{index}", nodes=4, deadline_s=60, walltime_s=60, command=COMMAND)
             cluster.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)

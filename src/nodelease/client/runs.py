@@ -184,7 +184,7 @@ class RunMethods:
             f"{format_run_path('urgent', id)}/extend",
             UrgentRequest,
             extension,
-            wait_s=URGENT_LONG_POLL_S,
+            wait_s=URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s),
             is_ordered=True,
         )
 

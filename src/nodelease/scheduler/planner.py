@@ -25,10 +25,15 @@ SMALL_HANDOFF_NODE_COUNT = 500
 REPORT_GAP_S = 2.0  # A new leader plans the queue once no further node has reported for this long.
 
 
-def _compute_handoff_interval(ledger: Ledger, id_prefix: str = "") -> float:
-    """A plan reads each node of a handoff. Without this interval, they would fill a large one's steps."""
-    sizes = (len(handoff.nodes) for key, handoff in ledger.handoffs.items() if key.startswith(id_prefix))
-    node_count = sum(size for size in sizes if size > SMALL_HANDOFF_NODE_COUNT)
+def _compute_handoff_interval(ledger: Ledger, scope: Scope) -> float:
+    """A plan reads each node of a handoff. Without this interval, plans would fill a large one's steps."""
+    node_count = sum(
+        len(handoff.nodes)
+        for demand_id, handoff in ledger.handoffs.items()
+        if len(handoff.nodes) > SMALL_HANDOFF_NODE_COUNT
+        and not handoff.is_complete
+        and (scope > Scope.URGENT or demand_id.startswith("urgent:"))
+    )
     return min(INTERVAL_PER_HANDOFF_NODE_S * node_count, MAX_HANDOFF_INTERVAL_S)
 
 
@@ -44,7 +49,9 @@ class Planner:
     def _get_start_time(self, scope: Scope) -> float:
         """Return when the stale part of `scope` is planned."""
         ledger = self._ledger
-        time_s = ledger.now_s if scope in ledger.due_scopes else self._next_times_s[scope]
+        time_s = ledger.now_s
+        if scope not in ledger.due_scopes:
+            time_s = self._next_times_s[scope] + _compute_handoff_interval(ledger, scope)
         if scope == Scope.ALL and ledger.plan is None and ledger.count_unreported_nodes():
             recovery_end_s = ledger.greeted_time_s + ledger.timeouts.node_timeout_s
             time_s = max(time_s, min(ledger.first_report_time_s + REPORT_GAP_S, recovery_end_s))
@@ -102,11 +109,10 @@ class Planner:
     def _defer_other_scopes(self) -> None:
         """Leave the processor to an urgent handoff. A stream of them delays a plan by a bounded time."""
         ledger, now_s = self._ledger, self._ledger.now_s
-        handoff_s = _compute_handoff_interval(ledger, "urgent:")
         self._deferral_start_s = min(self._deferral_start_s, now_s)
-        deferral_end_s = self._deferral_start_s + MAX_PLAN_INTERVAL_S + handoff_s
+        deferral_end_s = self._deferral_start_s + MAX_PLAN_INTERVAL_S
         is_stream = now_s < ledger.request_stream.end_time_s
-        deferral_s = max(DEFERRAL_S, MAX_PLAN_INTERVAL_S if is_stream else self._interval_s) + handoff_s
+        deferral_s = max(DEFERRAL_S, MAX_PLAN_INTERVAL_S if is_stream else self._interval_s)
         for scope in (Scope.RETURNS, Scope.ALL):
             self._next_times_s[scope] = max(
                 self._next_times_s[scope], min(now_s + deferral_s, deferral_end_s)
@@ -130,17 +136,14 @@ class Planner:
         )
         # A request is booked with this margin, so a commit within it delays no other booking.
         self._urgent_validity_end_s = ledger.now_s + ledger.timeouts.substitution_timeout_s
-        urgent_s, handoff_s = _compute_handoff_interval(ledger, "urgent:"), _compute_handoff_interval(ledger)
-        self._next_times_s[Scope.URGENT] = ledger.now_s + urgent_s
-        if scope == Scope.URGENT and urgent_s:
-            self._defer_other_scopes()
+        self._next_times_s[Scope.URGENT] = ledger.now_s
         if scope >= Scope.RETURNS:
-            self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S + handoff_s
+            self._next_times_s[Scope.RETURNS] = ledger.now_s + MIN_PLAN_INTERVAL_S
         if scope == Scope.ALL:
             self._deferral_start_s = math.inf
             ledger.timers.set("plan", plan.expiry_time_s, lambda: ledger.request_plan(due_scope=Scope.ALL))
             interval_s = PLAN_INTERVAL_PER_OWNER_S * (len(ledger.open_runs) + len(ledger.pilots))
             self._interval_s = min(max(interval_s, MIN_PLAN_INTERVAL_S), MAX_PLAN_INTERVAL_S)
-            self._next_times_s[Scope.ALL] = ledger.now_s + self._interval_s + handoff_s
+            self._next_times_s[Scope.ALL] = ledger.now_s + self._interval_s
             self._apply_deferred_acceptances()
         handoff.finish_handoffs(ledger, plan)

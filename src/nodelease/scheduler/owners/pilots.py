@@ -263,7 +263,8 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         if node := pilot.nodes.get(cost.node):
             node.cost = cost
             ledger.availability.mark_node_dirty(node)
-    ledger.availability.refresh()  # Now, so that no urgent request waits for it.
+    if not ledger.demands["urgent"]:
+        ledger.availability.refresh()  # Now, so that no urgent request waits for it.
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
         # These figures are for display, so they are stored only with the record's next change.

@@ -1,5 +1,6 @@
 """Which nodes the plan that is being made has given away, and what each pilot can still lose."""
 
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -29,6 +30,11 @@ class Claims:
         self.unfinished_nodes: dict[Node, None] = {}
         self._victim_counts: dict[Pilot, Counter[Pool]] = defaultdict(Counter)
         self._claimed_prefix_lengths: dict[int, int] = {}  # By the id of a cost list.
+        # By the id of a set of nodes: those that are not read yet, and those that were unclaimed when read.
+        self._scans: dict[int, tuple[Iterator[Node], dict[Node, None]]] = {}
+        self._skipped_nodes: dict[
+            Node, dict[Node, None]
+        ] = {}  # With the scan's nodes, to which each returns.
 
     def get_pool(self, node: Node) -> Pool:
         return self._partition[self._ledger.availability.kinds[node]]
@@ -44,9 +50,24 @@ class Claims:
     def remove_node(self, node: Node) -> None:
         del self.demand_ids[node]
         self.unfinished_nodes.pop(node, None)
+        if (read_nodes := self._skipped_nodes.pop(node, None)) is not None:
+            read_nodes[node] = None
         if pilot := self._ledger.get_reclaimable_pilot(node):
             self._victim_counts[pilot][self.get_pool(node)] -= 1
             self._claimed_prefix_lengths.clear()
+
+    def iterate_unclaimed_nodes(self, nodes: dict[Node, None]) -> Iterator[Node]:
+        """A claimed node is read once, so that a demand does not scan the nodes of all before it."""
+        if id(nodes) not in self._scans:
+            self._scans[id(nodes)] = iter(nodes), {}
+        unread_nodes, read_nodes = self._scans[id(nodes)]
+        for node in itertools.chain(list(read_nodes), unread_nodes):
+            if node in self.demand_ids:
+                read_nodes.pop(node, None)
+                self._skipped_nodes[node] = read_nodes
+            else:
+                read_nodes[node] = None
+                yield node
 
     def skip_claimed_entries(self, entries: list[CostEntry]) -> Iterator[CostEntry]:
         """Start at the first unclaimed node, so that a demand does not scan the victims of all before it."""

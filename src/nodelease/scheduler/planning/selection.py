@@ -203,8 +203,8 @@ class NodeSelector:
     def _iterate_nodes(self, status: Status) -> Iterator[Node]:
         """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
         for pool, members in self.timeline.list_available_subsets(status, self._get_ending_time()):
-            for node in members:
-                if self.quotas.get(pool, 0) <= 0:
+            for node in self.claims.iterate_unclaimed_nodes(members) if self.quotas.get(pool, 0) > 0 else ():
+                if self.quotas[pool] <= 0:
                     break
                 yield node
 
