@@ -184,7 +184,7 @@ class RunMethods:
             f"{format_run_path('urgent', id)}/extend",
             UrgentRequest,
             extension,
-            wait_s=URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s),
+            wait_s=URGENT_LONG_POLL_S,
             is_ordered=True,
         )
 
@@ -283,7 +283,7 @@ class RunMethods:
                     "clock_id": reading.clock_id,
                     "check_program": None if is_found and not is_found.is_set() else "false",
                 },
-                wait_s=URGENT_LONG_POLL_S,
+                wait_s=URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s),
                 response_timeout_s=max(RESPONSE_TIMEOUT_S, timeout_s),
                 deadline_s=deadline_s,
                 watches_leader=True,
