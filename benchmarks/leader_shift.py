@@ -28,6 +28,7 @@ from nodelease.protocol.message import Command, Message
 from nodelease.protocol.node import Grant, NodeDescription
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
+from nodelease.scheduler.api.routes import MAX_COMMIT_NODE_COUNT
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.simulation.model_agent import ModelAgent
@@ -124,10 +125,15 @@ class Site:
         random.shuffle(nodes)
         self._inbox.append(partial(self.scheduler.handle_heartbeats, [(n.name, n.report) for n in nodes]))
 
-    def drain_all_nodes(self) -> None:
-        self._inbox.append(
-            partial(self.scheduler.drain_nodes, NodeSelection(nodes=list(self.agents), grace_s=0))
-        )
+    def change_all_nodes(self, change: Callable[[NodeSelection, float], object], grace_s: float) -> None:
+        """In parts, as the HTTP API does."""
+        names = list(self.agents)
+        for index in range(0, len(names), MAX_COMMIT_NODE_COUNT):
+            selection = NodeSelection(nodes=names[index : index + MAX_COMMIT_NODE_COUNT], grace_s=grace_s)
+            delay_s = 2 * TICK_S * index / MAX_COMMIT_NODE_COUNT
+            self.call_later(
+                delay_s, lambda selection=selection: self._inbox.append(partial(change, selection))
+            )
 
     def advance_time(self, duration_s: float) -> None:
         for _ in range(round(duration_s / TICK_S)):
@@ -237,8 +243,10 @@ def main() -> None:
     storm = [Request(index, 300, "model", 0.2) for index in range(10)]
     measure_phase(site, "10 requests for 300 nodes", 10.0, storm)
     measure_phase(site, "a request for a tenth", 3.0, [Request(0.0, options.nodes // 10, "model", 1.0)])
-    site.drain_all_nodes()
-    measure_phase(site, "a drain of all nodes", 5.0)
+    site.change_all_nodes(site.scheduler.drain_nodes, 5.0)
+    measure_phase(site, "a drain of all nodes", 12.0)
+    site.change_all_nodes(site.scheduler.resume_nodes, 0.0)
+    measure_phase(site, "their resumption", 15.0)
 
 
 if __name__ == "__main__":

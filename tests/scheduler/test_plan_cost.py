@@ -6,6 +6,8 @@ import pstats
 import pytest
 
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
+from nodelease.scheduler import reconcile, terms_queue
+from nodelease.scheduler.planning import offers, plan, reclaims
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import COMMAND, Cluster
@@ -60,3 +62,36 @@ def test_plan_is_linear_in_the_requests_that_start_together(has_pilot):
         return count_calls(compute_plan, cluster.scheduler.ledger, Scope.URGENT)
 
     assert count_request_calls(200) < 11 * count_request_calls(20)
+
+
+@pytest.mark.parametrize("grace_s", [0, 5])
+def test_no_step_of_a_drain_or_its_end_changes_all_nodes(monkeypatch, grace_s):
+    for module in (offers, plan, reclaims, reconcile):
+        monkeypatch.setattr(module, "MAX_CHANGED_NODE_COUNT", 10)
+    cluster = Cluster(100)
+    cluster.start_pilot("a", 100)
+    selection = NodeSelection(nodes=list(cluster.agents), grace_s=grace_s)
+    cluster.scheduler.drain_nodes(selection, cluster.now_s)
+    cluster.advance_time(grace_s + 2)
+    assert not cluster.list_nodes_of("pilot:a")
+    cluster.scheduler.resume_nodes(selection, cluster.now_s)
+    cluster.advance_time(2)
+    assert len(cluster.list_nodes_of("pilot:a")) == 100
+    events = [e for e in cluster.scheduler.ledger.events if e.kind in ("revoked", "regrow_confirmed")]
+    assert sum(len(event.nodes) for event in events) == 200
+    assert max(len(event.nodes) for event in events) <= 20
+
+
+def test_a_small_request_does_not_wait_for_the_messages_of_a_large_job(monkeypatch):
+    monkeypatch.setattr(terms_queue, "MAX_STEP_NODE_COUNT", 5)
+    cluster = Cluster(60)
+    cluster.start_pilot("a", 3)
+    job_id = cluster.submit_job(57, 100)
+    scheduler = cluster.scheduler
+    scheduler.extend_run(scheduler.get_run("job", job_id), 200, cluster.now_s, is_admin=True)
+    spec = UrgentSpec(id="u", nodes=3, deadline_s=60, walltime_s=60, grace_s=0, command=COMMAND)
+    scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
+    outputs = [scheduler.run_step(cluster.now_s) for _ in range(20)]
+    steps = [[name for role, name, _ in output.messages if role == "agent"] for output in outputs]
+    assert set(cluster.list_nodes_of("pilot:a")) <= set(steps[0]) and len(steps[0]) == 8
+    assert sorted(name for names in steps for name in names) == sorted(cluster.agents)

@@ -123,6 +123,7 @@ class Scheduler:
                 ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
         ledger.record_revocations()
         ledger.outbox, ledger.step = Outbox(), ledger.step + 1
+        ledger.postponed_scopes = ledger.stale_scopes.copy()
         records = [*outbox.records, *map(build_record, outbox.stored_nodes)]
         return Output(
             records, outbox.deleted_keys, outbox.messages, outbox.fenced_pilots, list(outbox.topics)

@@ -105,6 +105,7 @@ class Ledger:
         self.handoffs: dict[str, Handoff] = {}  # By demand id.
         self.plan: Plan | None = None  # The latest of `Scope.ALL`.
         self.stale_scopes = set(Scope)
+        self.postponed_scopes: set[Scope] = set()  # Those that were still stale after the latest step.
         self.due_scopes: set[Scope] = set()  # Those whose next plan does not wait for an interval.
         self.planned_entries: dict[str, Pilot | Run] = {}  # Those with a `due_time_s`.
         self.replan_cause: str | None = None  # The latest event that can have delayed a planned start.
@@ -313,7 +314,8 @@ class Ledger:
             or outbox.nodes
             or outbox.records
             or outbox.has_handoff_report
-            or self.stale_scopes
+            or self.due_scopes
+            or self.stale_scopes != self.postponed_scopes
         )
 
     def count_unreported_nodes(self) -> int:

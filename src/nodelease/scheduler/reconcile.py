@@ -22,7 +22,15 @@ from nodelease.scheduler.ownership.transitions import (
     WithdrawReclaim,
     apply_event,
 )
-from nodelease.scheduler.planning.results import NO_KILL, Assignment, OfferTerms, Plan, Scope
+from nodelease.scheduler.planning.results import (
+    CONTINUATION_DELAY_S,
+    MAX_CHANGED_NODE_COUNT,
+    NO_KILL,
+    Assignment,
+    OfferTerms,
+    Plan,
+    Scope,
+)
 
 HANDOFF_KINDS = ("urgent", "entry")  # The demands whose nodes a handoff commits. The others only reclaim.
 
@@ -135,8 +143,11 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     _count_victims(
         ledger, handoff, {pilot: len(nodes) for pilot, nodes in victims.items()}, assignment.waste_slot_s
     )
-    for node, pilot, kill_time_s in due_victims:
-        fence_pilot_node(ledger, pilot, node, kill_time_s)
+    for index, (node, pilot, kill_time_s) in enumerate(due_victims):
+        if demand.kind == "drain" and index >= MAX_CHANGED_NODE_COUNT and isinstance(node.state, Reclaiming):
+            plan.limit_validity(None, now_s, now_s + CONTINUATION_DELAY_S)
+        else:
+            fence_pilot_node(ledger, pilot, node, kill_time_s)
     if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
         ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
     for node in handoff.unprobed_nodes:

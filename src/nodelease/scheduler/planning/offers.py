@@ -13,7 +13,7 @@ from nodelease.scheduler.planning.availability import Group, NodeSet
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
-from nodelease.scheduler.planning.results import OfferTerms, Plan, Scope
+from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, OfferTerms, Plan, Scope
 from nodelease.scheduler.planning.timeline import Timeline
 
 MIN_REMAINING_WALLTIME_S = 1.0
@@ -75,6 +75,7 @@ class OfferPlanner:
             Counter()
         )  # Of those, the nodes for which no offer is planned.
         self._loan_counts = {pilot: len(pilot.loaned_nodes) for pilot in self.pilots}
+        self.shared_count = 0  # By `share_nodes`. The answers to these offers cause the next plan.
         self.spare_counts: PoolCounts = {}  # What the head can spare of each pool that it uses.
         self._firm_counts: Counter[Pool] = Counter()  # That the offers keep from urgent requests.
         self._urgent_free_counts: dict[tuple[float, float], PoolCounts] = {}
@@ -272,7 +273,7 @@ class OfferPlanner:
                 pilot_pools = self.plan.partition.filter_pools(create_growth_demand(pilot), pools, now_s)
                 heap.append((self.count_extra_nodes(pilot), pilot.record.sequence, terms, pilot_pools[::-1]))
         heapq.heapify(heap)
-        while heap:
+        while heap and self.shared_count < MAX_CHANGED_NODE_COUNT:
             _, sequence, terms, pilot_pools = heapq.heappop(heap)
             pilot, node = terms.pilot, None
 
@@ -286,5 +287,6 @@ class OfferPlanner:
                 pilot_pools.pop()
             if node:
                 self.add_offer(node, terms)
+                self.shared_count += 1
                 if count_demand(pilot) > 0:
                     heapq.heappush(heap, (self.count_extra_nodes(pilot), sequence, terms, pilot_pools))

@@ -12,7 +12,7 @@ from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import get_partition
 from nodelease.scheduler.planning.reclaims import SurplusBalancer, plan_drains, plan_limits
-from nodelease.scheduler.planning.results import Plan, Scope
+from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, Plan, Scope
 from nodelease.scheduler.planning.urgent import RequestPlanner
 
 
@@ -126,4 +126,5 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     }
     ending_groups.update(item for item in groups["firm"].items() if item[0].end_time_s <= soon_s)
     offers.plan_growth(IdleNodes(plan, offers.claims, groups["emptying"] | ending_groups))
-    SurplusBalancer(offers, supply).plan_moves()
+    if offers.shared_count < MAX_CHANGED_NODE_COUNT:  # Otherwise idle nodes may remain.
+        SurplusBalancer(offers, supply).plan_moves()

@@ -12,7 +12,12 @@ from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.offers import OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
-from nodelease.scheduler.planning.results import OfferTerms, Plan
+from nodelease.scheduler.planning.results import (
+    CONTINUATION_DELAY_S,
+    MAX_CHANGED_NODE_COUNT,
+    OfferTerms,
+    Plan,
+)
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch
 
@@ -21,10 +26,14 @@ DRAIN = Demand("drain", "drain")
 
 
 def plan_drains(ledger: Ledger, plan: Plan, claims: Claims) -> None:
+    new_count = 0
     for node in ledger.availability.drained_victims:
-        if node.drain:
+        new_count += node.demand_id is None
+        if node.drain and (node.demand_id is not None or new_count <= MAX_CHANGED_NODE_COUNT):
             plan.get_assignment(DRAIN).kill_times_s[node] = node.drain.kill_time_s
             claims.add_node(node, DRAIN.id)
+    if new_count > MAX_CHANGED_NODE_COUNT:
+        plan.limit_validity(None, ledger.now_s, ledger.now_s + CONTINUATION_DELAY_S)
 
 
 def plan_limits(ledger: Ledger, plan: Plan, claims: Claims) -> None:

@@ -10,6 +10,8 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
+MAX_CHANGED_NODE_COUNT = 5000  # That one plan drains or offers. It bounds the duration of a step.
+CONTINUATION_DELAY_S = 0.1  # Until the plan for the remaining ones.
 NO_KILL = math.inf  # In `Assignment.kill_times_s`: the node's ownership ends by itself.
 
 
