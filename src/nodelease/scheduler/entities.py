@@ -88,6 +88,7 @@ class Pilot:
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()
+    next_reclaim_time_s: float = -math.inf  # No task is killed for its backlog until then.
     backlog_time_s: float = math.inf  # Since when `desired_node_count` has exceeded its nodes.
     # Its offers:
     offers: dict[str, "OpenOffer"] = field(default_factory=dict)

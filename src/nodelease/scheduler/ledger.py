@@ -415,7 +415,8 @@ class Ledger:
         if quarantine is None:
             node.may_rejoin = False
             self._rejoin_deadlines_s.pop(node, None)
-        elif previous is None:
+        elif previous is None or quarantine.kind == "lost_command":
+            self._rejoin_deadlines_s.pop(node, None)
             node.may_rejoin, self._rejoin_deadlines_s[node] = True, self.now_s + REJOIN_WAIT_S
             if "rejoin" not in self.timers:
                 self._expire_rejoin_waits()

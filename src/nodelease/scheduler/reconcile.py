@@ -191,6 +191,9 @@ def _apply_offers(ledger: Ledger, plan: Plan) -> None:
             new_offers[terms].append(node)
     for terms, nodes in new_offers.items():
         open_offer(ledger, terms, nodes)
+    for pilot in plan.unserved_pilots:
+        pilot.next_reclaim_time_s = ledger.now_s + ledger.policy.idle_release_s
+        ledger.timers.set(f"reclaim/{pilot.name}", pilot.next_reclaim_time_s, ledger.request_queue_plan)
     for node in plan.unneeded_nodes:
         ledger.set_preferred_pilot(node, None)
 

@@ -42,7 +42,10 @@ class IdlenessCheck(Check):
         has_requests = any(
             e.kind == "urgent" and (e.is_waiting or e.is_running) for e in state.entries.values()
         )
-        if pilots and not (state.queue or has_requests):
+        is_emptying = any(
+            node.agent.get_state(state.now_s) == "draining" and node.is_slow for node in state.nodes.values()
+        )
+        if pilots and not (state.queue or has_requests or is_emptying):
             timeout_s = state.config.policy.reclaim_grace_s + SHARING_TIMEOUT_S
             conditions |= {
                 ("unfair_growth", detail): timeout_s for detail in self._list_unfair_shares(pilots)

@@ -162,8 +162,9 @@ class KillCheck(Check):
             request: run for request, run in self._dry_runs.items() if request.owner == grant.owner
         }
         for other, emptied in self._emptied_nodes.items() if grant.owner in self.state.pilots else ():
-            # A pilot with a backlog does not wait for a slow node while another is idle.
-            emptied.is_excused |= self._is_exiting_slowly(other) and grant.owner in emptied.recipients
+            # A pilot with a backlog takes the first idle node, and cannot predict when a slow one is.
+            is_replaced = self._is_exiting(other) and (other.is_slow or node.is_slow)
+            emptied.is_excused |= is_replaced and grant.owner in emptied.recipients
         if emptied := self._emptied_nodes.pop(node, None):
             self._close_emptying(node, emptied, grant.owner)
 
@@ -181,7 +182,12 @@ class KillCheck(Check):
         state.counts["nodes_emptied_for_nobody"] += is_for_nobody
         self._record_ongoing_changes()
         if emptied.is_excused or (
-            not emptied.is_overdue and (self._is_excused(emptied) or self._has_slow_peer(node, emptied))
+            not emptied.is_overdue
+            and (
+                self._is_excused(emptied)
+                or self._has_slow_peer(node, emptied)
+                or self._is_replaced_by_idle_node(node, emptied)
+            )
         ):
             return
         detail = f"{emptied.owner} lost {node.name} at {emptied.time_s:.3f}, and {owner or 'nobody'} gets it"
@@ -190,6 +196,16 @@ class KillCheck(Check):
             state.report_violation("kill_for_nobody", detail)
         elif emptied.is_overdue:
             state.report_violation("early_kill", detail)
+
+    def _is_replaced_by_idle_node(self, node, emptied):
+        """A demand that still waits may give up the slow `node` for an idle one that cost it no work."""
+        for idle_node in self.state.list_idle_nodes() if node.is_slow else ():
+            other = self._emptied_nodes.get(idle_node)
+            owners = emptied.recipients - (other.recipients if other else set())
+            entries = (self.state.entries[owner] for owner in owners)
+            if any(entry.is_waiting and idle_node in entry.matching_nodes for entry in entries):
+                return True
+        return False
 
     def _has_slow_peer(self, node, emptied):
         """A demand for one value of a label leaves all nodes of a value that has a slow one."""
@@ -217,6 +233,7 @@ class KillCheck(Check):
                 pilot.model.answer_delay_s == math.inf and pilot.allocation.offers
             ):
                 state.change_times_s["decline"] = now_s + 1e-6
+                self._dry_runs.clear()
         for request in state.pending_requests:
             if request.deadline_s - now_s < DRY_RUN_MARGIN_S and may_be_met(state, request):
                 state.change_times_s["deadline_risk"] = now_s + 1e-6  # Its start was not certain until now.
@@ -291,6 +308,8 @@ class KillCheck(Check):
         self.report_lasting_conditions(conditions)
 
     def handle_change(self, kind):
+        for emptied in self._emptied_nodes.values() if kind in PLAN_CHANGES else ():
+            emptied.is_excused |= not emptied.is_overdue
         self._dry_runs = {
             r: run for r, run in self._dry_runs.items() if kind == "request" and r.resource is None
         }
@@ -323,7 +342,7 @@ class KillCheck(Check):
         """
         names = entry.resource.nodes
         candidates = {n: e for n, e in self._emptied_nodes.items() if names and entry.owner in e.recipients}
-        granted = [emptied for emptied in self._emptied_nodes.values() if emptied.name in names]
+        granted = [emptied for emptied in candidates.values() if emptied.name in names]
         exiting_nodes = [
             node
             for node in candidates
@@ -338,6 +357,8 @@ class KillCheck(Check):
                 for other in granted
             )
             emptied.is_excused |= has_idle_nodes or (node.is_slow and is_free_of_cost)
+        if exiting_nodes and has_idle_nodes:
+            self._dry_runs.pop(entry, None)
 
     def _check_dry_run(self, request):
         state, dry_run = self.state, self._dry_runs.pop(request, None)

@@ -5,14 +5,12 @@ while it can be met, unless a request of higher priority needs its nodes.
 """
 
 import contextlib
-import functools
 import itertools
 import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
-from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
@@ -124,8 +122,8 @@ class UrgentSchedule:
 
     @property
     def is_exhaustive(self) -> bool:
-        """False if a request may be waiting only because the search has ended."""
-        return self._search_budget > 0
+        """False if a request may wait only because the search has ended, or for others' substitutes."""
+        return self._search_budget > 0 and not self._substitute_counts
 
     def lift_reservations(self, demand: Demand) -> contextlib.AbstractContextManager[None]:
         """Meanwhile, the request can use the reservations of its user."""
@@ -158,7 +156,7 @@ class UrgentSchedule:
         # A loan ends `return_margin_s` early. Gaining that time is worth no further victim.
         latest_time_s = first_time_s + self._ledger.timeouts.return_margin_s + ENDING_TOLERANCE_S
         if (
-            first_time_s < previous_time_s <= latest_time_s
+            self._now_s == first_time_s < previous_time_s <= latest_time_s
             and sum(timeline.unowned_counts[p] for p in pools) < node_count
         ):
             yield previous_time_s
@@ -225,11 +223,12 @@ class UrgentSchedule:
         return booking
 
     def _is_at_risk(self, booking: Booking) -> bool:
-        """Return whether a booking for one value of a label has too few nodes that are not late."""
-        demand, timeline = booking.demand, self.timeline
-        late_counts = timeline.count_late_nodes(demand)[0] if demand.same_label else Counter()
+        """Return whether the booking needs late nodes. Another order may give it other pools."""
+        if len(self.timeline.list_all_pools()) == 1:
+            return False
+        late_counts = self.timeline.count_late_nodes(booking.demand)[0]
         return any(
-            timeline.count_capacity([pool], booking.start_time_s) - late_counts[pool] < count
+            self.timeline.count_capacity([pool], booking.start_time_s) - late_counts[pool] < count
             for pool, count in booking.counts.items()
             if late_counts[pool]
         )
@@ -274,21 +273,14 @@ class UrgentSchedule:
         for order in orders:
             self._reorder_budget -= len(counts)
             self._replace_bookings({})
-            if all(
-                self._book_request(other, counts[other], self._count_proven_nodes(other)) for other in order
-            ):
-                if not (is_booked and self._is_at_risk(self.bookings[demand])):
+            if all(self._book_request(other, counts[other], {}) for other in order):
+                if not (is_booked and any(map(self._is_at_risk, self.bookings.values()))):
                     return True
             elif order[0] is demand and not self.bookings:
                 break  # It does not fit even alone.
         if orders:
             self._restore_bookings(previous_bookings, shift_count)
         return is_booked
-
-    def _count_proven_nodes(self, demand: Demand) -> Counter[Pool]:
-        """Count the nodes of a request that is about to commit. Any other may be moved to other pools."""
-        nodes = [node for node in self.claims.list_previous_nodes(demand.id) if node.is_clean]
-        return self.claims.count_by_pool(nodes if len(nodes) >= demand.node_count else ())
 
     def _enlarge_booking(self, demand: Demand) -> None:
         """Book as many nodes as can be had by the deadline."""
@@ -310,18 +302,13 @@ class UrgentSchedule:
         nodes = self.claims.list_previous_nodes(demand.id) if self._has_competition else []
         late_nodes = [node for node in nodes if is_late(self._ledger, demand, node)]
         if booking.start_time_s > self._now_s:
-            late_nodes += (n for n in self._overdue_nodes if n.expected_empty_time_s > demand.cutoff_time_s)
+            nodes = [node for node in self.timeline.overdue_nodes if node.demand_id is None]
+            late_nodes += (node for node in nodes if node.expected_empty_time_s > demand.cutoff_time_s)
         late_count = sum(self.claims.get_pool(node) in booking.counts for node in late_nodes)
         if late_count:
             self._substitute_counts[demand] = late_count
             if not self._admit_request(demand, booking.node_count + late_count):
                 del self._substitute_counts[demand]
-
-    @functools.cached_property
-    def _overdue_nodes(self) -> list[Node]:
-        """The emptying nodes of no demand whose agents predict when they will be empty."""
-        nodes = itertools.chain(*self._ledger.availability.groups["emptying"].values())
-        return [node for node in nodes if node.expected_empty_time_s > self._now_s and node.demand_id is None]
 
     def _advance_booking(self, booking: Booking) -> None:
         demand = booking.demand

@@ -1,5 +1,6 @@
 """The queue of batch jobs and pilots: priority order, a planned start for its head, and backfill."""
 
+import itertools
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -88,13 +89,18 @@ class QueueTimelines:
         self.supply.undo_shifts(marks[0])
         self.urgent.undo_shifts(marks[1])
 
+    def keep_present_nodes(
+        self, demand: Demand, start_time_s: float, kill_time_s: float, present_counts: Mapping[Pool, int]
+    ) -> None:
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        for timeline in (self.supply, self.urgent) if demand.firm_node_count else (self.supply,):
+            timeline.keep_present_nodes(demand, present_counts, *interval)
+
     def find_quotas_by_shifts(
         self, demand: Demand, start_time_s: float, kill_time_s: float, present_counts: Mapping[Pool, int] = {}
     ) -> PoolCounts | None:
         """If the quotas do not suffice, make room for `demand` in each of its alternatives."""
-        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
-        for timeline in (self.supply, self.urgent) if demand.firm_node_count else (self.supply,):
-            timeline.keep_present_nodes(demand, present_counts, *interval)
+        self.keep_present_nodes(demand, start_time_s, kill_time_s, present_counts)
         if quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts):
             return quotas
         pools = self.supply.list_pools(demand, start_time_s)
@@ -235,19 +241,17 @@ class QueuePlanner:
         plan, timelines = self._plan, self.timelines
         entries = sorted(entries, key=lambda demand: demand.queue_position)
         starting = [demand for demand in entries if demand.id not in self._ledger.waiting]
-        holds = {}  # So that an entry which exchanges a slow node leaves the others their nodes.
         for demand in starting:
             self._claims.protect_previous_nodes(demand.id)
-            nodes = (node for node in self._claims.list_previous_nodes(demand.id) if node.owner is None)
-            counts = {} if self._is_exempt(demand) else dict(self._claims.count_by_pool(nodes))
-            holds[demand] = timelines.add_bookings(demand, self._now_s, self._now_s, counts)
-        for demand in sorted(starting, key=self._is_exempt):
-            for timeline, booking in holds[demand]:
-                timeline.remove_booking(booking)
-            self._continue_start(demand)
+        holds = {}
+        for _, group in itertools.groupby(sorted(starting, key=self._is_exempt), key=self._is_exempt):
+            demands = list(group)
+            holds.update({demand: self._hold_previous_nodes(demand) for demand in demands})
+            for demand in itertools.filterfalse(self._is_backfilled, demands):
+                self._continue_start(demand, holds.pop(demand))
         free_count = self._count_free_nodes()
         for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
-            if demand.id in plan.assignments:
+            if demand.id in plan.assignments or demand in holds:
                 continue
             can_start = demand.node_count <= free_count and not self._takes_headroom_of_head(demand)
             if can_start and self._start_entry(demand):
@@ -255,6 +259,11 @@ class QueuePlanner:
             elif plan.head is None and (head := timelines.find_head(demand)):
                 plan.head = head
                 timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
+        for (
+            demand,
+            bookings,
+        ) in holds.items():  # After the head, so that they exchange no node for one of its.
+            self._continue_start(demand, bookings)
         assignments = [a for a in plan.assignments.values() if a.demand.kind == "entry"]
         if any(get_required_headroom(self._ledger, assignment.demand) for assignment in assignments):
             for assignment in assignments:  # The others could not start after one that takes the headroom.
@@ -284,19 +293,29 @@ class QueuePlanner:
         supply = self.timelines.supply
         return sum(supply.count_by_pool(supply.list_all_pools(), self._now_s, self._now_s).values())
 
-    def _continue_start(self, demand: Demand) -> None:
+    def _hold_previous_nodes(self, demand: Demand) -> list[tuple[Timeline, Booking]]:
+        """Keep the nodes of a starting entry from the entries that are planned before it."""
+        nodes = (node for node in self._claims.list_previous_nodes(demand.id) if node.is_usable)
+        counts = distribute_nodes(self._claims.count_by_pool(nodes), demand.node_count)
+        times_s = self._get_previous_times(demand)
+        self.timelines.keep_present_nodes(demand, *times_s, counts)
+        return self.timelines.add_bookings(demand, *times_s, counts)
+
+    def _get_previous_times(self, demand: Demand) -> tuple[float, float]:
         """A new grace would move the planned start of the next entry, so the handoff keeps its kill time."""
         handoff = self._ledger.handoffs.get(demand.id)
-        nodes = self._claims.list_previous_nodes(demand.id)
         if handoff and handoff.assignment:
-            start_time_s, kill_time_s = handoff.assignment.start_time_s, handoff.assignment.ready_time_s
-        else:
-            states = (node.state for node in nodes)
-            kill_time_s = max(
-                (s.kill_time_s for s in states if isinstance(s, Reclaiming | Revoked)), default=self._now_s
-            )
-            start_time_s = min(kill_time_s, self._now_s)
-        if not self._assign_nodes(demand, start_time_s, kill_time_s):
+            return handoff.assignment.start_time_s, handoff.assignment.ready_time_s
+        states = (node.state for node in self._claims.list_previous_nodes(demand.id))
+        kill_time_s = max(
+            (s.kill_time_s for s in states if isinstance(s, Reclaiming | Revoked)), default=self._now_s
+        )
+        return min(kill_time_s, self._now_s), kill_time_s
+
+    def _continue_start(self, demand: Demand, holds: list[tuple[Timeline, Booking]]) -> None:
+        for timeline, booking in holds:
+            timeline.remove_booking(booking)
+        if not self._assign_nodes(demand, *self._get_previous_times(demand)):
             self._claims.release_previous_nodes(demand.id)
 
     def _start_entry(self, demand: Demand) -> bool:
@@ -329,9 +348,6 @@ class QueuePlanner:
         quotas = self.timelines.find_quotas_by_shifts(demand, start_time_s, kill_time_s, present_counts)
         if quotas is None:
             return False
-        if self._is_backfilled(demand):  # It is planned before the head, so it could take the head's pools.
-            present_quotas = {pool: min(count, present_counts[pool]) for pool, count in quotas.items()}
-            quotas = present_quotas if sum(present_quotas.values()) >= demand.node_count else quotas
         assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()
         if len(assignment.kill_times_s) < demand.node_count:
             for node in assignment.kill_times_s:

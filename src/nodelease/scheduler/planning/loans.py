@@ -87,9 +87,8 @@ class LoanPlanner:
         )
 
     def is_loan_valid(self, node: Node, return_time_s: float) -> bool:
-        is_reserved = self._offers.claims.get_pool(node) in self._offers.spare_counts
         return node.leave_time_s >= return_time_s and (
-            _is_holder_loan(node) or (is_reserved and return_time_s <= self._return_time_s)
+            _is_holder_loan(node) or return_time_s <= self._return_time_s
         )
 
     def lend_holder_nodes(self, idle_nodes: IdleNodes) -> None:
@@ -107,7 +106,7 @@ class LoanPlanner:
 
     def lend_reserved_nodes(self, idle_nodes: IdleNodes) -> None:
         offers = self._offers
-        pools = [pool for pool in idle_nodes.pools if pool in offers.spare_counts]
+        pools = idle_nodes.pools
         has_borrower = any(offers.count_backlog_nodes(pilot) > 0 for pilot in offers.pilots)
         if pools and has_borrower and self._is_long_enough(self._return_time_s):
             pools = [pool for pool in pools if pool.leave_time_s >= self._return_time_s]
@@ -136,8 +135,7 @@ class LoanPlanner:
             for node in nodes:
                 pool = offers.claims.get_pool(node)
                 if (
-                    pool in offers.spare_counts
-                    and pool.leave_time_s >= return_time_s
+                    pool.leave_time_s >= return_time_s
                     and node not in self._plan.offers
                     and node not in offers.claims.demand_ids
                     and offers.allows_offer(terms, pool, group.end_time_s)

@@ -119,7 +119,7 @@ class OfferPlanner:
         return (
             pilot.endpoint is not None
             and pilot.next_offer_times_s.get(kind, 0.0) <= now_s
-            and pilot.end_time_s > now_s + self.ledger.timeouts.return_margin_s + MIN_REMAINING_WALLTIME_S
+            and not self._is_ending(pilot)
         )
 
     def _needs_spare_node(self, pool: Pool, terms: OfferTerms) -> bool:
@@ -222,6 +222,19 @@ class OfferPlanner:
                     else:
                         self.plan.unneeded_nodes.append(node)
 
+    def drop_needless_returns(self) -> None:
+        """Let other pilots count on an emptying node whose former pilot will not take it back."""
+        for group, nodes in self.ledger.availability.groups["emptying"].items():
+            pilot = self.ledger.running_pilots.get(group.preferred_pilot or "")
+            if pilot and (self.count_nominal_nodes(pilot) <= 0 or self._is_ending(pilot)):
+                self.plan.unneeded_nodes += (node for node in nodes if node not in self.claims.demand_ids)
+
+    def _is_ending(self, pilot: Pilot) -> bool:
+        return (
+            pilot.end_time_s
+            <= self.ledger.now_s + self.ledger.timeouts.return_margin_s + MIN_REMAINING_WALLTIME_S
+        )
+
     def plan_emptied_nodes(self, state_type: type[Revoked]) -> None:
         """Offer each node that was emptied for a pilot's backlog to that pilot, whatever its share is now."""
         now_s = self.ledger.now_s
@@ -246,6 +259,8 @@ class OfferPlanner:
                     if not node.is_clean:
                         self.plan.get_assignment(demand).kill_times_s[node] = node.state.kill_time_s
                         self.claims.add_node(node, demand_id)
+                elif state_type is Clean and node.is_clean:
+                    self.plan.unserved_pilots.add(pilot)
 
     def plan_growth(self, idle_nodes: IdleNodes) -> None:
         self.share_nodes(idle_nodes, idle_nodes.pools, "regrow", self.count_entitled_nodes)

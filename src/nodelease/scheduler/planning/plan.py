@@ -119,6 +119,7 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
             pinned_pilots.update(pilot for pilot in pilots if pilot.record.spec.min_nodes)
         plan.releasing_pilots = set(ledger.running_pilots.values()) - pinned_pilots
     # No surplus is reclaimed for a backlog that other nodes will serve about as soon.
+    offers.drop_needless_returns()
     offers.plan_emptied_nodes(Fenced)
     soon_s = ledger.now_s + ledger.policy.reclaim_grace_s
     ending_groups = {

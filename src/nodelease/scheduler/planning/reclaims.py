@@ -127,7 +127,7 @@ class SurplusBalancer:
         heap = [(offers.count_extra_nodes(pilot), pilot.record.sequence, pilot) for pilot in demands]
         heapq.heapify(heap)
         donors = list(self._donors.values())
-        while heap:
+        while heap and not self._plan.unneeded_nodes:  # The next plan, which is due, can offer those.
             _, sequence, pilot = heapq.heappop(heap)
             donors.sort(key=lambda donor: -self._count_surplus(donor))
             if self._is_recipient(pilot) and any(
@@ -155,6 +155,8 @@ class SurplusBalancer:
     def _is_recipient(self, pilot: Pilot) -> bool:
         """A pilot that has declined its latest offer would also decline nodes that were emptied for it."""
         offers, policy = self._offers, self._ledger.policy
+        if self._ledger.now_s < pilot.next_reclaim_time_s or pilot in self._plan.unserved_pilots:
+            return False
         if pilot.end_time_s < self._ledger.now_s + policy.reclaim_grace_s + MIN_RECIPIENT_WALLTIME_S:
             return False
         if (
@@ -162,8 +164,9 @@ class SurplusBalancer:
             and offers.regular_counts[pilot] >= pilot.record.spec.min_nodes
         ):
             return False  # Its loans serve its tasks.
-        if offers.count_entitled_nodes(pilot) > 0:
-            return offers.can_offer(pilot, "regrow") and "regrow" not in pilot.declined_kinds
+        can_regrow = offers.can_offer(pilot, "regrow") and "regrow" not in pilot.declined_kinds
+        if offers.count_entitled_nodes(pilot) > 0 or (offers.returning_counts[pilot] and not can_regrow):
+            return can_regrow
         if (
             offers.count_growth_nodes(pilot) <= 0
             or not offers.can_offer(pilot, "grow")
@@ -181,7 +184,10 @@ class SurplusBalancer:
         offers = self._offers
         if donor.max_count <= 0 or self._count_surplus(donor) < offers.count_extra_nodes(pilot) + 2:
             return False
-        terms = OfferTerms(pilot, "regrow")
+        terms, head = OfferTerms(pilot, "regrow"), self._plan.head
+        # By the time that the node is empty, the head would keep it idle until its start.
+        if head and self._ledger.now_s < head.due_time_s < self._ledger.now_s + 2 * head.demand.grace_s:
+            pools = [pool for pool in pools if pool not in offers.spare_counts]
         for pool in self._plan.partition.filter_pools(demand, pools, self._ledger.now_s):
             if donor.max_counts.get(pool, 0) > 0 and offers.allows_offer(terms, pool, self._ledger.now_s):
                 offers.count_offer(pool, terms)

@@ -79,7 +79,7 @@ class ReservationBookings:
             is_concurrent = other.start_time_s < reservation.end_time_s and start_time_s < other.end_time_s
             if is_concurrent and not set(pools).isdisjoint(self._timeline.list_pools(other, start_time_s)):
                 for booking in bookings:
-                    yield booking.start_time_s, booking.end_time_s, booking.node_count - other.node_count
+                    yield booking.start_time_s, booking.last_time_s, booking.node_count - other.node_count
 
     @functools.cached_property
     def _running_uses(self) -> dict[str, list[tuple[float, float, PoolCounts]]]:

@@ -64,6 +64,9 @@ class Plan:
     head: QueueHead | None = None
     reserved_pools: set[Pool] = field(default_factory=set)  # The head needs all of their idle nodes.
     releasing_pilots: set[Pilot] = field(default_factory=set)  # They are asked to release their idle nodes.
+    unserved_pilots: set[Pilot] = field(
+        default_factory=set
+    )  # They cannot take a node that was emptied for them.
     # When time alone outdates the part for urgent requests, and the rest.
     urgent_expiry_time_s: float = math.inf
     expiry_time_s: float = math.inf

@@ -92,6 +92,9 @@ class NodeSelector:
         self._target_count = min(self._target_count, get_max_node_count(self.node_count) - len(late))
         if may_reclaim and sum(node.is_clean for node in self._kill_times_s) < self.node_count:
             assignment.waste_slot_s = self._take_new_victims()
+        if late and may_reclaim:
+            self._target_count = self.node_count
+            self._take_from_unfinished_demands(lambda node: node.owner is not None)
         self._target_count = self.node_count - len(late)
         self._take_from_unfinished_demands(
             lambda node: may_reclaim if node.owner else node.is_clean or self._get_late_time(node) > now_s

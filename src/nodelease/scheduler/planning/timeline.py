@@ -15,8 +15,8 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group, Status
-from nodelease.scheduler.planning.demands import ANY_NODE, Demand
-from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
+from nodelease.scheduler.planning.lateness import get_slow_time, is_late
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
@@ -32,6 +32,11 @@ class Booking:
     # The part of `counts` that `Timeline.make_room` leaves in its pools. With None, that is all of it.
     fixed_counts: Mapping[Pool, int] | None = None
     remainder: "Booking | None" = None  # What `Timeline.split_reservations` has made of its later part.
+
+    @property
+    def last_time_s(self) -> float:
+        """Its end before any split."""
+        return self.remainder.last_time_s if self.remainder else self.end_time_s
 
     @property
     def node_count(self) -> int:
@@ -96,7 +101,9 @@ class Timeline:
         for pilot in ledger.running_pilots.values():
             if floor := pilot.record.spec.min_nodes if is_urgent else pilot.record.spec.nodes:
                 counts = self._count_reclaimable_nodes(pilot)
-                allowance = self._floor_allowances[pilot] = _subtract_floor(counts, floor)
+                allowance = self._floor_allowances[pilot] = _subtract_floor(
+                    counts, floor, self._list_useless_pools(pilot, counts)
+                )
                 for pool, count in counts.items():
                     self._available_counts[pool] -= count - allowance.get(pool, 0)
                     if allowance and len(counts) > 1:
@@ -115,6 +122,13 @@ class Timeline:
     def get_allowance(self, pilot: Pilot) -> PoolCounts:
         allowance = self._floor_allowances.get(pilot)
         return self._count_reclaimable_nodes(pilot) if allowance is None else allowance
+
+    def _list_useless_pools(self, pilot: Pilot, counts: PoolCounts) -> list[Pool]:
+        """Return the pools in which none of the pilot's tasks fits. Urgent requests disregard that."""
+        if self.is_urgent or not pilot.required_sizes or len(counts) == 1:
+            return []
+        index = self.partition.constraints.get(create_growth_demand(pilot).constraints)
+        return [pool for pool in counts if index is not None and not pool.matches[index]]
 
     def _count_reclaimable_nodes(self, pilot: Pilot) -> PoolCounts:
         return self._ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(self.partition)
@@ -362,6 +376,21 @@ class Timeline:
                     self.make_room(pools)
         self.keep_free_nodes(present_counts, start_time_s, end_time_s)
 
+    def keep_idle_nodes(
+        self,
+        demand: Demand,
+        pools: list[Pool],
+        present_counts: Mapping[Pool, int],
+        start_time_s: float,
+        end_time_s: float,
+    ) -> None:
+        """Move other bookings off the nodes that `demand` could have without a victim."""
+        if len(pools) > 1 and self.bookings and demand.same_label is None:
+            counts = {p: self.unowned_counts[p] + self.count_released_nodes(p, start_time_s) for p in pools}
+            free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
+            needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))
+            self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s)
+
     def keep_free_nodes(self, counts: Mapping[Pool, int], start_time_s: float, end_time_s: float) -> bool:
         """Make room until `counts` are free during the interval, and return whether anything has moved."""
         has_moved = False
@@ -440,18 +469,24 @@ class Timeline:
     def _count_by_pool(self, nodes: Iterable[Node]) -> Counter[Pool]:
         return self._ledger.availability.count_by_pool(nodes, self.partition)
 
+    @functools.cached_property
+    def overdue_nodes(self) -> dict[Node, float]:
+        """The kill times of the emptying nodes that can be late for some demand."""
+        ledger = self._ledger
+        last_time_s = ledger.now_s - ledger.timeouts.substitution_timeout_s
+        return {
+            node: node.state.kill_time_s
+            for node in itertools.chain(*ledger.availability.groups["emptying"].values())
+            if isinstance(node.state, Fenced)
+            and (node.state.kill_time_s <= last_time_s or node.expected_empty_time_s > ledger.now_s)
+        }
+
     def count_late_nodes(self, demand: Demand) -> tuple[Counter[Pool], Counter[Pool]]:
         """Count the emptying nodes that are late for `demand`, and those that are slow."""
-        ledger = self._ledger
-        nodes = itertools.chain(*ledger.availability.groups["emptying"].values())
-        kill_times_s = {node: node.state.kill_time_s for node in nodes if isinstance(node.state, Fenced)}
+        ledger, nodes = self._ledger, self.overdue_nodes
         return (
-            self._count_by_pool(
-                n for n, t in kill_times_s.items() if get_late_time(ledger, demand, n, t) <= ledger.now_s
-            ),
-            self._count_by_pool(
-                n for n, t in kill_times_s.items() if get_slow_time(ledger, t) <= ledger.now_s
-            ),
+            self._count_by_pool(node for node in nodes if is_late(ledger, demand, node)),
+            self._count_by_pool(n for n, t in nodes.items() if get_slow_time(ledger, t) <= ledger.now_s),
         )
 
     def add_booking(self, booking: Booking) -> Booking:
@@ -472,10 +507,14 @@ class Timeline:
             self._booked_counts[pool].add_value(booking.start_time_s, booking.end_time_s, sign * count)
 
 
-def _subtract_floor(counts: PoolCounts, floor: int) -> PoolCounts:
-    """A pilot keeps `floor` usable nodes: those that the most important demands cannot use."""
+def _subtract_floor(counts: PoolCounts, floor: int, useless_pools: list[Pool]) -> PoolCounts:
+    """A pilot keeps `floor` usable nodes: those that it can use, and the most important demands cannot."""
     allowance = {}
-    pools = sorted(counts, key=lambda pool: (pool.contention[0], pool.matches)) if len(counts) > 1 else counts
+    pools = (
+        sorted(counts, key=lambda pool: (pool.contention[0], pool in useless_pools, pool.matches))
+        if len(counts) > 1
+        else counts
+    )
     for pool in pools:
         kept_count = min(floor, counts[pool])
         floor -= kept_count

@@ -82,7 +82,8 @@ class RequestPlanner:
             counted_nodes += self._assign_nodes(booking, is_distant=True)
             self._plan.limit_validity(booking.demand, self._now_s, booking.start_time_s - MAX_IDLE_HOLD_S)
         for node in counted_nodes:
-            self._claims.remove_node(node)
+            if node.loan is None:  # An extension of a loan would cost the request a victim.
+                self._claims.remove_node(node)
         self._add_holds()
 
     def _assign_nodes(self, booking: Booking, *, is_distant: bool) -> list[Node]:
@@ -144,6 +145,12 @@ class RequestPlanner:
         previous = handoff.assignment if handoff else None
         if start_time_s <= self._now_s and previous and previous.commit_node_count:
             start_time_s = previous.start_time_s
+        if self._ledger.reservations:
+            pools = self._timeline.list_pools(demand, booking.start_time_s)
+            present_counts = self._schedule.count_present_nodes(demand)
+            self._timeline.keep_idle_nodes(
+                demand, pools, present_counts, booking.start_time_s, booking.end_time_s
+            )
         kill_time_s = start_time_s + demand.grace_s
         if start_time_s > self._now_s:  # The grace counts from when the first victims were named.
             opened_time_s = handoff.opened_time_s if handoff else self._now_s
@@ -163,11 +170,13 @@ class RequestPlanner:
         schedule, timeline, count = self._schedule, self._timeline, demand.min_node_count
         first_time_s = schedule.get_first_start_time(demand)
         booking = schedule.waiting_requests[demand]
+        awaits_reports = demand.id in self._plan.assignments
         if (
             self._now_s >= demand.cutoff_time_s
-            or (demand.is_immediate and booking is None and schedule.is_exhaustive)
+            or (demand.is_immediate and booking is None and schedule.is_exhaustive and not awaits_reports)
             or timeline.count_possible_nodes(demand, first_time_s) < count
         ):
+            self._plan.assignments.pop(demand.id, None)
             self._plan.refusals[demand.id] = schedule.count_obtainable_nodes(demand)
             return []
         self._plan.limit_validity(demand, self._now_s, demand.cutoff_time_s)
@@ -178,7 +187,7 @@ class RequestPlanner:
             later_counts = timeline.count_by_pool(pools, demand.cutoff_time_s, demand.cutoff_time_s, count)
             counts = distribute_nodes(Counter(free_counts) | Counter(later_counts), count, free_counts)
             booking = Booking(demand, first_time_s, end_time_s, counts)
-        elif booking.start_time_s <= self._now_s and demand.id not in self._plan.assignments:
+        elif booking.start_time_s <= self._now_s and not awaits_reports:
             # It waits for lost nodes. If it gave the others back, it might empty them a second time.
             self._keep_previous_nodes(demand, self._now_s, with_victims=False)
         return [booking] if booking.counts else []
@@ -190,6 +199,7 @@ class RequestPlanner:
                 kill_times_s[node] = max(self._now_s, demand.last_kill_time_s)
             elif with_victims and isinstance(node.state, Reclaiming):
                 kill_times_s[node] = node.state.kill_time_s
+                start_time_s = max(start_time_s, node.state.kill_time_s)  # Or its pilot would release it.
         for node in kill_times_s:
             self._claims.add_node(node, demand.id)
         if with_victims or kill_times_s:
