@@ -5,7 +5,7 @@ import random
 import pytest
 
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.scheduler.records import decode_records
+from nodelease.scheduler.records import CHECKPOINT_KEY, decode_records
 from nodelease.scheduler.service import batch_log
 from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog
 
@@ -88,3 +88,13 @@ def test_a_leader_without_batches_leaves_a_ledger_that_earlier_releases_read():
         decode_records(store)
     commit_changes(start_leader(store, 2, False), store, {})
     assert store == values
+
+
+def test_checkpoint_of_the_event_log_stays_under_its_own_key():
+    store, part_key = {}, f"{CHECKPOINT_KEY}\x000000"
+    log = start_leader(store, 1, is_batching=True)
+    commit_changes(log, store, {CHECKPOINT_KEY: b"first", part_key: b"part", "ledger/a": b"1"})
+    commit_changes(log, store, {CHECKPOINT_KEY: b"second"}, [part_key])
+    assert {key: store[key] for key in store if not key.startswith(BATCH_PREFIX)} == {
+        CHECKPOINT_KEY: b"second"
+    }

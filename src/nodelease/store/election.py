@@ -125,6 +125,7 @@ class Election:
         """Follow the leader, through any store outage, until this replica has replaced it."""
         self._set_leader_name(None)
         detector = FailureDetector(self._leader_timeout_s, self._monitor)
+        suspicion_fraction = 0.0  # The highest since the leader was last heard.
         while True:
             try:
                 if leadership := await self._poll_leader(detector):
@@ -141,7 +142,11 @@ class Election:
             except UnavailableError as error:
                 self._set_leader_name(None)
                 _logger.warning("cannot take part in the election: %s", error)
-            is_suspicious = detector.heartbeat_silence_fraction >= SUSPICION_FRACTION
+            if is_suspicious := detector.heartbeat_silence_fraction >= SUSPICION_FRACTION:
+                suspicion_fraction = max(suspicion_fraction, detector.heartbeat_silence_fraction)
+            elif suspicion_fraction:
+                _logger.info("the leader was silent for %.2f of replica_timeout_s", suspicion_fraction)
+                suspicion_fraction = 0.0
             await asyncio.sleep(self._poll_interval_s / (SUSPICION_POLL_FACTOR if is_suspicious else 1))
 
     async def resign(self) -> None:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from nodelease.scheduler.records import LEDGER_PREFIX
+from nodelease.scheduler.records import CHECKPOINT_KEY, LEDGER_PREFIX
 
 BATCH_PREFIX = f"{LEDGER_PREFIX}batches/"
 BATCH_BYTES = 128 * 2**10  # A batch ends with the entry that exceeds it. A commit moves about as much.
@@ -78,13 +78,17 @@ class BatchLog:
             return self._unpack_batches(puts, deleted_keys)
         changes: Changes = dict.fromkeys(deleted_keys)
         changes |= puts
+        # The event log reads its checkpoint from the store by this key, so no batch may hide it.
+        own_keys = [key for key in changes if key.startswith(CHECKPOINT_KEY)]
+        own_changes = {key: changes.pop(key) for key in own_keys}
         deletes = [key for key in changes if key in self._unbatched_keys]
+        deletes += [key for key, value in own_changes.items() if value is None]
         self._unbatched_keys.difference_update(deletes)
         moved_values: Changes = {}
         for batch_key in self._select_old_batches(sum(map(len, puts.values()))):
             moved_values |= self._remove_batch(batch_key)
             deletes.append(batch_key)
-        batch_puts = {}
+        batch_puts = {key: value for key, value in own_changes.items() if value is not None}
         for entries in _split_entries((moved_values | changes).items()):
             self._batch_number += 1
             batch_key = f"{BATCH_PREFIX}{self._term:020d}.{self._batch_number:012d}"

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 from collections.abc import Callable
 
@@ -123,6 +124,7 @@ class Replica:
                 await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
     async def _lead(self, leadership: Leadership, follower: Follower) -> None:
+        gc.freeze()  # Otherwise the term's first collection examines what this replica built as a follower.
         self._clock.start_term(leadership)
         leader = Leader(self.config, leadership.writer, self._clock)
         await leader.recover(follower)
@@ -132,6 +134,7 @@ class Replica:
         self.leader = leader
         self.peers.set_leader(leader)
         self._notify_waiters()
+        gc.freeze()
         async with asyncio.TaskGroup() as group:
             group.create_task(run_maintenance(self.store_client, self.config))
             group.create_task(self.event_log.run(leader.codec.decode_values))

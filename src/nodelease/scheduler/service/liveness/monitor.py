@@ -11,7 +11,7 @@ MAX_TRUSTED_TIMEOUT_COUNT = 5
 
 
 class ReplicaHeartbeat(Message):
-    is_computing: bool  # The replica's event loop runs or waits for a processor, and not for I/O.
+    is_computing: bool  # The replica runs or waits for a processor, and not for I/O.
 
 
 @dataclass(slots=True)

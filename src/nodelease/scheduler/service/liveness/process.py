@@ -5,8 +5,10 @@ Usage: python -m nodelease.scheduler.service.liveness.process SETTINGS_AS_JSON
 
 import asyncio
 import logging
+import math
 import os
 import sys
+from collections import deque
 from pathlib import Path
 
 import msgspec
@@ -14,6 +16,7 @@ import msgspec
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.linux import bind_to_parent
+from nodelease.protocol.clock import read_clock_s
 from nodelease.scheduler.service.child_processes import start_child_process
 from nodelease.scheduler.service.liveness.monitor import HEARTBEATS_PER_TIMEOUT, ReplicaHeartbeat
 from nodelease.transport.connection import Connection, Handler
@@ -22,7 +25,9 @@ from nodelease.transport.tls import Identity, create_context
 
 MIN_REPLICA_COUNT = 3  # With fewer, `ReplicaMonitor` counts no silence.
 RESTART_INTERVAL_S = 1.0
-MAX_STAT_BYTES = 128  # The state follows the pid and the name.
+MAX_STAT_BYTES = 1024
+CPU_WINDOW_S = 0.1
+MIN_COMPUTING_CORES = 0.7  # The event loop may then be waiting for the GIL.
 
 _logger = logging.getLogger(__name__)
 
@@ -51,13 +56,20 @@ async def supervise_heartbeat_process(config: SiteConfig, name: str) -> None:
             await asyncio.sleep(RESTART_INTERVAL_S)
 
 
+def _read_process_usage(stat_descriptor: int) -> tuple[bytes, float]:
+    """Return the state of the main thread, and the CPU time of all threads."""
+    fields = os.pread(stat_descriptor, MAX_STAT_BYTES, 0).rpartition(b")")[2].split()
+    return fields[0], (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 async def send_heartbeats(settings: HeartbeatSettings) -> None:
     context = create_context(
         settings.tls_directory, Identity("scheduler", settings.replica_name), is_server=False
     )
     connections: set[Connection] = set()
     handler = Handler(ReplicaHeartbeat, connections.add, lambda *_: None, connections.discard)
-    stat_descriptor = os.open(f"/proc/{settings.replica_pid}/task/{settings.replica_pid}/stat", os.O_RDONLY)
+    stat_descriptor = os.open(f"/proc/{settings.replica_pid}/stat", os.O_RDONLY)
+    samples = deque[tuple[float, float]](maxlen=1 + math.ceil(CPU_WINDOW_S / settings.interval_s))
     async with asyncio.TaskGroup() as group:
         for replica in settings.receivers:
             peer = Identity("scheduler", replica.name)
@@ -65,9 +77,11 @@ async def send_heartbeats(settings: HeartbeatSettings) -> None:
                 maintain_connection(replica.address, context, peer, handler, None, SERVICE_SERVER_NAME)
             )
         while True:
-            state = os.pread(stat_descriptor, MAX_STAT_BYTES, 0).rpartition(b")")[2].split()[0]
+            state, cpu_s = _read_process_usage(stat_descriptor)
+            samples.append((now_s := read_clock_s(), cpu_s))
+            is_busy = cpu_s - samples[0][1] > MIN_COMPUTING_CORES * (now_s - samples[0][0])
             for connection in connections if state not in (b"T", b"t") else ():  # Unless it is stopped.
-                connection.send(ReplicaHeartbeat(is_computing=state == b"R"), "heartbeat")
+                connection.send(ReplicaHeartbeat(is_computing=state == b"R" or is_busy), "heartbeat")
             await asyncio.sleep(settings.interval_s)
 
 
