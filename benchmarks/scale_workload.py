@@ -179,6 +179,13 @@ class ScaleWorkload(Workload):
             if key not in self._open_loans:
                 self._ended_loans.append((*key, listed_at_s, return_at_s))
 
+    def stop_submitting(self) -> None:
+        """The waiting jobs are cancelled, the last first. Otherwise each would run, as a finished probe."""
+        super().stop_submitting()
+        job_ids = [job.id for job in reversed(self.client.list_jobs()) if job.state == "queued"]
+        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
+            list(executor.map(self.client.cancel_job, job_ids))
+
     def add_loans_to_history(self) -> None:
         """A model agent records the end of each process of a loan, so one without a record is alive."""
         for node, owner, listed_at_s, return_at_s in self._ended_loans:

@@ -8,7 +8,7 @@ import random
 import sys
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
 
@@ -26,6 +26,7 @@ from nodelease.verify.worlds import add_world
 
 CLIENT_TIMEOUT_S = 120.0  # Longer than any fault that a test injects.
 REFILL_INTERVAL_S = 0.2
+READER_COUNT = 8  # Threads that read the results of different pilots.
 OUTPUT_SAMPLE_SIZE = 10  # For each pilot.
 
 
@@ -175,9 +176,11 @@ class Workload:
 
     def record_task_listings(self) -> None:
         """List all tasks. The checker requires each result to be the same in every later listing."""
-        for pilot in self.pilots:
-            listings = self.history.task_listings.setdefault(format_owner("pilot", pilot), [])
-            listings.append(self.client.list_tasks(pilot))
+        with ThreadPoolExecutor(READER_COUNT) as executor:
+            for pilot, tasks in zip(
+                self.pilots, executor.map(self.client.list_tasks, self.pilots), strict=True
+            ):
+                self.history.task_listings.setdefault(format_owner("pilot", pilot), []).append(tasks)
 
     def stop_submitting(self) -> None:
         self._is_feeding_stopped.set()
@@ -213,7 +216,8 @@ class Workload:
 
     def _record_task_outputs(self) -> None:
         """Read the output of the ended tasks with the most attempts."""
-        for pilot in self.pilots:
+
+        def record_outputs(pilot: str) -> None:
             owner = format_owner("pilot", pilot)
             tasks = [
                 task
@@ -222,6 +226,9 @@ class Workload:
             ]
             for task in heapq.nlargest(OUTPUT_SAMPLE_SIZE, tasks, key=lambda task: task.attempt_count):
                 self.history.task_outputs[owner, task.id] = self.client.read_task_logs(pilot, task.id)
+
+        with ThreadPoolExecutor(READER_COUNT) as executor:
+            list(executor.map(record_outputs, self.pilots))
 
     def _record_repeated_attempts(self) -> None:
         self.evidence.read_new_records()

@@ -125,12 +125,15 @@ class NodeSelector:
 
     def _finish_assignment(self, assignment: Assignment) -> None:
         now_s, kill_times_s = self.ledger.now_s, self._kill_times_s
-        occupied_nodes = [node for node in kill_times_s if not node.is_clean]
+        groups: dict[tuple[float, float], list[Node]] = {}  # The nodes of one become slow and late together.
+        for node in kill_times_s:
+            if not isinstance(node.state, Clean):
+                groups.setdefault((self._get_kill_time(node), node.expected_empty_time_s), []).append(node)
+        occupied_nodes = [nodes[0] for nodes in groups.values()]
         late_times_s = list(map(self._get_late_time, occupied_nodes))
+        late_count = sum(len(n) for n, s in zip(groups.values(), late_times_s, strict=True) if s == -math.inf)
         victims = [node for node, time_s in kill_times_s.items() if node.owner and time_s != NO_KILL]
-        if len(kill_times_s) - late_times_s.count(-math.inf) < min(
-            self.demand.min_node_count, self.node_count
-        ):
+        if len(kill_times_s) - late_count < min(self.demand.min_node_count, self.node_count):
             for node in victims:
                 del kill_times_s[node]
                 self.claims.remove_node(node)
