@@ -57,7 +57,8 @@ def list_judged_failures(record, scenario):
     judged = []
     for call, executions in iterate_calls(record, scenario):
         for failed in (execution for execution in executions if "failure" in execution.times):
-            if not list_run_faults(record, call, failed.start_time, failed.last_time + MAX_STOP_DELAY_S):
+            end_time = min(failed.last_time + MAX_STOP_DELAY_S, call.ended_time)
+            if not list_run_faults(record, call, failed.start_time, end_time):
                 judged.append((call, executions, failed))
     return judged
 
