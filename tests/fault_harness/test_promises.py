@@ -4,14 +4,12 @@ import json
 import os
 import pickle
 import random
-import time
 from functools import partial
 
 import pytest
 
 from nodelease import Client
 from nodelease.local import configuration
-from nodelease.protocol.clock import read_clock_s
 from tests.fault_harness.faults import save_old_disks
 from tests.fault_harness.promises import checks, corruptions, injection, mixed_load
 from tests.fault_harness.promises.record import HOOK_OWNER, Record
@@ -59,7 +57,6 @@ def test_promises_hold_under_concurrent_faults(
     task_users = mixed_load.start_pilots(config_path, record)
     save_old_disks(cluster)
 
-    boot_time = time.time() - read_clock_s()
     with ThreadGroup(record, seeds) as users, ThreadGroup(record, seeds) as injectors:
         injectors.start_seeded(injection.inject_node_faults, cluster, record)
         injectors.start_seeded(injection.interrupt_pilots, cluster, record, task_users)
@@ -69,7 +66,7 @@ def test_promises_hold_under_concurrent_faults(
         injection.inject_control_faults(cluster, record, random.Random(SEED))
     with Client(config_path) as client:
         read_final_state(client, record, task_users)
-        record.load_executions(lambda _, clock_s: boot_time + clock_s)
+        record.load_executions()
         read_node_histories(client, record)
     (record_path := record.directory / "record.pickle").write_bytes(pickle.dumps(record))
 

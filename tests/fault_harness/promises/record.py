@@ -174,8 +174,13 @@ class Record:
     def get_result_directory(self, pilot):
         return self.shared_directory / "results" / pilot
 
-    def load_executions(self, convert_time):
-        """`convert_time(node, clock_s)` returns the Unix time of a reading of that node's CLOCK_BOOTTIME."""
+    def load_executions(self, convert_time=None):
+        """`convert_time(node, clock_s)` returns the Unix time of a reading of that node's CLOCK_BOOTTIME.
+
+        The default is for nodes on this machine.
+        """
+        boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        convert_time = convert_time or (lambda _, clock_s: boot_time + clock_s)
         executions = {}
         for path in (self.directory / "nodes").iterdir():
             for line in path.read_text().splitlines():
