@@ -7,7 +7,7 @@ import pytest
 
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
 from nodelease.scheduler import reconcile, terms_queue
-from nodelease.scheduler.planning import offers, plan, reclaims
+from nodelease.scheduler.planning import backfill, offers, plan, reclaims
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import COMMAND, Cluster
@@ -95,3 +95,22 @@ def test_a_small_request_does_not_wait_for_the_messages_of_a_large_job(monkeypat
     steps = [[name for role, name, _ in output.messages if role == "agent"] for output in outputs]
     assert set(cluster.list_nodes_of("pilot:a")) <= set(steps[0]) and len(steps[0]) == 8
     assert sorted(name for names in steps for name in names) == sorted(cluster.agents)
+
+
+def test_large_jobs_do_not_start_in_one_plan(monkeypatch):
+    starting_counts, plan_entries = [], backfill.QueuePlanner.plan_entries
+
+    def record_starts(planner, entries):
+        plan_entries(planner, entries)
+        starting_counts.append(sum(len(a.kill_times_s) for a in planner._plan.assignments.values()))
+
+    monkeypatch.setattr(backfill.QueuePlanner, "plan_entries", record_starts)
+    monkeypatch.setattr(backfill, "MAX_STARTING_NODE_COUNT", 10)
+    cluster = Cluster(60)
+    blocker_id = cluster.submit_job(60, 100)
+    job_ids = [cluster.submit_job(node_count, 100) for node_count in (8, 20, 8, 8, 8, 8)]
+    starting_counts.clear()
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", blocker_id), cluster.now_s)
+    cluster.advance_time(3)
+    assert [cluster.get_run(job_id).state for job_id in job_ids] == ["running"] * 6
+    assert max(starting_counts) == 20

@@ -19,6 +19,7 @@ from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_
 from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
+MAX_STARTING_NODE_COUNT = 15_000  # Of entries that start together. It bounds the duration of a step.
 GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # An entry with little time before the head's start gives less grace.
 
 
@@ -249,13 +250,14 @@ class QueuePlanner:
             holds.update({demand: self._hold_previous_nodes(demand) for demand in demands})
             for demand in itertools.filterfalse(self._is_backfilled, demands):
                 self._continue_start(demand, holds.pop(demand))
-        free_count = self._count_free_nodes()
+        free_count, starting_count = self._count_free_nodes(), sum(demand.node_count for demand in starting)
         for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
             if demand.id in plan.assignments or demand in holds:
                 continue
             can_start = demand.node_count <= free_count and not self._takes_headroom_of_head(demand)
-            if can_start and self._start_entry(demand):
-                free_count = self._count_free_nodes()
+            is_throttled = starting_count > 0 and starting_count + demand.node_count > MAX_STARTING_NODE_COUNT
+            if can_start and not is_throttled and self._start_entry(demand):
+                free_count, starting_count = self._count_free_nodes(), starting_count + demand.node_count
             elif plan.head is None and (head := timelines.find_head(demand)):
                 plan.head = head
                 timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
