@@ -9,9 +9,11 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import time
 from collections import deque
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -26,25 +28,34 @@ from nodelease.verify.evidence import Evidence, Record
 BATCH_INTERVAL_S = 0.25
 CLOCK_SAMPLE_COUNT = 40  # The offset comes from the shortest of this many latest round trips.
 MAX_BATCH_BYTES = 2**30
-OVERLAP_TOLERANCE_S = 0.1  # For the clock offsets, and from an attempt's death until that of its ownership.
-OBSERVATIONS_FILE_NAME = "grant-observations.jsonl"
+OVERLAP_TOLERANCE_S = 0.1  # For the clock offsets.
+LOCK_TIMEOUT_S = 1.0  # A probe takes its lock after its start record, and /proc/locks can skip a line.
+OBSERVATIONS_FILE_NAME = "attempt-observations.jsonl"
 
 _logger = logging.getLogger(__name__)
 
 
-class GrantObservation(Struct, array_like=True):
-    """The last time at which the lock of an ownership was seen held."""
+class AttemptObservation(Struct, array_like=True):
+    """The last time at which an attempt without an end record was seen alive."""
 
-    node: str
-    epoch: int
+    owner: str
+    task_id: int
+    attempt: int
     time_s: float
+
+
+@dataclass
+class RunningAttempt:
+    start_record: Record
+    alive_at_s: float
+    lock_id: str | None = None  # The device and inode of its task's lock, as in /proc/locks.
 
 
 class Batch(Struct):
     sender: str
     sequence: int  # A repeated batch is ignored.
     records: list[Record]
-    observations: list[GrantObservation]
+    observations: list[AttemptObservation]
 
 
 class Reply(Struct):
@@ -59,16 +70,15 @@ class Forwarder:
         self._evidence, self._real_nodes = evidence, frozenset(real_nodes)
         self._collector_address = split_address(collector_address)
         self._clock_samples: deque[tuple[float, float]] = deque(maxlen=CLOCK_SAMPLE_COUNT)
-        self._live_ownerships: dict[tuple[str, str, int], float] = {}  # When each was last seen alive.
-        self._observations: list[GrantObservation] = []
+        self._attempts: dict[Path, RunningAttempt] = {}  # By the path of the task's lock.
+        self._observations: list[AttemptObservation] = []
         self._records_file = (evidence.directory / "records.jsonl").open("rb")
         self._partial_line = b""
         self._unsent_records: list[Record] = []
-        self._task_ownerships: dict[str, tuple[str, int]] = {}  # The latest one of each real node.
         self._batch = Batch(min(evidence.executions_by_node), 0, [], [])
 
     async def run(self) -> None:
-        await asyncio.gather(self._maintain_stream(), self._observe_ownerships())
+        await asyncio.gather(self._maintain_stream(), self._observe_attempts())
 
     async def _maintain_stream(self) -> None:
         while True:
@@ -100,8 +110,13 @@ class Forwarder:
         records = msgspec.json.Decoder(Record).decode_lines(lines)
         self._unsent_records += records
         for record in records:
-            if record.task_id >= 0 and record.kind == "start" and record.node in self._real_nodes:
-                self._task_ownerships[record.node] = (record.owner, record.epoch)
+            if record.task_id >= 0 and record.kind in ("start", "end") and record.node in self._real_nodes:
+                path = self._evidence.directory / "tasks" / f"{record.owner}.{record.task_id}"
+                if record.kind == "end":
+                    self._attempts.pop(path, None)
+                else:
+                    self._end_observation(path)
+                    self._attempts[path] = RunningAttempt(record, record.time_s)
 
     def _create_batch(self) -> Batch:
         self._read_new_records()
@@ -112,27 +127,40 @@ class Forwarder:
             self._batch.sender,
             self._batch.sequence + 1,
             [msgspec.structs.replace(record, time_s=record.time_s + offset_s) for record in records],
-            [
-                GrantObservation(observation.node, observation.epoch, observation.time_s + offset_s)
-                for observation in observations
-            ],
+            [msgspec.structs.replace(each, time_s=each.time_s + offset_s) for each in observations],
         )
 
-    async def _observe_ownerships(self) -> None:
-        """It continues while the machine is cut off, which is when attempts could overlap."""
+    async def _observe_attempts(self) -> None:
         while True:
             await asyncio.sleep(BATCH_INTERVAL_S)
-            self._read_new_records()
-            previous, self._live_ownerships = self._live_ownerships, {}
-            for node, (owner, epoch) in self._task_ownerships.items():
-                now_s = read_clock_s()
-                if self._evidence.is_ownership_alive(node, owner, epoch):
-                    self._live_ownerships[node, owner, epoch] = now_s
-            self._observations += [
-                GrantObservation(node, epoch, time_s)
-                for (node, owner, epoch), time_s in previous.items()
-                if (node, owner, epoch) not in self._live_ownerships
-            ]
+            self._observe_locks()
+
+    def _observe_locks(self) -> None:
+        """It continues while the machine is cut off, which is when attempts could overlap.
+
+        An attempt and its descendants hold their task's lock. Testing it could make a new attempt fail to
+        take it, so this reads the kernel's list.
+        """
+        now_s = read_clock_s()
+        locked_files = {line.split()[-3] for line in Path("/proc/locks").read_text().splitlines()}
+        self._read_new_records()
+        for path, attempt in list(self._attempts.items()):
+            if attempt.lock_id is None and path.exists():
+                status = path.stat()
+                attempt.lock_id = (
+                    f"{os.major(status.st_dev):02x}:{os.minor(status.st_dev):02x}:{status.st_ino}"
+                )
+            if attempt.lock_id in locked_files:
+                attempt.alive_at_s = max(attempt.alive_at_s, now_s)
+            elif now_s > attempt.alive_at_s + LOCK_TIMEOUT_S:
+                self._end_observation(path)
+
+    def _end_observation(self, path: Path) -> None:
+        if attempt := self._attempts.pop(path, None):
+            start = attempt.start_record
+            self._observations.append(
+                AttemptObservation(start.owner, start.task_id, start.attempt, attempt.alive_at_s)
+            )
 
 
 def run_collector(address: str, directory: Path) -> None:
@@ -176,12 +204,12 @@ def wait_for_last_records(directory: Path) -> None:
 def check_remote_attempts(evidence: Evidence) -> Iterator[Violation]:
     """Find attempts of one task that overlapped on different machines, where the probes share no lock."""
     lines = (evidence.directory / OBSERVATIONS_FILE_NAME).read_bytes()
-    seen_times_s = {
-        (s.node, s.epoch): s.time_s for s in msgspec.json.Decoder(GrantObservation).decode_lines(lines)
-    }
+    observations = msgspec.json.Decoder(AttemptObservation).decode_lines(lines)
+    seen_times_s = {(each.owner, each.task_id, each.attempt): each.time_s for each in observations}
     for attempts in evidence.group_attempts().values():
         for earlier, later in itertools.pairwise(attempts):
-            alive_at_s = earlier.ended_at_s or seen_times_s.get((earlier.node, earlier.epoch), -math.inf)
+            key = (earlier.owner, earlier.task_id, earlier.attempt)
+            alive_at_s = earlier.ended_at_s or seen_times_s.get(key, -math.inf)
             if earlier.node != later.node and alive_at_s > later.started_at_s + OVERLAP_TOLERANCE_S:
                 yield Violation(
                     "concurrent_attempts", f"{earlier} had {alive_at_s=} after the start of {later}"
