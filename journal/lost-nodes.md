@@ -16,8 +16,10 @@ further round trip. `LeaderLink` repeats it, so the fence is unchanged, and a ga
 A new epoch in a report also proves a round trip, but not for a clean node, a node that was fenced before the request, or a proof that
 comes seconds after its `Revoke`. An agent of 0.3.1 has no field that the leader could make it repeat, so its reports count as before.
 
-A node can still fail between its last round trip and its `Grant`. That window is at most 1 s, or more in the last 1.5 s before the
-cutoff, when a second probe could not be followed by a substitute.
+A node can still fail between its last round trip and its `Grant`. With proofs of up to 1 s, 6 of 4,200 ranks on separate machines never
+started, and 5 of those nodes had failed 0.27 to 0.53 s before the commit, while the request waited for a slow one. A proof is now repeated
+if it is older than 0.1 s plus 1 ms for each node, and at most 1 s. So a storm, whose proofs are as old as its kill step, pays nothing. The
+repetition is left out in the last 1.5 s before the cutoff, when no substitute could follow it.
 
 ## Silence does not say why
 

@@ -41,6 +41,9 @@ class ModelAgent:
         self.grant = self.exit_code = None
         self.is_muted = self.has_unkillable_process = False
         self.is_unreachable = False  # Nothing arrives, so TCP acknowledges nothing either.
+        self.is_muted_from_grant = (
+            False  # It answers every probe, but misses its next Grant and all after it.
+        )
         self.nonce = 0.0
         self.revocations = []
 
@@ -158,6 +161,7 @@ class Cluster:
 
     def _deliver_to_agent(self, name, message):
         agent = self.agents[name]
+        agent.is_muted |= agent.is_muted_from_grant and isinstance(message, Grant)
         if agent.is_unreachable:
             if isinstance(message, Probe) and message.ack_timeout_s:
                 notice = ProbeUnacknowledged(message.nonce)

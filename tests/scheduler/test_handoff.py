@@ -269,7 +269,7 @@ def test_silent_rank_is_lost_only_when_no_report_can_be_in_transit(
     [agent] = cluster.agents.values()
     run_id = cluster.request_urgent(1, deadline_s=30, walltime_s=5, start_after_s=1.0)
     cluster.advance_time(1.5 if has_reported_start else 0.5)
-    agent.is_muted = True
+    agent.is_muted, agent.is_muted_from_grant = has_reported_start, True
     cluster.advance_time(silence_s)
     run = cluster.get_run(run_id)
     assert [rank.state for rank in run.ranks] == [expected_state]
@@ -282,7 +282,7 @@ def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
     run_id = cluster.request_urgent(1, deadline_s=30, walltime_s=5, start_after_s=1.0)
     deadline_time_s = cluster.scheduler.get_run("urgent", run_id).deadline_time_s
     cluster.advance_time(0.5)
-    agent.is_muted = True
+    agent.is_muted_from_grant = True
     cluster.advance_time(20)
     grant = build_node_message(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
     assert grant.rank_command.start_by_s == pytest.approx(deadline_time_s, abs=0.01)

@@ -73,6 +73,19 @@ def test_late_proof_of_a_node_that_no_longer_receives_is_not_enough():
     assert cluster.get_run(request_id).nodes == sorted(cluster.agents.keys() - {name})
 
 
+def test_clean_node_that_is_lost_while_another_empties_is_not_granted():
+    cluster = create_cluster(3, 3)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    cluster.agents["n00"].has_unkillable_process = True
+    request_id = cluster.request_urgent(2)
+    cut_off_nodes(cluster, ["n01"])
+    cluster.advance_time(0.3)
+    cluster.agents["n00"].has_unkillable_process = False
+    cluster.send_report("n00")
+    cluster.advance_time(0.3)
+    assert cluster.get_run(request_id).nodes == ["n00", "n02"]
+
+
 def test_report_of_an_earlier_release_counts_without_a_nonce():
     cluster = create_cluster(1, 0)
     cluster.agents["n00"].is_muted = True

@@ -25,7 +25,9 @@ from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_vic
 # third of the stall timeout, and a second third covers a retransmission.
 READY_NODES_PER_SILENT_NODE = 4
 ANSWER_TIMEOUT_FRACTION = 2 / 3
-MAX_PROOF_AGE_S = 1.0  # A node whose latest round trip is older is probed again before the commit.
+# A node whose latest round trip is older is probed again before the commit. The allowed age grows with
+# the handoff, as do its ordinary duration and the cost of the probes.
+MIN_PROOF_AGE_S, PROOF_AGE_PER_NODE_S, MAX_PROOF_AGE_S = 0.1, 0.001, 1.0
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
 
@@ -196,7 +198,8 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
     """Ask the nodes whose proof is old whether they are still alive, once, and return True if any is."""
     if handoff.is_reprobed or ledger.now_s + 2 * handoff.stall_timeout_s >= demand.cutoff_time_s:
         return False
-    nodes = [node for node in handoff.ready.values() if node.answered_time_s < ledger.now_s - MAX_PROOF_AGE_S]
+    age_s = min(MIN_PROOF_AGE_S + PROOF_AGE_PER_NODE_S * len(handoff.ready), MAX_PROOF_AGE_S)
+    nodes = [node for node in handoff.ready.values() if node.answered_time_s < ledger.now_s - age_s]
     handoff.is_reprobed = bool(nodes)
     _probe_nodes(ledger, handoff, nodes)
     return bool(nodes)
