@@ -37,6 +37,15 @@ def _compute_handoff_interval(ledger: Ledger, scope: Scope) -> float:
     return min(INTERVAL_PER_HANDOFF_NODE_S * node_count, MAX_HANDOFF_INTERVAL_S)
 
 
+def _are_urgent_proofs_arriving(ledger: Ledger) -> bool:
+    """Each shrunk pilot asks for a plan of the queue, which would read every node of the handoff again."""
+    return any(
+        handoff.awaited and ledger.now_s < handoff.progress_time_s + DEFERRAL_S
+        for demand_id, handoff in ledger.handoffs.items()
+        if demand_id.startswith("urgent:")
+    )
+
+
 class Planner:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -101,7 +110,7 @@ class Planner:
                 self._defer_other_scopes()
                 handoff.commit_urgent_handoffs(ledger)
                 return
-        if Scope.URGENT in ledger.due_scopes:
+        if Scope.URGENT in ledger.due_scopes or _are_urgent_proofs_arriving(ledger):
             self._defer_other_scopes()
         if scopes := [scope for scope in ledger.stale_scopes if self._get_start_time(scope) <= now_s]:
             self.run_plan(max(scopes))
