@@ -32,6 +32,7 @@ class SlowFileSystem:
     def pause_server(self):
         """Block every operation, as on a hard NFS mount whose server is down."""
         self._server.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._server.pid, os.WSTOPPED | os.WNOWAIT)  # Until then a thread may answer.
 
     def resume_server(self):
         self._server.send_signal(signal.SIGCONT)

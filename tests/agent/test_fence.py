@@ -212,7 +212,12 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
 
 
 @pytest.mark.parametrize(
-    ("script", "expected_state"), [([GRANT, REVOKE], "draining"), ([TIMER, RANK_GRANT], "owned")]
+    ("script", "expected_state"),
+    [
+        ([GRANT, REVOKE], "draining"),
+        ([GRANT, LAUNCH, Revoke(6, 0.0, 10.0)], "draining"),
+        ([TIMER, RANK_GRANT], "owned"),
+    ],
 )
 def test_slow_transition_is_reported_before_the_substitution_timeout(script, expected_state):
     driver = Driver(script)

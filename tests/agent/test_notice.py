@@ -52,6 +52,14 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
         FUSE_SCRIPT, "all", marks=pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
     ),
 }
+IGNORED_CLOSE_SCRIPT = """
+from nodelease.agent import ownership
+ownership.CLOSE_TIMEOUT_S = 600
+from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.effects import CloseContainment
+send = Containment.send
+Containment.send = lambda self, command: isinstance(command, CloseContainment) or send(self, command)
+"""
 # Task 2 finishes while the init is descheduled just before its first signal to that task.
 STALLED_NOTICE_SCRIPT = """
 import os, pathlib, sys, time
@@ -80,6 +88,23 @@ def test_handler_writes_its_checkpoint_and_the_node_is_handed_over_right_after(s
             assert (await pilot.receive_outcome(1)).kind == "reclaimed"
 
     asyncio.run(run_task())
+
+
+def test_init_closes_after_the_last_task_of_a_revoke_and_sends_the_earlier_outcomes_meanwhile():
+    async def run_tasks():
+        async with open_patched_site(IGNORED_CLOSE_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "touch first; exec sleep 600")
+            pilot.launch(2, "trap '' TERM; touch second; until [ -e finish ]; do sleep 0.01; done")
+            await site.wait_for_files("first", "second")
+            site.scheduler.send(Revoke(2, read_clock_s(), read_clock_s() + 500))
+            assert (await pilot.receive_outcome(1)).kind == "reclaimed"
+            await site.scheduler.receive(NodeReport, epoch=2, state="draining")
+            (site.work_directory / "finish").touch()
+            await site.scheduler.receive(NodeReport, epoch=2, state="clean")
+            assert (await pilot.receive_outcome(2)).kind == "reclaimed"
+
+    asyncio.run(run_tasks())
 
 
 def test_attempt_that_finishes_while_the_notice_is_being_sent_has_exited():

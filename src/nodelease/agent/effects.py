@@ -82,6 +82,8 @@ class SignalProcesses(Message):
 
     signal_number: int
     target: SignalTarget = "all"
+    # Nothing starts any more, so the init closes after its last attempt. The fence's caller sets it.
+    is_final: bool = False
 
 
 class CloseContainment(Message):

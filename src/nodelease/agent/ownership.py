@@ -74,9 +74,9 @@ class Ownership:
 
     @property
     def is_in_transition(self) -> bool:
-        """Whether its processes are being killed for a Revoke, or its command is being started."""
+        """Whether its processes are being signalled for a Revoke, or its command is being started."""
         if self.is_revoked:
-            return self.close_kind is not None
+            return self.close_kind is not None or self.is_signalled
         return self.grant.rank_command is not None and not self.is_started
 
     @property

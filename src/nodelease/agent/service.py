@@ -35,6 +35,7 @@ from nodelease.agent.effects import (
     SendReport,
     SendToPilot,
     SetKillTimer,
+    SignalProcesses,
     SpoolOutcome,
     StartProcess,
 )
@@ -372,6 +373,9 @@ class AgentService:
                     # The spool of an agent in a batch job can end with the job.
                     if not self._is_stopping and self._sentinel is None:
                         self._deferral.begin(MAX_DEFERRAL_S)
+                case SignalProcesses() if self._fence.active_grant is None and self._sentinel is None:
+                    self._containment.send(replace(effect, is_final=True))
+                    self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
                 case _:

@@ -54,6 +54,7 @@ class CallThreads:
         self._stopped_threads: set[int] = set()
         self._main_thread = threading.get_ident()
         self._stop_lock = threading.Lock()
+        self.unused_standby = 0  # A standby thread that has never been the leader, if any.
         self._create_standby_thread()
 
     @property
@@ -87,7 +88,13 @@ class CallThreads:
         for thread in [each for each in self._standby_threads if each != self._main_thread]:
             self._stop_thread(thread)
 
+    def stop_unused_standby(self) -> None:
+        """It has started no command, so it may exit at any time. The next call creates another."""
+        self._stop_thread(self.unused_standby)
+
     def _stop_thread(self, thread: int) -> None:
+        if thread == self.unused_standby:
+            self.unused_standby = 0
         self._standby_threads.remove(thread)
         with self._stop_lock:  # The thread must not exit before `pthread_kill` has used its id.
             self._stopped_threads.add(thread)
@@ -146,6 +153,8 @@ class CallThreads:
             if call.leader_lock.acquire(blocking=False):
                 signal.setitimer(signal.ITIMER_REAL, 0)
                 self._standby_threads.remove(thread)
+                if thread == self.unused_standby:
+                    self.unused_standby = 0
                 self._blocked_calls.append(call)
                 call.is_blocked = True
                 self._on_takeover()
@@ -157,6 +166,7 @@ class CallThreads:
     def _create_standby_thread(self) -> None:
         """`threading.Thread` would wait until the thread has had a core, and cost more than the thread."""
         try:
-            self._standby_threads.append(_thread.start_new_thread(exit_on_error, (self._run_standby,)))
+            self.unused_standby = _thread.start_new_thread(exit_on_error, (self._run_standby,))
         except RuntimeError as error:
             raise OSError(f"{error}: the limit of processes or memory is reached") from None
+        self._standby_threads.append(self.unused_standby)

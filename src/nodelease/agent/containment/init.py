@@ -40,11 +40,14 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.output.staging import StagingDirectory
-from nodelease.protocol.attempts import OutputChunk
+from nodelease.protocol.attempts import OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
 # The outcomes of a close are sent together, unless a process takes longer than this to die.
 CLOSE_BATCH_S = 0.25
+NOTICE_BATCH_S = 0.1  # The same for the notice of a Revoke.
+# After this long without an event, the standby thread exits, so that no handoff waits for its exit.
+_STANDBY_TIMEOUT_MS = 50
 _MAX_POLL_TIMEOUT_S = 3600.0
 
 
@@ -104,7 +107,8 @@ class _Init:
         self._starter = Starter(self._supervisor, self._accounts, spawner, self._pipes, self._environments)
         self._commands: deque[AgentToInit] = deque()
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.
-        self._batch_end_s: float | None = None  # Set for `CLOSE_BATCH_S` after the close.
+        self._batch_end_s: float | None = None  # Outcomes are held back until then.
+        self._has_final_notice = False
 
     def run(self) -> None:
         self._threads.run_loop()
@@ -123,6 +127,8 @@ class _Init:
         is_batching = self._batch_end_s is not None
         if supervisor.ending:
             supervisor.finish_attempts(may_postpone=is_batching)
+        if self._has_final_notice and not supervisor.attempts and not supervisor.is_closed:
+            self._close("reclaimed")
         if channel.is_at_end or (supervisor.is_closed and not supervisor.attempts):
             self._pipes.close()
             supervisor.outcomes.close()
@@ -132,7 +138,12 @@ class _Init:
         if events != self._channel_events:
             self._channel_events = events
             self._poller.register(self._channel_descriptor, events)
-        self._handle_events(self._poller.poll(timeout_ms))
+        if timeout_ms is not None or not self._threads.unused_standby or not supervisor.running:
+            self._handle_events(self._poller.poll(timeout_ms))
+        elif ready_events := self._poller.poll(_STANDBY_TIMEOUT_MS):
+            self._handle_events(ready_events)
+        else:
+            self._threads.stop_unused_standby()
         return True
 
     def _exit_if_blocked(self) -> None:
@@ -191,11 +202,10 @@ class _Init:
             case SignalProcesses():
                 self._finish_notice()
                 self._notice = Notice(command, self._supervisor, self._process_table)
+                if command.is_final:
+                    self._has_final_notice, self._batch_end_s = True, read_clock_s() + NOTICE_BATCH_S
             case CloseContainment():
-                self._batch_end_s = read_clock_s() + CLOSE_BATCH_S
-                self._supervisor.kill_all_attempts(command.kind)
-                self._threads.stop_standby_threads()
-                self._process_table.kill_all_processes()
+                self._close(command.kind)
             case ReadAttemptOutput():
                 attempt = self._supervisor.attempts.get(command.attempt_id)
                 capture = None if attempt is None else attempt.captures.get(command.stream)
@@ -205,6 +215,12 @@ class _Init:
                 self._accounts.look_up_early(command.user)
             case _:
                 assert_never(command)
+
+    def _close(self, kind: OutcomeKind) -> None:
+        self._batch_end_s = read_clock_s() + CLOSE_BATCH_S
+        self._supervisor.kill_all_attempts(kind)
+        self._threads.stop_standby_threads()
+        self._process_table.kill_all_processes()
 
     def _finish_notice(self) -> None:
         if self._notice is not None:
@@ -230,6 +246,7 @@ class _Init:
                 times_s.append(self._batch_end_s)
             else:
                 self._batch_end_s = None
-                self._supervisor.spool_expected_outcomes()
-                self._exit_if_blocked()
+                if self._supervisor.is_closed:
+                    self._supervisor.spool_expected_outcomes()
+                    self._exit_if_blocked()
         return 1000 * (min(times_s) - now_s)

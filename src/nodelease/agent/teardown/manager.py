@@ -169,7 +169,9 @@ class TeardownManager:
         """Return what the signal has to wait for."""
         tasks = self._stop_collapses()
         # Another notice announces a checkpoint, and a tool such as CRIU cannot attach to a tracee.
-        is_fatal = isinstance(command, CloseContainment) or command == SignalProcesses(signal.SIGTERM, "all")
+        is_fatal = isinstance(command, CloseContainment) or (
+            command.signal_number == signal.SIGTERM and command.target == "all"
+        )
         if (
             is_fatal
             and self._settings.releases_in_parallel
