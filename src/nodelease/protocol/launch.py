@@ -40,4 +40,5 @@ def list_peer_indices(node_index: int, node_count: int) -> Sequence[int]:
     """Return the nodes whose addresses a Grant carries. Their total is linear in `node_count`."""
     if node_index == 0:
         return range(node_count)
-    return sorted({0, *list_neighbor_indices(node_index, node_count)})
+    neighbor_indices = list_neighbor_indices(node_index, node_count)  # Ascending, from the parent.
+    return [0, *neighbor_indices] if neighbor_indices[0] else neighbor_indices

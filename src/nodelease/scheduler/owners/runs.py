@@ -1,5 +1,6 @@
 """An urgent request or a batch job after its grant: its start, its Grants and its extension."""
 
+import functools
 import hashlib
 from collections import deque
 
@@ -95,9 +96,12 @@ def get_output_path(ledger: Ledger, run: Run, index: int, restart: int | None = 
 
 def derive_run_secret(run: Run) -> bytes:
     """Return the key with which the nodes and the user of `run` start steps. Each restart has a new one."""
-    if not run.record.secret:
-        return b""
-    return hashlib.blake2b(b"%d" % run.record.restart_count, key=run.record.secret, digest_size=32).digest()
+    return _derive_secret(run.record.secret, run.record.restart_count) if run.record.secret else b""
+
+
+@functools.lru_cache(maxsize=64)  # Each node of a run needs the same one.
+def _derive_secret(secret: bytes, restart_count: int) -> bytes:
+    return hashlib.blake2b(b"%d" % restart_count, key=secret, digest_size=32).digest()
 
 
 def format_launch_address(node: Node) -> str:
