@@ -5,10 +5,12 @@ of the task's own account may call these functions.
 """
 
 import contextlib
+import errno
 import os
 import re
 import shutil
 import stat
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -21,7 +23,9 @@ if TYPE_CHECKING:  # Every agent imports this module.
     from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
+STALE_RETRY_DURATION_S = 1.0
 
+_STALE_RETRY_INTERVAL_S = 0.002
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
 
 
@@ -109,10 +113,23 @@ def sync_publications(staging_directory: str) -> None:
 
 
 def revalidate_directories(directories: Iterable[Path | str]) -> None:
-    """An NFS client remembers that a name was absent, until it opens the directory of that name again."""
+    """An NFS client remembers that a name was absent, until it opens the directory of that name again.
+
+    A kernel that still caches a published result under its attempt's name has to move that entry. It returns
+    ESTALE instead while another attempt changes the staging directory, and one success settles it.
+    """
+    deadline_s = time.monotonic() + STALE_RETRY_DURATION_S
     for directory in directories:
-        with contextlib.suppress(OSError):
-            os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+        while _is_stale(directory) and time.monotonic() < deadline_s:
+            time.sleep(_STALE_RETRY_INTERVAL_S)
+
+
+def _is_stale(directory: Path | str) -> bool:
+    try:
+        os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+    except OSError as error:
+        return error.errno == errno.ESTALE
+    return False
 
 
 def _rename_directory(recorded_path: Path, target_path: Path) -> bool:

@@ -155,7 +155,7 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
     for task_id in (1, 2):
         (tmp_path / str(task_id)).mkdir()
         task = TaskStatus(task_id, harness.queue.get_entry(task_id))
-        command = create_launch(None, task, harness.queue).command
+        command = create_launch(None, task, harness.queue, "node").command
         variables = {"NODELEASE_TASK_ID": str(task_id), "NODELEASE_ATTEMPT": "1", "NODELEASE_EPOCH": "7"}
         exit_codes.append(
             subprocess.run(command.argv, env=os.environ | command.environment | variables).returncode

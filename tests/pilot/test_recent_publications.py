@@ -1,13 +1,22 @@
 """Which result directories a task's node is told to revalidate."""
 
 import asyncio
+import errno
+import os
 
+import pytest
+
+from nodelease import result_directories
+from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import recent_publications
 from nodelease.pilot.queue.recent_publications import RETENTION_S
+from nodelease.pilot.queue.records import Admitted
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.attempts import Authority
+from nodelease.protocol.tasks import Submission, TaskSpec
 from tests.pilot.harness import Harness, Node, create_task
-from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, append_tasks
 
 
 def test_task_gets_the_latest_directories_and_those_of_its_dependencies(monkeypatch):
@@ -48,3 +57,42 @@ def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch
     monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda: 2 * RETENTION_S)
     asyncio.run(publisher.retry_publications(None))
     assert queue.recent_publications.list_result_directories([(1, 2)]) == ()
+
+
+def test_dependent_gets_the_results_of_its_parents_that_its_own_node_has_written(tmp_path, monkeypatch):
+    monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda: 0.0)
+    queue, store = TaskQueue(), MemoryStore()
+    for _ in range(3):
+        append_success(queue, str(tmp_path / ".attempts-p"))
+    asyncio.run(Publisher(store, store, queue, InProcessPublisher()).write_batch(queue.take_records()))
+    append_tasks(queue, Submission(key="dependent", tasks=[TaskSpec(command=("true",), after=(2, 3))]))
+    queue.append(Admitted(4))
+
+    def list_directories(node):
+        return create_launch(Authority(1, b"", 1, 1), queue.tasks[4], queue, node).stale_directories
+
+    assert list_directories("node") == (str(tmp_path), f"{tmp_path}/2", f"{tmp_path}/3")
+    assert all(map(os.path.isdir, list_directories("node")))
+    assert list_directories("other") == (str(tmp_path),)
+    queue.recent_publications.remove_expired(recent_publications.NODE_RETENTION_S)
+    assert list_directories("node") == ()
+
+
+@pytest.mark.parametrize(
+    ("error_number", "duration_s", "expected_count"),
+    [(errno.ESTALE, 600, 4), (errno.ESTALE, 0, 1), (errno.ENOENT, 600, 1)],
+)
+def test_stale_directory_is_opened_again(tmp_path, monkeypatch, error_number, duration_s, expected_count):
+    paths, open_file = [], os.open
+
+    def fail_three_times(path, flags):
+        paths.append(path)
+        if len(paths) <= 3:
+            raise OSError(error_number, os.strerror(error_number))
+        return open_file(path, flags)
+
+    monkeypatch.setattr(result_directories, "STALE_RETRY_DURATION_S", duration_s)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", fail_three_times)
+        result_directories.revalidate_directories([tmp_path])
+    assert paths == [tmp_path] * expected_count

@@ -92,9 +92,12 @@ class Publisher:
         for record in records:
             if type(record) is Ended and record.outcome.exit_code == 0 and record.outcome.kind == "exited":
                 attempt_id = record.outcome.attempt_id
-                entry = self._queue.tasks[attempt_id.task_id].entry
-                if STAGING_VARIABLE in entry.spec.environment:
-                    attempts.append(_describe_attempt(entry, attempt_id))
+                task = self._queue.tasks[attempt_id.task_id]
+                if STAGING_VARIABLE in task.entry.spec.environment:
+                    attempts.append(attempt := _describe_attempt(task.entry, attempt_id))
+                    self._queue.recent_publications.add_result(
+                        task.history[-1].node, task.id, attempt[0], attempt[3] or task.id, read_clock_s()
+                    )
         if attempts:
             await self._store_directories({attempt[0] for attempt in attempts})
         await self._log.write_batch(records)

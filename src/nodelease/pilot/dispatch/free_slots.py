@@ -67,7 +67,7 @@ class FreeSlots:
                 self.discard_session(session)
 
 
-def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue) -> Launch:
+def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue, node: str) -> Launch:
     entry, spec = task.entry, task.entry.spec
     command = create_command(spec, entry.submission)
     is_restored = task.id < queue.restored_stop_id
@@ -75,6 +75,9 @@ def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue) -> L
         command = replace(
             command, argv=wrap_command(argv, entry.get_original_id(task.id), is_restored=is_restored)
         )
+    stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
+    if entry.dependencies:
+        stale_directories += queue.recent_publications.list_node_results(node, entry.dependencies)
     return Launch(
         authority,
         AttemptId(task.id, task.attempt),
@@ -84,5 +87,5 @@ def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue) -> L
         spec.memory_mb,
         spec.gpus,
         spec.time_limit_s,
-        queue.recent_publications.list_result_directories(entry.dependencies),
+        stale_directories,
     )
