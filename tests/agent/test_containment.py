@@ -479,16 +479,17 @@ async def test_reopening_a_stream_does_not_truncate_the_log_of_a_rank(site):
 
 @with_agent
 async def test_handoffs_leak_no_process_or_descriptor(site):
-    async def count_resources_after_handoffs(epochs):
-        for epoch in epochs:
-            site.send_grant(epoch)
-            await site.revoke(epoch + 1)
-        await asyncio.sleep(2.2)  # The spare is created by then.
-        await wait_until(lambda: len(list_children(site.process.pid)) == 1)
-        return len(os.listdir(f"/proc/{site.process.pid}/fd"))
+    def count_resources():
+        return len(list_children(site.process.pid)), len(os.listdir(f"/proc/{site.process.pid}/fd"))
 
-    descriptor_count = await count_resources_after_handoffs([1])
-    assert await count_resources_after_handoffs(range(3, 43, 2)) == descriptor_count
+    await site.revoke(1)
+    expected_counts = min(count_resources() for _ in range(100))  # The agent opens a file now and then.
+    assert expected_counts[0] == 1  # The spare's keeper.
+    for epoch in range(2, 42, 2):
+        site.send_grant(epoch)
+        await site.revoke(epoch + 1)
+    # The last keeper ends by its timer. While it is reaped, one count is final before the other.
+    await wait_until(lambda: count_resources() == expected_counts)
 
 
 @pytest.mark.skipif(not IS_ROOT, reason="only a root agent changes the account")
