@@ -273,8 +273,9 @@ def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_ap
     assert 0 < clock_request_times_s[0] + CLUSTER_CLOCK_OFFSET_S - specs[0].sent_cluster_time_s < 30
 
 
-def test_urgent_request_leaves_a_silent_leader_once_the_next_replica_knows_another(
-    mock_api, create_client, monkeypatch
+@pytest.mark.parametrize("is_next_replica_stalled", [False, True])
+def test_urgent_request_leaves_a_silent_leader_once_a_follower_knows_another(
+    mock_api, create_client, monkeypatch, is_next_replica_stalled
 ):
     monkeypatch.setattr("nodelease.client.runs.CLOCK_RESPONSE_TIMEOUT_S", 3600)
     watched_addresses = []
@@ -295,7 +296,8 @@ def test_urgent_request_leaves_a_silent_leader_once_the_next_replica_knows_anoth
 
     silent = mock_api.start_server(web.get("/v1/clock", freeze))
     successor = mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", grant))
-    client = create_client(silent, mock_api.start_server(web.get("/v1/leader", find_leader)), successor)
+    handlers = [freeze, find_leader] if is_next_replica_stalled else [find_leader]
+    client = create_client(silent, *(mock_api.start_server(web.get("/v1/leader", h)) for h in handlers))
     assert client.request_urgent(["true"], nodes=1, deadline_s="1m", walltime_s=1).status == "granted"
     assert watched_addresses[:3] == [get_address(silent)] * 3
 

@@ -8,7 +8,7 @@ its connection to the new leader is usually open before that leader starts.
 import contextlib
 import http.client
 import os
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from urllib.parse import urlencode
 
@@ -18,18 +18,22 @@ from nodelease.client.transport import Response, Task, Transport
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import LeaderAddress
 
-WATCH_DELAY_S = 0.1  # Most calls are answered sooner, and so cause no second request.
+# From the send until the next replica is asked, and the one after it, in case the first is stalled too. Most
+# calls are answered sooner.
+WATCH_DELAYS_S = (0.1, 0.3)
+RETRY_DELAY_S = 0.1
 LONG_POLL_S = 1.0
 RESPONSE_TIMEOUT_S = 0.5  # Beyond the long poll.
+
+Poll = Task[str | None]  # Its result is the address of the new leader.
 
 
 class LeaderWatch:
     def __init__(self, transport: Transport, replicas: Sequence[str]) -> None:
         self._transport, self._replicas = transport, replicas
-        # The long polls that have outlived their calls, by the watched address, for the next slow calls. The
-        # key has the pid, because a forked child does not have its parent's threads.
-        self._spare_polls: dict[tuple[int, str], deque[Task[str | None]]] = defaultdict(deque)
-        self._failure_counts: Counter[str] = Counter()  # Of long polls, by address. It selects the replica.
+        # The long polls that have outlived their calls, for the next slow calls: by the watched address, the
+        # replica, and the pid, because a forked child does not have its parent's threads.
+        self._spare_polls: dict[tuple[str, str, int], deque[Poll]] = defaultdict(deque)
 
     async def send_request(
         self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
@@ -40,43 +44,47 @@ class LeaderWatch:
         index = self._replicas.index(address) if address in self._replicas else -1
         if not (others := [*self._replicas[index + 1 :], *self._replicas[: max(index, 0)]]):
             return await request
-        exchange, poll = transport.start_task(request), None
-        spare_polls = self._spare_polls[os.getpid(), address]
+        exchange, polls = transport.start_task(request), dict[str, Poll]()
+        sent_at_s, delays_s = read_clock_s(), dict(zip(others, WATCH_DELAYS_S, strict=False))
         try:
-            await transport.wait_for_first([exchange], WATCH_DELAY_S)
             while not exchange.done():
-                poll = _pop_running_poll(spare_polls) or transport.start_task(
-                    self._poll_successor(address, others)
-                )
-                await transport.wait_for_first([exchange, poll])
-                if not exchange.done() and (successor := poll.result()):
-                    return Response(http.HTTPStatus.TEMPORARY_REDIRECT, f"https://{successor}{target}", b"")
+                elapsed_s = read_clock_s() - sent_at_s
+                for replica in (replica for replica, delay_s in delays_s.items() if delay_s <= elapsed_s):
+                    poll = polls.get(replica)
+                    if poll and poll.done() and (successor := poll.result()):
+                        location = f"https://{successor}{target}"
+                        return Response(http.HTTPStatus.TEMPORARY_REDIRECT, location, b"")
+                    if poll is None or poll.done():
+                        polls[replica] = self._take_poll(address, replica)
+                waits_s = (delay_s - elapsed_s for delay_s in delays_s.values() if delay_s > elapsed_s)
+                await transport.wait_for_first([exchange, *polls.values()], min(waits_s, default=None))
             return exchange.result()
         finally:
             exchange.cancel()
-            if poll is not None:
-                spare_polls.append(poll)
+            for replica, poll in polls.items():
+                self._spare_polls[address, replica, os.getpid()].append(poll)
 
     def close(self) -> None:
         for spare_polls in list(self._spare_polls.values()):
             while poll := _pop_running_poll(spare_polls):
                 poll.cancel()
 
-    async def _poll_successor(self, address: str, others: list[str]) -> str | None:
-        failure_count = self._failure_counts[address]
-        replica = others[failure_count % len(others)]
+    def _take_poll(self, address: str, replica: str) -> Poll:
+        poll = _pop_running_poll(self._spare_polls[address, replica, os.getpid()])
+        return poll or self._transport.start_task(self._poll_successor(address, replica))
+
+    async def _poll_successor(self, address: str, replica: str) -> str | None:
         target = f"/v1/leader?{urlencode({'other_than': address, 'wait': LONG_POLL_S})}"
         deadline_s = read_clock_s() + LONG_POLL_S + RESPONSE_TIMEOUT_S
         with contextlib.suppress(OSError, http.client.HTTPException, msgspec.DecodeError):
             response = await self._transport.send_request(replica, "GET", target, None, deadline_s)
             leader_address = msgspec.json.decode(response.body, type=LeaderAddress).address
             return None if leader_address == address else leader_address
-        self._failure_counts[address] = failure_count + 1  # A replica of release 0.3.1 lacks the endpoint.
-        await self._transport.sleep(WATCH_DELAY_S)
+        await self._transport.sleep(RETRY_DELAY_S)  # A replica of release 0.3.1 lacks the endpoint.
         return None
 
 
-def _pop_running_poll(polls: deque[Task[str | None]]) -> Task[str | None] | None:
+def _pop_running_poll(polls: deque[Poll]) -> Poll | None:
     with contextlib.suppress(IndexError):
         while (poll := polls.popleft()).done():
             pass

@@ -99,6 +99,9 @@ class Scheduler:
         recovery_end_s = ledger.now_s + ledger.timeouts.node_timeout_s
         ledger.timers.set("recovery", recovery_end_s, lambda: nodes.quarantine_unreported_nodes(ledger))
 
+    def defer_queue_plans(self, time_s: float) -> None:
+        self._planner.defer_queue_plans(time_s)
+
     def get_next_step_time(self) -> float:
         if self._terms_queue:
             return self.ledger.now_s

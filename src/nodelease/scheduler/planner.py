@@ -66,6 +66,11 @@ class Planner:
             time_s = max(time_s, min(ledger.first_report_time_s + REPORT_GAP_S, recovery_end_s))
         return time_s
 
+    def defer_queue_plans(self, time_s: float) -> None:
+        """Until `time_s`, plan only for urgent requests, unless a plan is due."""
+        for scope in (Scope.RETURNS, Scope.ALL):
+            self._next_times_s[scope] = max(self._next_times_s[scope], time_s)
+
     def get_next_time(self) -> float:
         return min(map(self._get_start_time, self._ledger.stale_scopes), default=math.inf)
 
@@ -122,10 +127,7 @@ class Planner:
         deferral_end_s = self._deferral_start_s + MAX_PLAN_INTERVAL_S
         is_stream = now_s < ledger.request_stream.end_time_s
         deferral_s = max(DEFERRAL_S, MAX_PLAN_INTERVAL_S if is_stream else self._interval_s)
-        for scope in (Scope.RETURNS, Scope.ALL):
-            self._next_times_s[scope] = max(
-                self._next_times_s[scope], min(now_s + deferral_s, deferral_end_s)
-            )
+        self.defer_queue_plans(min(now_s + deferral_s, deferral_end_s))
 
     def run_plan(self, scope: Scope) -> None:
         ledger = self._ledger

@@ -26,10 +26,10 @@ from nodelease.transport.tls import Identity
 
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # A new leader greets the agents of a handoff at once. Its other peers take a third of its time, and less
-# while urgent requests wait: none until those that the failover has delayed are served.
+# while urgent requests wait.
 GREETINGS_PER_SECOND = 12_000
 BUSY_GREETING_FRACTION = 0.3
-BACKLOG_DURATION_S = 0.5
+BACKLOG_DURATION_S = 0.5  # At first it serves only the requests that the failover has delayed.
 MIN_GREETING_BATCH_SIZE = 100
 MAX_GREETING_BATCH_SIZE = 400
 ALLOCATED_NODES_PER_GREETING = 2  # A pilot gets its allocation and states its costs, at this relative cost.
@@ -92,13 +92,18 @@ class Peers:
         for connection, hello in list(self._other_hellos.items()):
             if not isinstance(hello, PilotHello):
                 self._greet_peer(connection)
+        for run in leader.scheduler.ledger.open_runs.values():
+            for name in list(run.nodes) if run.starting_rank_count else ():
+                self._greet_peer(self._connections.get(("agent", name)))
         self._greet_next_peers(leader)
+        if self._ungreeted and _are_most_nodes_usable(leader.scheduler.ledger):
+            self._credit_time_s += BACKLOG_DURATION_S
+            leader.scheduler.defer_queue_plans(self._credit_time_s)
 
     def _iterate_by_urgency(self, ledger: Ledger) -> Iterator[PeerConnection | None]:
         """Yield each connection at least once. Each list is a copy, because steps run between two items."""
         runs = list(ledger.open_runs.values())
-        names = [name for run in runs if run.starting_rank_count for name in run.nodes]
-        names += [name for run in runs if run.record.urgent for name in run.nodes]  # They end soon.
+        names = [name for run in runs if run.record.urgent for name in run.nodes]  # They end soon.
         names += [node.name for node in ledger.iterate_unowned_nodes()]
         yield from (self._connections.get(("agent", name)) for name in names)
         yield from list(self._other_hellos)
@@ -114,10 +119,11 @@ class Peers:
         leader.scheduler.record_greeting(now_s)
         for name in [name for handoff in ledger.handoffs.values() for name in handoff.awaited]:
             self._greet_peer(self._connections.get(("agent", name)))
-        rate = GREETINGS_PER_SECOND * (BUSY_GREETING_FRACTION if ledger.has_urgent_demands else 1.0)
-        if ledger.has_urgent_demands and now_s < ledger.elected_time_s + BACKLOG_DURATION_S:
-            self._credit_time_s = now_s
-        credit = min(self._greeting_credit + (now_s - self._credit_time_s) * rate, MAX_GREETING_BATCH_SIZE)
+        is_busy = ledger.has_urgent_demands and _are_most_nodes_usable(ledger)
+        rate = GREETINGS_PER_SECOND * (BUSY_GREETING_FRACTION if is_busy else 1.0)
+        credit_time_s = max(now_s, self._credit_time_s)
+        credit = self._greeting_credit + (credit_time_s - self._credit_time_s) * rate
+        credit = min(credit, MAX_GREETING_BATCH_SIZE)
         if credit >= MIN_GREETING_BATCH_SIZE:
             for connection in self._greeting_order:
                 hello = self._greet_peer(connection)
@@ -126,10 +132,10 @@ class Peers:
                     credit -= len(pilot.nodes) / ALLOCATED_NODES_PER_GREETING
                 if credit <= 0:
                     break
-        self._greeting_credit, self._credit_time_s = credit, now_s
+        self._greeting_credit, self._credit_time_s = credit, credit_time_s
         if self._ungreeted:  # The timer only causes a step.
             delay_s = (MIN_GREETING_BATCH_SIZE + 1 - credit) / rate
-            ledger.timers.set("greetings", now_s + delay_s, lambda: None)
+            ledger.timers.set("greetings", credit_time_s + delay_s, lambda: None)
 
     def _greet_peer(self, connection: PeerConnection | None) -> Hello | None:
         """Give the leader the hello of a connection from before its term, and return it, only once."""
@@ -271,6 +277,11 @@ class Peers:
         elif message is None:
             scheduler.handle_service_disconnect(name, now_s)
         leader.request_step()
+
+
+def _are_most_nodes_usable(ledger: Ledger) -> bool:
+    """Otherwise urgent requests wait for the greetings, as in a pool of holder jobs."""
+    return 2 * len(ledger.quarantined_nodes) < len(ledger.nodes)
 
 
 def _get_key(connection: PeerConnection, hello: Hello) -> PeerKey | PilotProcess:
