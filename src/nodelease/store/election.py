@@ -127,6 +127,7 @@ class Election:
         detector = FailureDetector(self._leader_timeout_s, self._monitor)
         suspicion_fraction = 0.0  # The highest since the leader was last heard.
         while True:
+            leader_name = detector.leader_name
             try:
                 if leadership := await self._poll_leader(detector):
                     _logger.info(
@@ -144,6 +145,8 @@ class Election:
                 _logger.warning("cannot take part in the election: %s", error)
             if is_suspicious := detector.heartbeat_silence_fraction >= SUSPICION_FRACTION:
                 suspicion_fraction = max(suspicion_fraction, detector.heartbeat_silence_fraction)
+            elif leader_name != detector.leader_name:  # Another follower has replaced it.
+                suspicion_fraction = 0.0
             elif suspicion_fraction:
                 _logger.info("the leader was silent for %.2f of replica_timeout_s", suspicion_fraction)
                 suspicion_fraction = 0.0
