@@ -406,7 +406,8 @@ class Fence:
                 new_outcomes.append(outcome)
             elif outcome.kind == "exited":
                 ownership.exit_code = outcome.exit_code
-                self._request_report()
+                if not ownership.log_sync_count:  # Otherwise the report would not show the end yet.
+                    self._request_report()
         self._effects += self._delivery.offer_outcomes(queue_id, new_outcomes)
 
     def _apply_deadlines(self, now_s: float) -> None:

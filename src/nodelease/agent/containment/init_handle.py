@@ -14,7 +14,7 @@ from nodelease.agent.containment.channel import (
 from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper_handle import KeeperHandle
 from nodelease.agent.containment.settings import ContainmentSettings
-from nodelease.agent.effects import CloseContainment, StartProcess
+from nodelease.agent.effects import CloseContainment, OpenContainment, StartProcess
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 
@@ -70,8 +70,11 @@ class Containment:
             self._early_commands.append(command)
             return
         self._channel.enqueue(command)
-        if isinstance(command, StartProcess) and command.start_by_s is None:
-            self._loop.call_soon(self._flush_commands)  # The launches of one frame wake the init once.
+        if isinstance(command, OpenContainment) or (
+            isinstance(command, StartProcess) and command.start_by_s is None
+        ):
+            # A Grant with its command, or the launches of one frame, wake the init once.
+            self._loop.call_soon(self._flush_commands)
         else:
             self._flush_commands()
 
