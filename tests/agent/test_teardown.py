@@ -254,6 +254,13 @@ async def test_signal_waits_for_the_collapse_and_the_tracer(monkeypatch, command
 
 
 @run_in_event_loop
+async def test_signal_for_a_small_process_does_not_wait_for_its_collapse(monkeypatch):
+    async with open_manager(monkeypatch, {7: 100 * MIB}) as (teardown, children, passed):
+        teardown.submit_command(command := CloseContainment("reclaimed"))
+        assert (passed, [child.is_killed for child in children]) == ([command], [True])
+
+
+@run_in_event_loop
 async def test_blocked_child_delays_no_signal_but_does_delay_the_proof(monkeypatch):
     async with open_manager(monkeypatch, {7: 100 * GIB}) as (teardown, children, passed):
         monkeypatch.setattr(manager, "MAX_SIGNAL_DELAY_S", 0.001)

@@ -2,7 +2,7 @@
 
 The kernel gives the whole exit of an address space to the last process that refers to it. A collapse is such
 a reference, so its victim could be reaped while its memory and its mapped files are still in use. Therefore
-a signal waits until each collapse has stopped, and an outcome or a proof until its child has exited.
+an outcome or a proof waits until the collapsing child has exited.
 """
 
 import asyncio
@@ -35,6 +35,9 @@ MIN_RELEASE_BYTES = 2**29  # For less, the fork of a tracer costs more than its 
 _CORES_PER_COLLAPSE = 8
 _MAX_SAMPLING_FRACTION = 0.005  # Of one core.
 _MIN_CHANGE_BYTES, _MIN_CHANGE_FRACTION = 2**27, 1 / 256  # Of the machine's memory, before a first sample.
+# A process of this size is signalled only after its collapse has stopped. Its exit is long enough to need
+# reports of progress, and `ExitMonitor` sees that only in the containment's own processes.
+_MIN_AWAITED_BYTES = 2**32
 _MIN_EXIT_RATE = 2**30  # Bytes a second. A slower exit is blocked, and delays no other task's outcome.
 
 
@@ -93,8 +96,9 @@ class TeardownManager:
         """Call it once the containment is empty. Afterwards nothing refers to its processes' memory."""
         if self._tracer is not None:
             self._tracer.kill()
-        if exits := self._stop_collapses():
-            await asyncio.wait(exits)
+        self._stop_collapses()
+        if self._collapses:
+            await asyncio.wait([child.exited for child, _ in self._collapses.values()])
         self._held_commands.clear()
         self._deliver_held_messages()
 
@@ -157,17 +161,17 @@ class TeardownManager:
         del self._collapses[pid]
         self._start_collapses()
 
-    def _stop_collapses(self) -> list[asyncio.Task[None]]:
+    def _stop_collapses(self) -> None:
         if self._sampler is not None:
             self._sampler.cancel()
             self._sampler = None
         for child, _ in self._collapses.values():
             child.kill()
-        return [child.exited for child, _ in self._collapses.values()]
 
     def _prepare_signal(self, command: SignalProcesses | CloseContainment) -> list[asyncio.Task[None]]:
         """Return what the signal has to wait for."""
-        tasks = self._stop_collapses()
+        self._stop_collapses()
+        tasks = [child.exited for child, size in self._collapses.values() if size >= _MIN_AWAITED_BYTES]
         # Another notice announces a checkpoint, and a tool such as CRIU cannot attach to a tracee.
         is_fatal = isinstance(command, CloseContainment) or (
             command.signal_number == signal.SIGTERM and command.target == "all"
