@@ -39,8 +39,12 @@ def recover_handoffs(ledger: Ledger) -> None:
             handoff.await_report(node, ledger.step, ledger.now_s)
 
 
-def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
-    """Apply the report of a node that has a `demand_id`."""
+def apply_report(ledger: Ledger, node: Node, report: NodeReport, *, has_progress: bool) -> None:
+    """Apply the report of a node that has a `demand_id`.
+
+    `has_progress` says that the report changes the node's proof or its estimate. The answer to a plan's own
+    probe causes no further plan otherwise, or two plans could replace each other without pause.
+    """
     handoff, name = ledger.handoffs[node.demand_id or ""], node.name
     if not node.is_usable or report.epoch < node.state.epoch or name in handoff.ready:
         return
@@ -59,8 +63,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.outbox.has_complete_handoff = True
     elif (
         handoff.is_complete
-        or (demand.same_label and node.is_clean)
-        or node.expected_empty_time_s > demand.cutoff_time_s
+        or (has_progress and demand.same_label and node.is_clean)
+        or (has_progress and node.expected_empty_time_s > demand.cutoff_time_s)
     ):
         ledger.request_plan(due_scope=Scope.URGENT if demand.kind == "urgent" else None)
 

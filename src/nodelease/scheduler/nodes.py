@@ -35,6 +35,7 @@ from nodelease.scheduler.ownership.transitions import (
 from nodelease.scheduler.records import NodeRecord
 
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
+ESTIMATE_TOLERANCE_S = 0.05  # The same estimate moves by the delay of its report.
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
 NOT_CLEAN = "processes of the former owner remain after SIGKILL"
@@ -141,6 +142,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     node.clock.record_reading(report.clock_s, ledger.now_s)
     _record_liveness(ledger, node, report.nonce)
     apply_leave_time(ledger, node, report)
+    was_clean, previous_empty_time_s = node.is_clean, node.expected_empty_time_s
     if isinstance(node.state, Revoked):
         _apply_proof(ledger, node, report)
     node.expected_empty_time_s = (
@@ -165,7 +167,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if node.needs_terms:
         ledger.outbox.nodes[node] = None
     if node.demand_id is not None:
-        handoff.apply_report(ledger, node, report)
+        is_later = node.expected_empty_time_s > previous_empty_time_s + ESTIMATE_TOLERANCE_S
+        handoff.apply_report(ledger, node, report, has_progress=is_later or node.is_clean != was_clean)
     is_steady = (
         report.state in ("owned", "clean")
         and report.epoch == node.state.epoch

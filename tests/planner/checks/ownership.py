@@ -16,6 +16,7 @@ from tests.planner.checks.base import FAILOVER_DELAY_S, Check
 from tests.planner.state import group_nodes
 
 MAX_PROOF_AGE_S = 2.0
+ENDING_S = 0.3  # The scheduler counts a node as free 0.25 s before its end, and clocks differ by a little.
 
 
 class OwnershipCheck(Check):
@@ -93,7 +94,7 @@ class OwnershipCheck(Check):
     def check_state(self):
         state = self.state
         if self._headroom_users and self._exempt_start_s != state.now_s and not self.is_after_failover():
-            available_count = count_most_nodes(state, state.nodes.values(), state.now_s + 0.3)
+            available_count = count_most_nodes(state, state.nodes.values(), state.now_s + ENDING_S)
             if available_count < state.get_headroom():
                 state.report_violation(
                     "headroom",

@@ -122,8 +122,12 @@ class UrgentSchedule:
 
     @property
     def is_exhaustive(self) -> bool:
-        """False if a request may wait only because the search has ended, or for others' substitutes."""
-        return self._search_budget > 0 and not self._substitute_counts
+        """False if a request may be waiting only because the search has ended."""
+        return self._search_budget > 0
+
+    @property
+    def has_substitutes(self) -> bool:
+        return bool(self._substitute_counts)
 
     def lift_reservations(self, demand: Demand) -> contextlib.AbstractContextManager[None]:
         """Meanwhile, the request can use the reservations of its user."""

@@ -386,6 +386,7 @@ class Timeline:
     ) -> None:
         """Move other bookings off the nodes that `demand` could have without a victim."""
         if len(pools) > 1 and self.bookings and demand.same_label is None:
+            self.split_reservations(start_time_s)
             counts = {p: self.unowned_counts[p] + self.count_released_nodes(p, start_time_s) for p in pools}
             free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
             needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))

@@ -170,10 +170,15 @@ class RequestPlanner:
         schedule, timeline, count = self._schedule, self._timeline, demand.min_node_count
         first_time_s = schedule.get_first_start_time(demand)
         booking = schedule.waiting_requests[demand]
-        awaits_reports = demand.id in self._plan.assignments
+        if demand.is_immediate and schedule.has_substitutes and demand.id in self._ledger.handoffs:
+            # It was admitted, and may be so again when another request no longer needs substitutes.
+            self._plan.assignments.setdefault(
+                demand.id, Assignment(demand, self._plan.partition, demand.cutoff_time_s)
+            )
+        has_assignment = demand.id in self._plan.assignments
         if (
             self._now_s >= demand.cutoff_time_s
-            or (demand.is_immediate and booking is None and schedule.is_exhaustive and not awaits_reports)
+            or (demand.is_immediate and booking is None and schedule.is_exhaustive and not has_assignment)
             or timeline.count_possible_nodes(demand, first_time_s) < count
         ):
             self._plan.assignments.pop(demand.id, None)
@@ -187,7 +192,7 @@ class RequestPlanner:
             later_counts = timeline.count_by_pool(pools, demand.cutoff_time_s, demand.cutoff_time_s, count)
             counts = distribute_nodes(Counter(free_counts) | Counter(later_counts), count, free_counts)
             booking = Booking(demand, first_time_s, end_time_s, counts)
-        elif booking.start_time_s <= self._now_s and not awaits_reports:
+        elif booking.start_time_s <= self._now_s and not has_assignment:
             # It waits for lost nodes. If it gave the others back, it might empty them a second time.
             self._keep_previous_nodes(demand, self._now_s, with_victims=False)
         return [booking] if booking.counts else []
