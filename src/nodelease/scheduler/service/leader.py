@@ -19,6 +19,7 @@ from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.scheduler.service.follower import Follower
+from nodelease.scheduler.service.urgent_intake import UrgentIntake
 from nodelease.scheduler.views import LedgerView
 from nodelease.store.mirror import BARRIER_KEY
 from nodelease.store.writer import FencedWriter
@@ -36,6 +37,11 @@ class Leader(LeaderDriver):
         self._waiters: dict[str | None, set[asyncio.Future[None]]] = {}  # By topic; None for a commit.
         self._resumption_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By topic.
         self._command_quotas: dict[OwnerKind, CommandQuota] = {}
+        self.urgent_intake = UrgentIntake(self._count_urgent_demands, self.wait_for_commit)
+
+    def _count_urgent_demands(self) -> int:
+        ledger = self.scheduler.ledger
+        return len(ledger.demands["urgent"]) if ledger.has_urgent_demands else 0
 
     async def recover(self, follower: Follower) -> None:
         """Take over the ledger of `follower`, once it has every commit of the earlier terms."""
