@@ -330,7 +330,8 @@ class KillCheck(Check):
             self._dry_runs[request] = DryRun(estimate, [])
 
     def handle_answer(self, entry):
-        if entry.resource.state == "refused" and self.is_after_failover():
+        is_last_moment = entry.kind == "urgent" and entry.deadline_s - self.state.now_s < DRY_RUN_MARGIN_S
+        if self.is_after_failover() and (is_last_moment or entry.resource.state == "refused"):
             self.state.change_times_s["deadline_risk"] = self.state.now_s + 1e-6
         self._excuse_replaced_nodes(entry)
         self._check_dry_run(entry)

@@ -189,7 +189,10 @@ class QueueTimelines:
             if quotas := self.find_quotas(
                 demand, time_s, time_s, with_lost=True, pools=pools
             ) or self._find_quotas_beside_reservations(demand, time_s, time_s, {}, pools):
-                return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count))
+                handoff = self.ledger.handoffs.get(demand.id)
+                nodes = handoff.nodes.values() if handoff else ()
+                present_counts = self.ledger.availability.count_by_pool(nodes, self.supply.partition)
+                return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count, present_counts))
         return None
 
     def add_bookings(

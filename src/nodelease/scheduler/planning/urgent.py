@@ -176,9 +176,13 @@ class RequestPlanner:
                 demand.id, Assignment(demand, self._plan.partition, demand.cutoff_time_s)
             )
         has_assignment = demand.id in self._plan.assignments
+        all_pools = timeline.list_pools(demand, first_time_s, with_lost=True)
+        may_fit = booking is not None or (
+            has_assignment and timeline.count_capacity(all_pools, demand.cutoff_time_s) >= count
+        )
         if (
             self._now_s >= demand.cutoff_time_s
-            or (demand.is_immediate and booking is None and schedule.is_exhaustive and not has_assignment)
+            or (demand.is_immediate and schedule.is_exhaustive and not may_fit)
             or timeline.count_possible_nodes(demand, first_time_s) < count
         ):
             self._plan.assignments.pop(demand.id, None)
