@@ -3,9 +3,7 @@
 Each case fills a fresh private Slurm with sleeping holders. journal/slurm-congestion.md has the results.
 """
 
-import os
 import re
-import signal
 import subprocess
 import sys
 import time
@@ -23,11 +21,14 @@ from tests.slurm.private_slurm import enter_namespaces, run_slurm_command, start
 CASE_TIMEOUT_S = 100.0
 LONG_TIMEOUT = "MessageTimeout=60"
 EAGER = "sched_interval=1,sched_min_interval=0,batch_sched_delay=0,bf_interval=1,default_queue_depth=1000"
-# A holder records its pid, and its end by any signal but SIGKILL.
+SPACED = EAGER.replace("sched_min_interval=0", "sched_min_interval=200000")
+# A holder ends at a line in its FIFO or at a signal, and records any end but one by SIGKILL.
 HOLDER_SCRIPT = """#!/bin/bash
-trap 'echo $SLURM_JOB_NUM_NODES >> ended; exit 0' TERM USR1
-echo $SLURM_JOB_NODELIST $$ $SLURM_JOB_NUM_NODES >> started
-read <> fifo
+trap 'echo $SLURM_JOB_NUM_NODES >> ended' EXIT
+trap 'exit 0' TERM USR1
+mkfifo fifo$SLURM_JOB_ID
+echo $SLURM_JOB_NODELIST fifo$SLURM_JOB_ID >> started
+read <> fifo$SLURM_JOB_ID
 """
 
 
@@ -47,6 +48,7 @@ GRACE = Case(grace_s=60, has_epilog=True)
 CASES = {
     "preempt": Case(),
     "preempt_defer": Case(scheduler_parameters=f"defer,{EAGER}"),
+    "preempt_spaced": Case(scheduler_parameters=SPACED),
     "preempt_linear": Case(config_lines=("SelectType=select/linear", "SelectTypeParameters=CR_Memory")),
     "preempt_timeout": Case(config_lines=(LONG_TIMEOUT,)),
     "preempt_10_nodes": Case(holder_node_count=10),
@@ -56,6 +58,7 @@ CASES = {
     "grace_defer_timeout": GRACE._replace(
         scheduler_parameters=f"defer,{EAGER}", config_lines=(LONG_TIMEOUT,)
     ),
+    "grace_spaced": GRACE._replace(scheduler_parameters=SPACED),
     "grace_named": GRACE._replace(is_named=True),
     "exit": EXIT,
     "exit_paced": EXIT._replace(release_rate=50),
@@ -83,7 +86,6 @@ def run_case(case: Case, node_count: int, request_node_count: int) -> str:
     ]
     with start_private_slurm(node_count, 1, config_lines) as slurm:
         directory = slurm.directory
-        subprocess.run(["mkfifo", directory / "fifo"], check=True)
         sbatch = ["sbatch", "--exclusive", "--time=30", "--output=/dev/null", f"--chdir={directory}"]
         holder_count = node_count // case.holder_node_count
         options = [f"--array=1-{holder_count}", f"--nodes={case.holder_node_count}", "--signal=B:USR1@0"]
@@ -96,10 +98,10 @@ def run_case(case: Case, node_count: int, request_node_count: int) -> str:
         started_at_s = time.monotonic()
         options += ["--partition=urgent", f"--nodes={request_node_count}"]
         run_slurm_command(*sbatch, *options, script="#!/bin/sh\ntouch urgent; sleep 600\n")
-        for index, (_, pid, _) in enumerate([] if case.is_preemptible else victims):
+        for index, (_, fifo_name) in enumerate([] if case.is_preemptible else victims):
             if case.release_rate:
                 time.sleep(max(0.0, started_at_s + index / case.release_rate - time.monotonic()))
-            os.kill(int(pid), signal.SIGUSR1)
+            (directory / fifo_name).write_text("\n")
         while not (directory / "urgent").exists() and time.monotonic() < started_at_s + CASE_TIMEOUT_S:
             time.sleep(0.02)
         start = f"{time.monotonic() - started_at_s:.1f} s" if (directory / "urgent").exists() else "timeout"
