@@ -23,6 +23,7 @@ from tests.slurm.support import (
     freeze_holder,
     list_holders,
     list_pool_nodes,
+    list_unequal_node_lines,
     read_job,
     wait_for,
     wait_for_probes,
@@ -44,12 +45,7 @@ def test_pool_grows_with_the_backlog_and_shrinks_when_idle(start_site):
 
 
 def test_features_gpus_and_memory_of_slurm_can_be_requested(start_site, base_port):
-    site = start_site(
-        "GresTypes=gpu",
-        f"NodeName=n[1-6] Port=[{base_port + 1}-{base_port + 6}] CPUs=2 RealMemory=500",
-        f"NodeName=n7 Port={base_port + 7} CPUs=2 RealMemory=2000 Features=ib,rack=r2",
-        f"NodeName=n8 Port={base_port + 8} CPUs=2 RealMemory=500 Features=ib Gres=gpu:2",
-    )
+    site = start_site(*list_unequal_node_lines(base_port))
     client, command = site.client, ["sh", "-c", 'echo "$NODELEASE_NODE:$CUDA_VISIBLE_DEVICES"']
     for options, expected_nodes in (
         ({"gpus": 2}, ["n8"]),

@@ -10,6 +10,7 @@ import sys
 import pytest
 
 from nodelease import Client
+from nodelease.protocol.host_lists import expand_host_list
 from nodelease.verify.waiting import start_thread
 from tests.slurm.private_slurm import run_slurm_command
 from tests.slurm.support import (
@@ -20,6 +21,7 @@ from tests.slurm.support import (
     find_agent_pids,
     list_holders,
     list_pool_nodes,
+    list_unequal_node_lines,
     read_job,
     read_parent_pid,
     wait_for,
@@ -42,6 +44,8 @@ def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
     assert (call.status, call.nodes) == ("granted", expected_nodes)
     request = site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S)
     assert (request.state, read_job(request.batch_job_id)["JobState"]) == ("succeeded", "COMPLETED")
+    excluded_nodes = expand_host_list("ExcNodeList", read_job(request.batch_job_id)["ExcNodeList"])
+    assert sorted(excluded_nodes) == site.client.get_pilot("protected").nodes
     remaining_holders = list_holders("RUNNING")
     assert sorted(node for id, node in holders.items() if id not in remaining_holders) == expected_nodes
     wait_for(lambda: site.client.get_pilot("work").node_count == 3)
@@ -99,6 +103,35 @@ def test_export_line_of_a_script_applies(start_site, tmp_path):
     _, answer = request_script(site, tmp_path, "scan.sh", options=("--nodes=1", "--env=SAMPLE=7"))
     assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "succeeded"
     assert (tmp_path / "out").read_text() == "fast 7\n"
+
+
+def test_script_never_runs_on_a_node_that_it_excludes(start_site, tmp_path):
+    site = start_site(min_nodes=2)
+    wait_for(lambda: len(list_pool_nodes(site)) == 2)
+    script_path = tmp_path / "scan.sh"
+    script_path.write_text(f"#!/bin/sh\n#SBATCH --exclude={','.join(list_pool_nodes(site))}\ntouch started\n")
+    options = {"nodes": 1, "deadline_s": 12, "walltime_s": 60, "working_directory": tmp_path}
+    assert site.client.request_urgent(["scan.sh"], is_batch_script=True, **options).status == "refused"
+    assert not (tmp_path / "started").exists()
+
+
+def test_urgent_requests_select_nodes_by_features_gpus_and_memory(start_site, base_port, tmp_path):
+    site = start_site(*list_unequal_node_lines(base_port), min_nodes=NODE_COUNT)
+    (tmp_path / "scan.sh").write_text('#!/bin/sh\necho "$(hostname):$CUDA_VISIBLE_DEVICES" > out\n')
+    (tmp_path / "scan.sh").chmod(0o755)
+    options = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "working_directory": tmp_path}
+    for is_batch_script in (False, True):
+        for constraint, expected_output in (
+            ({"gpus": 2}, "n8:0,1\n"),
+            ({"memory_mb": 1000}, "n7:\n"),
+            ({"labels": {"rack": "r2"}}, "n7:\n"),
+        ):
+            wait_for(lambda: sum(node.state == "free" for node in site.client.list_nodes()) == NODE_COUNT)
+            request = site.client.request_urgent(
+                ["./scan.sh"], is_batch_script=is_batch_script, **options, **constraint
+            )
+            assert site.client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+            assert (tmp_path / "out").read_text() == expected_output
 
 
 def test_urgent_script_runs_as_the_requesting_user(start_site):

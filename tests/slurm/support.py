@@ -14,6 +14,15 @@ NODE_COUNT = 8
 TIMEOUT_S = 90
 
 
+def list_unequal_node_lines(base_port):
+    return [
+        "GresTypes=gpu",
+        f"NodeName=n[1-6] Port=[{base_port + 1}-{base_port + 6}] CPUs=2 RealMemory=500",
+        f"NodeName=n7 Port={base_port + 7} CPUs=2 RealMemory=2000 Features=ib,rack=r2",
+        f"NodeName=n8 Port={base_port + 8} CPUs=2 RealMemory=500 Features=ib Gres=gpu:2",
+    ]
+
+
 def list_holders(states="PENDING,RUNNING,COMPLETING"):
     """Return the node of each holder by job id, according to Slurm."""
     options = ["--array", f"--states={states}", "--name=nodelease-holder,nodelease-loan", "--format=%i|%N"]

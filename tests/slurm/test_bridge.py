@@ -9,7 +9,7 @@ import pytest
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, Window
-from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, Bridge
+from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, URGENT_CALL_INTERVAL_S, Bridge
 from nodelease.integrations.slurm.calls import (
     CancelJobs,
     ListJobs,
@@ -235,12 +235,41 @@ def test_transfer_releases_its_job_before_its_holders():
     driver.set_transfer(job_id="9")
     assert driver.run_until_change() is None
     driver.set_transfer(job_id="9", nodes=["n1", "n2"])
-    assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"])
+    assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"], ["n3"], ["1_1", "1_2"])
     assert driver.report.released_holder_ids == []
     driver.jobs[3] = replace(HELD_JOB, state="pending")
     driver.jobs[0] = replace(driver.jobs[0], state="ending")
     assert driver.run_until_change(9) is None and driver.report.released_holder_ids == ["1_1", "1_2"]
     assert driver.run_until_change(2) == CancelJobs(["1_2"], False)
+
+
+@pytest.mark.parametrize(
+    ("second_node", "second_job"),
+    [
+        (PoolNode("n2", "2_0", "used"), Job("2_0", "holder", "running", "n2")),
+        (PoolNode("n2", "1_2", "leaving"), Job("2_0", "holder", "running", "n2")),
+        (PoolNode("n2", "1_2", "leaving"), Job("1_2", "holder", "running", "n3")),
+    ],
+    ids=["new_holder", "new_holder_not_joined", "id_restarted_elsewhere"],
+)
+def test_release_cancels_only_the_holders_that_were_proven_clean(second_node, second_job):
+    driver = Driver()
+    driver.add_holders("leaving")
+    driver.nodes.append(second_node)
+    driver.jobs += [second_job, HELD_JOB]
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"])
+    assert driver.run_until_change().holder_ids == ["1_1"]
+
+
+def test_transfer_waits_only_after_a_listing():
+    bridge = Driver().bridge
+    bridge.handle_jobs([], 0.0)
+    bridge.handle_state(PoolState(version=0, missing_node_count=0, nodes=[], transfers=[TRANSFER]), 1.0)
+    bridge.handle_result(bridge.plan_call(1.0), None, 1.0)
+    assert (bridge.get_wait_s(1.0), bridge.plan_call(1.0)) == (0.0, ListJobs())
+    bridge.handle_jobs([], 1.0)
+    assert bridge.plan_call(1.0) is None
+    assert isinstance(bridge.plan_call(1.0 + URGENT_CALL_INTERVAL_S), SubmitTransfer)
 
 
 def test_failing_transfer_does_not_block_another():

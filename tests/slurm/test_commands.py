@@ -7,6 +7,7 @@ from nodelease.integrations.slurm.batch_system import Window
 from nodelease.integrations.slurm.commands import (
     check_partition,
     fold_job_ids,
+    format_node_list,
     get_grace_s,
     parse_jobs,
     parse_windows,
@@ -115,3 +116,16 @@ def test_fold_job_ids():
 def test_bridge_without_a_pool_table_names_it(capsys):
     assert run_command(["slurm", "run", "--config=deploy/site.toml"]) == 2
     assert "[pool]" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("nodes", "expected_list"),
+    [
+        ([], ""),
+        (["n10", "n9", "n8", "n12", "gpu01", "gpu02"], "gpu[01-02],n[8-10,12]"),
+        (["x1c0n0", "x1c1n0", "x1c1n1"], "x1c0n0,x1c1n[0-1]"),
+        (["n1-ib", "n2-ib", "n", "n1"], "n1,n,n1-ib,n2-ib"),
+    ],
+)
+def test_node_list_has_a_range_only_at_the_end_of_a_name(nodes, expected_list):
+    assert format_node_list(nodes) == expected_list

@@ -66,7 +66,7 @@ class BatchSystem(Protocol):
     def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
         """Submit the script as a held job that never starts after `start_within_s`."""
 
-    def release_job(self, job_id: str, nodes: Collection[str]) -> None:
-        """Let a held job start, on exactly `nodes`."""
+    def release_job(self, job_id: str, nodes: Collection[str], other_nodes: Collection[str]) -> None:
+        """Let a held job start, on exactly `nodes`. `other_nodes` are the rest of the pool."""
 
     def cancel_jobs(self, job_ids: Collection[str], is_waiting_only: bool) -> None: ...

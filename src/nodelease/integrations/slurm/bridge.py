@@ -17,6 +17,7 @@ from nodelease.protocol.pool import NodeType, PoolReport, PoolState
 SYNC_INTERVAL_S = 1.0
 # From the end of one call to the start of the next, so a slow batch system gets fewer calls.
 CALL_INTERVAL_S = 1.0
+# From the end of a listing only. Any repeated call needs a listing in between, so this bounds their rate.
 URGENT_CALL_INTERVAL_S = 0.05
 URGENT_POLL_INTERVAL_S = 0.25
 NODE_TYPE_INTERVAL_S = 600.0
@@ -114,7 +115,7 @@ class Bridge:
 
     def _get_next_call_time(self) -> float:
         if self._transfers.is_active:
-            return max(self._called_at_s + URGENT_CALL_INTERVAL_S, self._failed_at_s + CALL_INTERVAL_S)
+            return max(self._listed_at_s + URGENT_CALL_INTERVAL_S, self._failed_at_s + CALL_INTERVAL_S)
         # The batch system may still apply a call that has timed out. The listing should show its effect.
         return max(self._called_at_s + CALL_INTERVAL_S, self._failed_at_s + self._pool.poll_interval_s)
 

@@ -45,6 +45,9 @@ class SubmitTransfer:
 class ReleaseJob:
     job_id: str
     nodes: list[str]
+    other_nodes: list[str]
+    # For `cancel_jobs`, directly afterwards. The batch system would otherwise preempt them one by one.
+    holder_ids: list[str]
 
 
 @dataclass(frozen=True)

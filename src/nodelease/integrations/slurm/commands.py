@@ -8,6 +8,7 @@ import pwd
 import re
 import secrets
 import shlex
+import string
 import sys
 import tempfile
 import time
@@ -25,6 +26,7 @@ from nodelease.integrations.slurm.batch_system import Job, JobKind, JobLimitErro
 from nodelease.integrations.slurm.command_line import get_site_variables, run_command
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.pool import NodeType, Transfer
 
@@ -48,6 +50,7 @@ BLOCKING_REASON_PREFIXES = (
     "QOS",
 )
 JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
+MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
 MAX_UNDEFERRED_NODE_COUNT = 400  # See journal/slurm-congestion.md.
 
 _logger = logging.getLogger(__name__)
@@ -155,11 +158,15 @@ class SlurmSystem:
             )
         _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
 
-    def release_job(self, job_id: str, nodes: Collection[str]) -> None:
-        node_list, count = NodeSet.fromlist(nodes), len(nodes)
-        run_command(
-            ["scontrol", "update", f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
-        )
+    def release_job(self, job_id: str, nodes: Collection[str], other_nodes: Collection[str]) -> None:
+        node_list, count = format_node_list(nodes), len(nodes)
+        fields = [f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
+        # Until `nodes` are free, each scheduling pass would try to preempt the jobs on `other_nodes` one at
+        # a time, and block slurmctld meanwhile. See journal/slurm-start-delay.md.
+        if 0 < len(other_list := format_node_list(other_nodes)) <= MAX_NODE_LIST_LENGTH:
+            script_lists = [row[0] for row in _read_job_rows(("%x",), f"--jobs={job_id}") if row[0]]
+            fields.append(f"ExcNodeList={','.join([other_list, *script_lists])}")
+        run_command(["scontrol", "update", *fields])
         run_command(["scontrol", "release", job_id])
         _logger.info("released job %s on %s", job_id, node_list)
 
@@ -199,7 +206,7 @@ class SlurmSystem:
             node_lists = [
                 o.partition("=")[2] for o in self._pool.submit_options if o.startswith("--exclude=")
             ]
-            argv.append(f"--exclude={NodeSet.fromlist([*excluded_nodes, *node_lists])}")
+            argv.append(f"--exclude={','.join([format_node_list(excluded_nodes), *node_lists])}")
         try:
             output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
         except UnavailableError as error:
@@ -330,6 +337,18 @@ def _read_partition(name: str) -> dict[str, str]:
     if name not in names:
         raise InvalidInputError(f"[pool] names the partition {name!r}, and Slurm has {names}")
     return partitions[names.index(name)]
+
+
+def format_node_list(nodes: Collection[str]) -> str:
+    """Fold only a number at the end of a name. Slurm 22.05 rejects a list such as x1000c[0-1]s0b0n0."""
+    numbers, unnumbered_names = defaultdict(list), []
+    for name in sorted(nodes, key=get_sort_key):
+        if number := name[len(name.rstrip(string.digits)) :]:
+            numbers[name.removesuffix(number)].append(number)
+        else:
+            unnumbered_names.append(name)
+    patterns = (prefix + format_ordered_host_list(group) for prefix, group in numbers.items())
+    return ",".join([*patterns, *unnumbered_names])
 
 
 def _format_time(delay_s: float) -> str:

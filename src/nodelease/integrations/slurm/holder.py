@@ -61,6 +61,7 @@ def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
 if __name__ == "__main__":
     path, kind, *grace = sys.argv[1:]
     try:
-        sys.exit(run_holder(Path(path), kind == "loan", float(grace[0]) if grace else None))
+        exit_code = run_holder(Path(path), kind == "loan", float(grace[0]) if grace else None)
     except NodeleaseError as error:
         sys.exit(f"error: {error}")
+    os._exit(exit_code)  # The node's next job would wait for the interpreter's finalization.

@@ -60,7 +60,9 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.SubmitTransfer():
             system.submit_transfer(call.transfer, call.start_within_s)
         case calls.ReleaseJob():
-            system.release_job(call.job_id, call.nodes)
+            system.release_job(call.job_id, call.nodes, call.other_nodes)
+            if call.holder_ids:
+                system.cancel_jobs(call.holder_ids, is_waiting_only=False)
         case calls.CancelJobs():
             system.cancel_jobs(call.job_ids, call.is_waiting_only)
         case _:

@@ -27,6 +27,7 @@ class TransferPlanner:
     def __init__(self) -> None:
         self._transfers: list[Transfer] = []
         self._holder_ids: dict[str, str] = {}  # By node.
+        self._leaving_holders: set[tuple[str, str]] = set()  # (node, holder id)
         self._received_at_s = 0.0
         self._progress: dict[str, _Progress] = {}  # By key.
         self._called: _Progress | None = None
@@ -41,6 +42,7 @@ class TransferPlanner:
     def update_state(self, state: PoolState, now_s: float) -> None:
         self._transfers = sorted(state.transfers, key=lambda transfer: transfer.remaining_s)
         self._holder_ids = {node.name: node.holder_id for node in state.nodes}
+        self._leaving_holders = {(n.name, n.holder_id) for n in state.nodes if n.state == "leaving"}
         self._received_at_s = now_s
         self._progress = {t.key: self._progress.get(t.key, _Progress()) for t in self._transfers}
 
@@ -115,16 +117,17 @@ class TransferPlanner:
         if start_within_s <= 0:
             progress.error = progress.error or job.detail
             return CancelJobs([job.id], is_waiting_only=True)
-        if job.state == "held":
-            return ReleaseJob(job.id, transfer.nodes)
-        progress.released_at_s = min(progress.released_at_s, now_s)
-        if now_s < progress.released_at_s + HOLDER_EXIT_TIMEOUT_S:
-            return None
         nodes = set(transfer.nodes)
-        late_ids = [
-            holder.id for holder in jobs.values() if holder.node in nodes and holder.state == "running"
-        ]
-        return CancelJobs(late_ids, is_waiting_only=False) if late_ids else None
+        holders = [holder for holder in jobs.values() if holder.node in nodes and holder.state == "running"]
+        if job.state == "held":
+            # A holder that has started on one of the nodes since the commit may run tasks.
+            clean_ids = [holder.id for holder in holders if (holder.node, holder.id) in self._leaving_holders]
+            other_nodes = [name for name in self._holder_ids if name not in nodes]
+            return ReleaseJob(job.id, transfer.nodes, other_nodes, clean_ids)
+        progress.released_at_s = min(progress.released_at_s, now_s)
+        if not holders or now_s < progress.released_at_s + HOLDER_EXIT_TIMEOUT_S:
+            return None
+        return CancelJobs([holder.id for holder in holders], is_waiting_only=False)
 
 
 def _find_job(transfer: Transfer, jobs: Mapping[str, Job]) -> Job | None:
