@@ -19,7 +19,6 @@ from nodelease.verify.waiting import wait_until
 sys.path.append(str(Path(__file__).parent.parent))
 
 from tests.slurm.private_slurm import (
-    PrivateSlurm,
     enter_namespaces,
     replace_config_lines,
     run_slurm_command,
@@ -78,9 +77,8 @@ def wait_for_idle_nodes() -> list[str]:
     return [name for name, state in states.items() if state == "idle"]
 
 
-def fill_cluster(slurm: PrivateSlurm, pilot_count: int | None, generator: random.Random) -> None:
+def fill_cluster(node_count: int, pilot_count: int | None, generator: random.Random) -> None:
     """Start pilots on all idle nodes: one for each node, or as many as make `pilot_count` in all."""
-    node_count = len(slurm.node_names)
     wait_for_idle_nodes()
     running = list_pilot_nodes()
     submit = ["sbatch", "--exclusive", "--output=/dev/null"]
@@ -114,9 +112,9 @@ def measure_preemption(
     """Return the latency of each request, and print it with the number of nodes that lost their pilot."""
     generator = random.Random()
     samples = []
-    with start_private_slurm(node_count, SLOTS, replace_config_lines(CONFIG_LINES, config_lines)) as slurm:
+    with start_private_slurm(node_count, SLOTS, replace_config_lines(CONFIG_LINES, config_lines)):
         for _ in range(request_count):
-            fill_cluster(slurm, pilot_count, generator)
+            fill_cluster(node_count, pilot_count, generator)
             samples.append(measure_request(request_node_count))
     print(", ".join(f"{latency_s:.2f} s for {count} nodes" for latency_s, count in samples))
     return [latency_s for latency_s, _ in samples]
