@@ -29,6 +29,20 @@ REGRESSION_SEEDS = {
     "reservation_after_a_failover": 700984,
     "victims_of_two_plans": 701536,
     "drained_node": 800506,
+    "victim_of_a_job_taken_by_a_request": 11189,
+    "emptied_node_offered_to_its_donor": 9614,
+    "repeated_kills_for_a_pilot_at_its_minimum": 28815,
+    "growth_shortly_before_the_walltime": 86648,
+    "floor_moved_between_two_plans": 21224,
+    "floor_moved_by_a_failed_reordering": 27538,
+    "headroom_in_two_pools": 12679,
+    "request_changed_before_all_reports": 25156,
+    "slow_node_counted_for_an_advance_notice": 8028,
+    "late_node_exchanged_between_requests": 44347,
+    "ranks_that_end_one_by_one": 801432,
+    "waiting_requests_refused_in_turn": 46379,
+    "exempt_job_beside_a_starting_one": 70062,
+    "release_before_a_reservations_node_returns": 136195,
 }
 
 

@@ -8,10 +8,10 @@ from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSp
 from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.bookings import distribute_nodes
 from nodelease.scheduler.planning.demands import create_constraints
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.results import Scope
-from nodelease.scheduler.planning.timeline import distribute_nodes
 
 ACTIVE_STATES = ("queued", "starting", "running")
 

@@ -2,7 +2,7 @@
 
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.backfill import get_required_headroom
+from nodelease.scheduler.planning.queue_timelines import get_required_headroom
 from nodelease.scheduler.planning.results import Plan
 
 TOLERANCE_S = 0.25  # A smaller delay fits in `start_margin_s`.

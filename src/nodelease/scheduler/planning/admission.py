@@ -12,12 +12,14 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import is_late
 from nodelease.scheduler.planning.pools import Partition, Pool
 from nodelease.scheduler.planning.reservations import ReservationBookings
-from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Booking, Timeline, distribute_nodes
+from nodelease.scheduler.planning.shifts import ShiftableTimeline
+from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S
 
 MAX_PERMUTED_REQUEST_COUNT = 4  # Every order of this many requests is tried, and three orders of more.
 # The next two bound the time of one plan. Further requests are admitted only if they can start at once.
@@ -32,7 +34,7 @@ class UrgentSchedule:
     ) -> None:
         self._ledger, self._now_s = ledger, ledger.now_s
         self._margin_s = ledger.timeouts.substitution_timeout_s  # For an ordinary handoff.
-        self.timeline = Timeline(ledger, partition, is_urgent=True)
+        self.timeline = ShiftableTimeline(ledger, partition, is_urgent=True)
         self.claims = Claims(ledger, partition)
         self.bookings: dict[Demand, Booking] = {}  # Of the admitted requests.
         self.waiting_requests: dict[Demand, Booking | None] = {}  # With what each gets if lost nodes rejoin.

@@ -6,11 +6,11 @@ import math
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.backfill import QueueTimelines
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
+from nodelease.scheduler.planning.queue_timelines import QueueTimelines
 from nodelease.scheduler.planning.results import OfferTerms
-from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
 ESTIMATE_GROWTH_FACTOR = 1.25  # Each step of an urgent command's estimate costs one extension of the loans.
 EXTENSIONS_PER_MAX_LOAN = 3  # So that two thirds of `max_loan_s` always remain.
@@ -52,8 +52,8 @@ class LoanPlanner:
         if head is None or not (end_times_s or ledger.demands["urgent"]):
             return math.inf
 
-        def copy_timeline(original: Timeline) -> Timeline:
-            timeline = Timeline(
+        def copy_timeline(original: ShiftableTimeline) -> ShiftableTimeline:
+            timeline = ShiftableTimeline(
                 ledger, original.partition, is_urgent=original.is_urgent, end_times_s=end_times_s
             )
             for booking in original.bookings:

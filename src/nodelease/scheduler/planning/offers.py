@@ -14,7 +14,7 @@ from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, OfferTerms, Plan, Scope
-from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
 MIN_REMAINING_WALLTIME_S = 1.0
 
@@ -64,7 +64,9 @@ class IdleNodes:
 
 
 class OfferPlanner:
-    def __init__(self, ledger: Ledger, plan: Plan, claims: Claims, urgent_timeline: Timeline) -> None:
+    def __init__(
+        self, ledger: Ledger, plan: Plan, claims: Claims, urgent_timeline: ShiftableTimeline
+    ) -> None:
         self.ledger, self.plan, self.claims = ledger, plan, claims
         self._urgent_timeline = urgent_timeline
         self.pilots = list(ledger.running_pilots.values())

@@ -8,14 +8,15 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
-from nodelease.scheduler.planning.timeline import Booking, Timeline, distribute_nodes
+from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
 
 class ReservationBookings:
     def __init__(
-        self, ledger: Ledger, timeline: Timeline, request_bookings: Mapping[Demand, Booking]
+        self, ledger: Ledger, timeline: ShiftableTimeline, request_bookings: Mapping[Demand, Booking]
     ) -> None:
         """The caller changes `request_bookings` only within `lift_reservations`."""
         self._ledger, self._timeline, self._request_bookings = ledger, timeline, request_bookings

@@ -1,78 +1,23 @@
 """How many nodes of each pool a class of demands can get at each time, less what the plan has booked."""
 
-import dataclasses
 import functools
 import itertools
 import math
 import sys
-from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group, Status
-from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
+from nodelease.scheduler.planning.bookings import Booking, StepFunction
+from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.lateness import get_slow_time, is_late
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
 _Subset = tuple[Pool, dict[Node, None]]
-
-
-@dataclass(slots=True, eq=False)
-class Booking:
-    demand: Demand
-    start_time_s: float
-    end_time_s: float
-    counts: PoolCounts
-    # The part of `counts` that `Timeline.make_room` leaves in its pools. With None, that is all of it.
-    fixed_counts: Mapping[Pool, int] | None = None
-    remainder: "Booking | None" = None  # What `Timeline.split_reservations` has made of its later part.
-
-    @property
-    def last_time_s(self) -> float:
-        """Its end before any split."""
-        return self.remainder.last_time_s if self.remainder else self.end_time_s
-
-    @property
-    def node_count(self) -> int:
-        return sum(self.counts.values())
-
-
-class _Need(NamedTuple):
-    counts: Mapping[Pool, int]
-    start_time_s: float
-    end_time_s: float
-
-
-class _StepFunction:
-    """`values[i]` holds from `times_s[i]` until `times_s[i + 1]`."""
-
-    def __init__(self, increments: Mapping[float, int]) -> None:
-        self.times_s = [-math.inf, *sorted(increments)]
-        self.values = list(itertools.accumulate(map(increments.__getitem__, self.times_s[1:]), initial=0))
-
-    def get_value(self, time_s: float) -> int:
-        return self.values[bisect_right(self.times_s, time_s) - 1]
-
-    def get_index_range(self, start_time_s: float, end_time_s: float) -> tuple[int, int]:
-        first = bisect_right(self.times_s, start_time_s) - 1
-        return first, max(bisect_left(self.times_s, end_time_s), first + 1)
-
-    def add_value(self, start_time_s: float, end_time_s: float, value: int) -> None:
-        first, last = self._insert_time(start_time_s), self._insert_time(end_time_s)
-        self.values[first:last] = [previous + value for previous in self.values[first:last]]
-
-    def _insert_time(self, time_s: float) -> int:
-        index = bisect_left(self.times_s, time_s)
-        if index == len(self.times_s) or self.times_s[index] != time_s:
-            self.times_s.insert(index, time_s)
-            self.values.insert(index, self.values[index - 1])
-        return index
 
 
 class Timeline:
@@ -109,9 +54,8 @@ class Timeline:
                     if allowance and len(counts) > 1:
                         self._divided_pilots[pool].append((pilot, count))
         self._available_subsets: dict[tuple[Status, float], list[_Subset]] = {}
-        self._booked_counts: dict[Pool, _StepFunction] = {}
+        self._booked_counts: dict[Pool, StepFunction] = {}
         self.bookings: dict[Booking, None] = {}
-        self._shifts: list[Callable[[], None]] = []  # What `make_room` has done, as calls that reverse it.
 
     @functools.cached_property
     def allowances(self) -> dict[Pilot, PoolCounts]:
@@ -175,7 +119,7 @@ class Timeline:
         return self._round_end_time(pilot.end_time_s)
 
     @functools.cached_property
-    def _released_counts(self) -> dict[Pool, _StepFunction]:
+    def _released_counts(self) -> dict[Pool, StepFunction]:
         """The nodes that have become available by each time. Most urgent requests need none of them."""
         availability = self._ledger.availability
         releases: dict[Pool, Counter[float]] = defaultdict(Counter)
@@ -188,7 +132,7 @@ class Timeline:
             for pool, count in self._count_reclaimable_nodes(pilot).items():
                 if count > allowance.get(pool, 0):
                     releases[pool][self._get_end_time(pilot)] += count - allowance.get(pool, 0)
-        return {pool: _StepFunction(increments) for pool, increments in releases.items()}
+        return {pool: StepFunction(increments) for pool, increments in releases.items()}
 
     def count_released_nodes(self, pool: Pool, time_s: float) -> int:
         """Return how many owned nodes of `pool` need no reclaim for a start at `time_s`."""
@@ -278,152 +222,6 @@ class Timeline:
         alternatives = self.partition.split_by_label(demand, {pool: self.totals[pool] for pool in pools})
         return [list(totals) for totals in alternatives if sum(totals.values()) >= node_count]
 
-    def make_room(self, pools: list[Pool], limit: int = sys.maxsize, kept: _Need | None = None) -> bool:
-        """Free nodes of `pools` at the cost of unbooked nodes of others, and return whether any has moved.
-
-        A pilot can keep its floor on any of its nodes, and a booking can use any node that suits it, except
-        for its `fixed_counts`. Each moves at most `limit` nodes, and leaves those of `kept` free.
-        """
-
-        def count_spare_nodes(pool: Pool, start_time_s: float, end_time_s: float, count: int) -> int:
-            count = self.count_free_nodes(pool, start_time_s, end_time_s, count)
-            if count and kept and (kept_count := kept.counts.get(pool, 0)):
-                overlap = max(start_time_s, kept.start_time_s), min(end_time_s, kept.end_time_s)
-                if overlap[0] < overlap[1]:
-                    return max(0, self.count_free_nodes(pool, *overlap, count + kept_count) - kept_count)
-            return count
-
-        shift_count = self.shift_count
-        for pool in (pool for pool in pools if pool.health == "usable"):
-            for pilot, held_count in self._divided_pilots.get(pool, ()):
-                allowance = self.allowances[pilot]
-                for other in [
-                    other for other in allowance if other not in pools and other.health == "usable"
-                ]:
-                    count = min(held_count - allowance.get(pool, 0), allowance[other], limit)
-                    if count := count and count_spare_nodes(
-                        other, self._ledger.now_s, pilot.end_time_s, count
-                    ):
-                        self._move_allowance(pilot, other, pool, count)
-                        self._shifts.append(
-                            functools.partial(self._move_allowance, pilot, pool, other, count)
-                        )
-        for booking in list(self.bookings) if len(self.totals) > len(pools) else ():
-            fixed_counts, interval = booking.fixed_counts, (booking.start_time_s, booking.end_time_s)
-            if fixed_counts is None or (
-                kept and (interval[0] >= kept.end_time_s or interval[1] <= kept.start_time_s)
-            ):
-                continue
-            movable_counts = +Counter({p: booking.counts.get(p, 0) - fixed_counts.get(p, 0) for p in pools})
-            if count := min(movable_counts.total(), limit):
-                others = (pool for pool in self._list_substitute_pools(booking) if pool not in pools)
-                if added_counts := distribute_nodes(
-                    {p: count_spare_nodes(p, *interval, count) for p in others}, count
-                ):
-                    counts = Counter(booking.counts) + Counter(added_counts)
-                    counts -= Counter(distribute_nodes(movable_counts, sum(added_counts.values())))
-                    self._shifts.append(functools.partial(self._move_booking, booking, booking.counts))
-                    self._move_booking(booking, dict(counts))
-        return self.shift_count > shift_count
-
-    def split_reservations(self, time_s: float) -> None:
-        """Let `make_room` give them other nodes from `time_s` on, as a plan that is made then could."""
-        for booking in list(self.bookings) if self._ledger.reservations else ():
-            if booking.demand.kind == "reservation" and booking.start_time_s < time_s < booking.end_time_s:
-                remainder = dataclasses.replace(booking, start_time_s=time_s)
-                self._shifts.append(functools.partial(self._join_booking, booking))
-                booking.end_time_s, booking.remainder, self.bookings[remainder] = time_s, remainder, None
-
-    def _join_booking(self, booking: Booking) -> None:
-        if remainder := booking.remainder:
-            del self.bookings[remainder]
-            booking.end_time_s, booking.remainder = remainder.end_time_s, remainder.remainder
-
-    def _list_substitute_pools(self, booking: Booking) -> list[Pool]:
-        """Return the pools that suit the booking's demand, and have the value of its `same_label`."""
-        pools = self.list_pools(booking.demand, booking.start_time_s)
-        alternatives = self.list_alternatives(booking.demand, pools, 1)
-        if booking.demand.same_label is None:
-            return pools
-        return next((pools for pools in alternatives if not booking.counts.keys().isdisjoint(pools)), [])
-
-    def list_pinned_pilots(self) -> set[Pilot]:
-        """Return the pilots that must keep their idle nodes, or their floors could break a reservation."""
-        pinned_pilots: set[Pilot] = set()
-        for booking in self.bookings if self._divided_pilots else ():
-            if booking.demand.kind != "reservation" or booking.demand.constraints == ANY_NODE:
-                continue
-            pools = self.list_pools(booking.demand, booking.start_time_s)
-            held_counts: Counter[Pilot] = Counter()
-            for pool in pools:
-                held_counts.update(dict(self._divided_pilots.get(pool, ())))
-            losses: Counter[Pilot] = Counter()  # Of the allowance in `pools`, if it released all other nodes.
-            for pilot, count in held_counts.items():
-                allowed_count = sum(self.allowances[pilot].get(pool, 0) for pool in pools)
-                losses[pilot] = allowed_count - max(0, count - pilot.record.spec.min_nodes)
-            interval = booking.start_time_s, booking.end_time_s
-            if losses.total() > sum(self.count_by_pool(pools, *interval, losses.total()).values()):
-                pinned_pilots.update(+losses)
-        return pinned_pilots
-
-    def keep_present_nodes(
-        self, demand: Demand, present_counts: Mapping[Pool, int], start_time_s: float, end_time_s: float
-    ) -> None:
-        """Make room where `demand` already has nodes, so that it need not exchange them for others."""
-        if demand.same_label and present_counts:
-            for pools in self.list_alternatives(demand, self.list_pools(demand, self._ledger.now_s), 1):
-                if any(pool in present_counts for pool in pools):
-                    self.make_room(pools)
-        self.keep_free_nodes(present_counts, start_time_s, end_time_s)
-
-    def keep_idle_nodes(
-        self,
-        demand: Demand,
-        pools: list[Pool],
-        present_counts: Mapping[Pool, int],
-        start_time_s: float,
-        end_time_s: float,
-    ) -> None:
-        """Move other bookings off the nodes that `demand` could have without a victim."""
-        if len(pools) > 1 and self.bookings and demand.same_label is None:
-            self.split_reservations(start_time_s)
-            counts = {p: self.unowned_counts[p] + self.count_released_nodes(p, start_time_s) for p in pools}
-            free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
-            needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))
-            self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s)
-
-    def keep_free_nodes(self, counts: Mapping[Pool, int], start_time_s: float, end_time_s: float) -> bool:
-        """Make room until `counts` are free during the interval, and return whether anything has moved."""
-        has_moved = False
-        for pool, count in counts.items():
-            if missing_count := count - self.count_free_nodes(pool, start_time_s, end_time_s, count):
-                has_moved |= self.make_room([pool], missing_count, _Need(counts, start_time_s, end_time_s))
-        return has_moved
-
-    @property
-    def shift_count(self) -> int:
-        return len(self._shifts)
-
-    def undo_shifts(self, shift_count: int) -> None:
-        """Reverse the moves that were made since `shift_count` was read."""
-        while len(self._shifts) > shift_count:
-            self._shifts.pop()()
-
-    def _move_booking(self, booking: Booking, counts: PoolCounts) -> None:
-        if booking in self.bookings:  # Otherwise it has been replaced since the move that is reversed.
-            self._change_counts(booking, -1)
-            booking.counts = counts
-            self._change_counts(booking, 1)
-
-    def _move_allowance(self, pilot: Pilot, source: Pool, target: Pool, count: int) -> None:
-        released_counts, allowance = self._released_counts, self.allowances[pilot]
-        for pool, change in ((source, -count), (target, count)):
-            allowance[pool] = allowance.get(pool, 0) + change
-            self._available_counts[pool] += change
-            released_counts.setdefault(pool, _StepFunction({})).add_value(
-                self._get_end_time(pilot), math.inf, -change
-            )
-
     def choose_quotas(
         self,
         demand: Demand,
@@ -504,7 +302,7 @@ class Timeline:
     def _change_counts(self, booking: Booking, sign: int) -> None:
         for pool, count in booking.counts.items():
             if pool not in self._booked_counts:
-                self._booked_counts[pool] = _StepFunction({})
+                self._booked_counts[pool] = StepFunction({})
             self._booked_counts[pool].add_value(booking.start_time_s, booking.end_time_s, sign * count)
 
 
@@ -522,15 +320,3 @@ def _subtract_floor(counts: PoolCounts, floor: int, useless_pools: list[Pool]) -
         if counts[pool] > kept_count:
             allowance[pool] = counts[pool] - kept_count
     return allowance
-
-
-def distribute_nodes(
-    quotas: PoolCounts, node_count: int, present_counts: Mapping[Pool, int] = {}
-) -> PoolCounts:
-    """Return at most `node_count` of `quotas`: first those of `present_counts`, then in their order."""
-    counts: PoolCounts = {}
-    for pool, limit in itertools.chain(present_counts.items(), quotas.items()):
-        if (count := min(min(limit, quotas.get(pool, 0)) - counts.get(pool, 0), node_count)) > 0:
-            counts[pool] = counts.get(pool, 0) + count
-            node_count -= count
-    return counts

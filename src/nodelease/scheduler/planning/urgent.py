@@ -6,12 +6,12 @@ from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.admission import UrgentSchedule
+from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import exchange_late_nodes
 from nodelease.scheduler.planning.pools import PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan
 from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_count
-from nodelease.scheduler.planning.timeline import Booking, distribute_nodes
 
 MAX_IDLE_HOLD_S = 10.0  # Until this long before a request's start, pilots can use the idle nodes.
 MIN_SUBSTITUTE_GRACE_S = 5.0  # For a victim that is named shortly before a planned start.
