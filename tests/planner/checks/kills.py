@@ -19,6 +19,7 @@ MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unle
 DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
 WITHDRAWAL_TIMEOUT_S = 1.0
 PLAN_DELAY_S = 0.1
+SHORT_DEADLINE_S = 6.0
 MAX_EXIT_FOR_GROWTH_S = 10.0
 SAME_ROUND_S = 0.2  # A node that is revoked later than this after another's kill is a substitute.
 DRY_RUN_MARGIN_S = 2.0
@@ -339,7 +340,7 @@ class KillCheck(Check):
     def _excuse_replaced_nodes(self, entry):
         """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot.
 
-        Any exiting node may be replaced by an idle one.
+        Any exiting node may be replaced by an idle one if the deadline is near, or if that one was slow.
         """
         names = entry.resource.nodes
         candidates = {n: e for n, e in self._emptied_nodes.items() if names and entry.owner in e.recipients}
@@ -350,7 +351,11 @@ class KillCheck(Check):
             if node.name not in names and (self._is_exiting(node) or self.is_after_failover())
         ]
         own_count = sum(candidates[node].recipients == {entry.owner} for node in exiting_nodes)
-        has_idle_nodes = entry.kind == "urgent" and len(names) - len(granted) >= max(1, own_count)
+        idle_nodes = [node for node in map(self.state.nodes.get, names) if node not in candidates]
+        is_hurried = entry.kind == "urgent" and entry.deadline_s - self.state.now_s < SHORT_DEADLINE_S
+        if not (is_hurried or self.is_after_failover()):
+            idle_nodes = [node for node in idle_nodes if node.is_slow]
+        has_idle_nodes = entry.kind == "urgent" and len(idle_nodes) >= max(1, own_count)
         for node in exiting_nodes:
             emptied = candidates[node]
             is_free_of_cost = all(

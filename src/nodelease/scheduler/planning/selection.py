@@ -23,6 +23,7 @@ FAILURES_PER_SPARE_NODE = 3
 # With less time until the cutoff, a slow substitute could not be replaced in turn, so each gets spares.
 LAST_ROUND_S = 3.0
 LAST_ROUND_SPARES_PER_FAILURE = 2
+SHORT_DEADLINE_S = 5.0  # With less time until the cutoff, an idle node replaces one that is still exiting.
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
 
 
@@ -74,7 +75,7 @@ class NodeSelector:
 
         self._target_count = self.node_count + spare_count
         self._take_nodes(clean)
-        if demand.kind == "urgent" and self.start_time_s <= now_s:
+        if self.start_time_s <= now_s and demand.cutoff_time_s < now_s + SHORT_DEADLINE_S:
             self._take_nodes(self._iterate_replacements(emptying))
         self._take_nodes(emptying)
         if len(self._kill_times_s) + len(slow) + len(victims) >= self.node_count:
