@@ -7,7 +7,6 @@ from nodelease.config import Timeouts
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.errors import ForbiddenError
 from nodelease.protocol.resources import NodeSelection
-from nodelease.scheduler.ledger import REJOIN_WAIT_S
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 NODE_COUNT = 10
@@ -110,7 +109,7 @@ def test_job_waits_for_a_silent_node_only_while_it_may_rejoin():
     cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
     cluster.submit_job(2, 100)
     small_id = cluster.submit_job(1, 10)
-    cluster.advance_time(REJOIN_WAIT_S - 1)
+    cluster.advance_time(59)
     assert cluster.get_run(small_id).state == "queued"
     cluster.advance_time(1)
     assert cluster.get_run(small_id).state == "running"

@@ -6,7 +6,6 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
 from nodelease.scheduler import planner
-from nodelease.scheduler.ledger import REJOIN_WAIT_S
 from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from tests.scheduler.harness import Cluster
@@ -111,7 +110,7 @@ def test_brief_failure_of_a_waiting_node_extends_no_loan():
     loans = cluster.get_loans()
     idle_node = next(node.name for node in cluster.view.list_nodes() if node.state == "reserved")
     cluster.scheduler.handle_agent_disconnect(idle_node, cluster.now_s)
-    cluster.advance_time(REJOIN_WAIT_S - 1)
+    cluster.advance_time(59)
     assert len(loans) == 2
     assert cluster.get_loans() == loans
 
@@ -138,12 +137,17 @@ class OfferMachine(RuleBasedStateMachine):
     """Answers, repeats and delays offers among urgent requests and failovers."""
 
     HEADROOM = 2
-    URGENT_ESTIMATE_S = 10_000
+    URGENT_ESTIMATE_S = MAX_LOAN_S = 10_000
 
     def __init__(self):
         super().__init__()
         self.cluster = create_waiting_cluster(
-            7, 7, headroom=self.HEADROOM, accepts_offers=False, urgent_estimate_s=self.URGENT_ESTIMATE_S
+            7,
+            7,
+            headroom=self.HEADROOM,
+            accepts_offers=False,
+            urgent_estimate_s=self.URGENT_ESTIMATE_S,
+            max_loan_s=self.MAX_LOAN_S,
         )
         self.offers = {}
         self.confirmed_nodes = {}
@@ -205,9 +209,9 @@ class OfferMachine(RuleBasedStateMachine):
 
 
 class ShortLoanMachine(OfferMachine):
-    """With the default estimate, loans are short and extensions are frequent."""
+    """With the default estimate and limit, loans are short and extensions are frequent."""
 
-    URGENT_ESTIMATE_S = Policy().urgent_estimate_s
+    URGENT_ESTIMATE_S, MAX_LOAN_S = Policy().urgent_estimate_s, Policy().max_loan_s
 
 
 TestOfferMachine, TestShortLoanMachine = OfferMachine.TestCase, ShortLoanMachine.TestCase
