@@ -30,7 +30,7 @@ from scale_workload import ScaleWorkload
 
 from nodelease import Client
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.verify.checker import check_gate
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import compute_percentile, measure_start_latency
@@ -38,6 +38,7 @@ from nodelease.verify.metrics import compute_percentile, measure_start_latency
 PHASE_TIMEOUT_S = 600.0
 REQUERIED_CALL_COUNT = 500  # The latest ones, which the scheduler's history still has.
 TIMELINE_SAMPLE_COUNT = 21
+EVIDENCE_DELAY_S = 3.0  # Until the collector has the other machines' records.
 LARGE_REQUEST_NODE_COUNT = 300
 
 
@@ -129,10 +130,14 @@ def run_phase(line: str, workload: ScaleWorkload, site: Site, options: argparse.
     }
     if calls:
         figures["answer_s"] = summarize_times([call.answered_at_s - call.sent_at_s for call in calls])
-        timelines = [client.get_urgent(call.id).timeline for call in calls[-TIMELINE_SAMPLE_COUNT:]]
+    if granted_calls := [call for call in calls if call.status == "granted"]:
+        timelines = []
+        for call in granted_calls[-TIMELINE_SAMPLE_COUNT:]:
+            with contextlib.suppress(NotFoundError):  # Later requests have replaced it in the history.
+                timelines.append(client.get_urgent(call.id).timeline)
         figures["median_steps_s"] = {
             step: round(compute_percentile([t[step] for t in timelines if step in t], 0.5), 3)
-            for step in timelines[0]
+            for step in next(iter(timelines), {})
         }
     print(json.dumps(figures), flush=True)
     calls_by_agent_kind: dict[str, list[UrgentCall]] = {}
@@ -147,7 +152,7 @@ def print_latencies(phases: list[Phase], workload: ScaleWorkload, calls_path: Pa
         for agent_kind, calls in phase.calls_by_agent_kind.items():
             latencies_s = [measure_start_latency(workload.evidence, call) for call in calls]
             title = f"{phase.figures['phase']}: {len(calls)} on {agent_kind} agents"
-            print(f"{title}: {summarize_times(latencies_s)}")
+            print(f"{title}: {summarize_times(latencies_s)}", flush=True)
             rows += (
                 f"{call.id},{agent_kind},{call.node_count},{call.sent_at_s + offset_s:.3f},{latency_s:.4f}\n"
                 for call, latency_s in zip(calls, latencies_s, strict=True)
@@ -173,6 +178,9 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
     for line in read_phases(options.phases):
         phases.append(run_phase(line, workload, site, options))
         workload.evidence.read_new_records()
+    time.sleep(EVIDENCE_DELAY_S)
+    workload.evidence.read_new_records()
+    print_latencies(phases, workload, options.calls)  # They count only if the gate passes, minutes later.
     calls, term = workload.history.urgent_calls, workload.client.get_status().term
     workload.collect_results(calls[-REQUERIED_CALL_COUNT:], PHASE_TIMEOUT_S)
     wait_for_last_records(site.evidence_directory)
@@ -183,7 +191,6 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
     if options.collector:
         verdict.violations.extend(check_remote_attempts(workload.evidence))
     print(f"gate: {verdict.format_summary()}")
-    print_latencies(phases, workload, options.calls)
     return verdict.is_passed and all(call.status == "granted" for call in calls)
 
 

@@ -1,16 +1,18 @@
 """The work of a plan, counted in calls, does not grow with the nodes that it leaves alone."""
 
 import cProfile
+import gc
 import pstats
 
 import pytest
 
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
-from nodelease.scheduler import reconcile, terms_queue
+from nodelease.scheduler import handoff_state, reconcile, terms_queue
 from nodelease.scheduler.planning import backfill, offers, plan, reclaims
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import COMMAND, Cluster
+from tests.scheduler.test_backfill import GPU_LABELS, create_labelled_cluster
 
 
 def count_calls(function, *arguments):
@@ -114,3 +116,45 @@ def test_large_jobs_do_not_start_in_one_plan(monkeypatch):
     cluster.advance_time(3)
     assert [cluster.get_run(job_id).state for job_id in job_ids] == ["running"] * 6
     assert max(starting_counts) == 20
+
+
+def test_plan_is_linear_in_the_requests_that_wait_for_slow_nodes():
+    def count_request_calls(request_count):
+        cluster = create_labelled_cluster(4 * request_count + 1, ["n00"])
+        cluster.start_pilot("a", 4 * request_count + 1)
+        cluster.submit_job(1, 100, labels=GPU_LABELS)  # With one pool, no late node is counted.
+        for agent in cluster.agents.values():
+            agent.has_unkillable_process = True
+        for index in range(request_count):
+            spec = UrgentSpec(
+                id=f"r{index}", nodes=4, deadline_s=60, walltime_s=60, grace_s=0, command=COMMAND
+            )
+            cluster.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
+        cluster.advance_time(2)
+        assert len(cluster.scheduler.ledger.handoffs) >= request_count
+        return count_calls(compute_plan, cluster.scheduler.ledger, Scope.URGENT)
+
+    assert count_request_calls(200) < 12 * count_request_calls(20)
+
+
+def test_renewals_leave_no_reference_cycles():
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2)
+    gc.collect()
+    for _ in range(100):
+        cluster.publish_costs("a", {})
+    assert gc.collect() == 0
+
+
+def test_large_handoff_waits_longer_for_a_silent_node(monkeypatch):
+    monkeypatch.setattr(handoff_state, "MESSAGE_DURATION_PER_NODE_S", 0.3)
+    cluster = Cluster(12)
+    cluster.start_pilot("a", 12)
+    for agent in cluster.agents.values():
+        agent.is_muted = True
+    cluster.request_urgent(10, grace_s=0)
+    nodes = cluster.scheduler.ledger.nodes.values()
+    cluster.advance_time(2)
+    assert not any(node.quarantine for node in nodes)
+    cluster.advance_time(2)
+    assert any(node.quarantine for node in nodes)

@@ -28,7 +28,7 @@ ReleaseReason = Literal["drained", "idle", "unreachable", "faulty"]
 PilotPhase = Literal["active", "stopping", "ended"]
 
 
-class NodeCost(Part, frozen=True):
+class NodeCost(Part, frozen=True, gc=False):
     """What a reclaim of one node would lose."""
 
     node: str

@@ -203,6 +203,7 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
     if handoff.is_reprobed or ledger.now_s + 2 * handoff.stall_timeout_s >= demand.cutoff_time_s:
         return False
     age_s = min(MIN_PROOF_AGE_S + PROOF_AGE_PER_NODE_S * len(handoff.ready), MAX_PROOF_AGE_S)
+    age_s = max(age_s, 2 * handoff.message_duration_s)  # The first answers of a second round would be as old.
     nodes = [node for node in handoff.ready.values() if node.answered_time_s < ledger.now_s - age_s]
     handoff.is_reprobed = bool(nodes)
     _probe_nodes(ledger, handoff, nodes)

@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.planning.results import Assignment
 
+MESSAGE_DURATION_PER_NODE_S = 200e-6
+MAX_MESSAGE_DURATION_S = 3.0
+
 
 @dataclass(slots=True, eq=False)
 class Handoff:
@@ -36,6 +39,11 @@ class Handoff:
             and not assignment.is_deferred
             and 0 < assignment.commit_node_count <= len(self.ready)
         )
+
+    @property
+    def message_duration_s(self) -> float:
+        """About how long the leader itself needs to question each node and to read the answers."""
+        return min(MESSAGE_DURATION_PER_NODE_S * len(self.nodes), MAX_MESSAGE_DURATION_S)
 
     @property
     def failure_count(self) -> int:

@@ -151,9 +151,12 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
         ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
     for node in handoff.unprobed_nodes:
-        if not node.needs_terms or node.owner:  # Otherwise the agent answers the nonce of its Revoke.
+        if not node.needs_terms or node.owner:
             ledger.send("agent", node.name, Probe(nonce=now_s))
+        else:  # The agent answers the nonce of its Revoke, which may be queued behind a large job's.
+            ledger.outbox.nodes[node] = None
     handoff.unprobed_nodes.clear()
+    handoff.stall_timeout_s = max(handoff.stall_timeout_s, handoff.message_duration_s)
     run = ledger.open_runs.get(demand.id)
     if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:
         record_step(ledger, run, "planned")

@@ -59,28 +59,31 @@ def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool)
 
 
 def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
-    lease_s = ledger.timeouts.pilot_lease_s
+    _schedule_lease_check(ledger, pilot, ledger.now_s + ledger.timeouts.pilot_lease_s)
 
-    def check_lease() -> None:
-        incarnation = pilot.record.incarnation
-        if incarnation is None:
-            return
-        host = ledger.service_hosts.get(incarnation.service_host)
-        is_starting = (
-            pilot.renewed_time_s < incarnation.since_time_s
-            and ledger.now_s < incarnation.since_time_s + STARTUP_LEASE_COUNT * lease_s
-            and incarnation.since_time_s >= ledger.elected_time_s
-            and host is not None
-            and PilotProcess(pilot.name, incarnation.number) in host.running
-        )
-        if is_starting:
-            set_lease_timer(ledger, pilot)
-        elif ledger.now_s < (reconnect_time_s := _compute_reconnect_deadline(ledger, pilot)):
-            ledger.timers.set(f"lease/{pilot.name}", reconnect_time_s, check_lease)
-        else:
-            end_incarnation(ledger, pilot, f"no renewal for pilot_lease_s={lease_s}", is_dead=False)
 
-    ledger.timers.set(f"lease/{pilot.name}", ledger.now_s + lease_s, check_lease)
+def _schedule_lease_check(ledger: Ledger, pilot: Pilot, time_s: float) -> None:
+    ledger.timers.set(f"lease/{pilot.name}", time_s, lambda: _check_lease(ledger, pilot))
+
+
+def _check_lease(ledger: Ledger, pilot: Pilot) -> None:
+    incarnation, lease_s = pilot.record.incarnation, ledger.timeouts.pilot_lease_s
+    if incarnation is None:
+        return
+    host = ledger.service_hosts.get(incarnation.service_host)
+    is_starting = (
+        pilot.renewed_time_s < incarnation.since_time_s
+        and ledger.now_s < incarnation.since_time_s + STARTUP_LEASE_COUNT * lease_s
+        and incarnation.since_time_s >= ledger.elected_time_s
+        and host is not None
+        and PilotProcess(pilot.name, incarnation.number) in host.running
+    )
+    if is_starting:
+        set_lease_timer(ledger, pilot)
+    elif ledger.now_s < (reconnect_time_s := _compute_reconnect_deadline(ledger, pilot)):
+        _schedule_lease_check(ledger, pilot, reconnect_time_s)
+    else:
+        end_incarnation(ledger, pilot, f"no renewal for pilot_lease_s={lease_s}", is_dead=False)
 
 
 def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:

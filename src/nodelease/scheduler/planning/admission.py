@@ -232,7 +232,7 @@ class UrgentSchedule:
         """Return whether the booking needs late nodes. Another order may give it other pools."""
         if len(self.timeline.list_all_pools()) == 1:
             return False
-        late_counts = self.timeline.count_late_nodes(booking.demand)[0]
+        late_counts = self.timeline.count_late_nodes(booking.demand)
         return any(
             self.timeline.count_capacity([pool], booking.start_time_s) - late_counts[pool] < count
             for pool, count in booking.counts.items()

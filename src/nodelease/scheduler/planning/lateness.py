@@ -40,6 +40,13 @@ def is_late(ledger: Ledger, demand: Demand, node: Node) -> bool:
     )
 
 
+def get_last_late_cutoff(ledger: Ledger, node: Node, kill_time_s: float) -> float:
+    """Return the cutoff up to which `node` is late for a request now: the inverse of `get_late_time`."""
+    times_s = (kill_time_s, node.expected_empty_time_s, ledger.elected_time_s)
+    is_overdue = max(times_s) + ledger.timeouts.substitution_timeout_s <= ledger.now_s
+    return max(node.expected_empty_time_s, 2 * ledger.now_s - kill_time_s if is_overdue else -math.inf)
+
+
 def exchange_late_nodes(ledger: Ledger, claims: Claims, assignments: list[Assignment]) -> None:
     """Exchange a node that is late for one request for a clean one of a request that can wait for it."""
 

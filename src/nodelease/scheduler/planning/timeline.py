@@ -4,6 +4,7 @@ import functools
 import itertools
 import math
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -13,7 +14,7 @@ from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group, Status
 from nodelease.scheduler.planning.bookings import Booking, StepFunction
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
-from nodelease.scheduler.planning.lateness import get_slow_time, is_late
+from nodelease.scheduler.planning.lateness import get_last_late_cutoff, get_slow_time, is_late
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
@@ -238,14 +239,14 @@ class Timeline:
         """
         if demand.same_label is None:
             return free_counts
-        late_counts, slow_counts = self.count_late_nodes(demand)
+        late_counts = self.count_late_nodes(demand)
         unowned_counts = self.unowned_counts.copy()
         for handoff in self._ledger.handoffs.values():
             if handoff.demand_id != demand.id:
                 unowned_counts -= self._count_by_pool(
                     node for node in handoff.nodes.values() if not node.owner
                 )
-        prompt_counts = unowned_counts - slow_counts
+        prompt_counts = unowned_counts - self._slow_counts
         for pool in free_counts:
             unowned_counts[pool] += self.count_released_nodes(pool, start_time_s)
 
@@ -280,12 +281,29 @@ class Timeline:
             and (node.state.kill_time_s <= last_time_s or node.expected_empty_time_s > ledger.now_s)
         }
 
-    def count_late_nodes(self, demand: Demand) -> tuple[Counter[Pool], Counter[Pool]]:
-        """Count the emptying nodes that are late for `demand`, and those that are slow."""
+    @functools.cached_property
+    def _overdue_nodes_by_pool(self) -> dict[Pool, list[Node]]:
+        """Those that are late for a request come first, whatever its cutoff."""
+        ledger, nodes, nodes_by_pool = self._ledger, self.overdue_nodes, defaultdict(list)
+        for node in sorted(nodes, key=lambda node: -get_last_late_cutoff(ledger, node, nodes[node])):
+            nodes_by_pool[self.partition[ledger.availability.kinds[node]]].append(node)
+        return nodes_by_pool
+
+    @functools.cached_property
+    def _slow_counts(self) -> Counter[Pool]:
         ledger, nodes = self._ledger, self.overdue_nodes
-        return (
-            self._count_by_pool(node for node in nodes if is_late(ledger, demand, node)),
-            self._count_by_pool(n for n, t in nodes.items() if get_slow_time(ledger, t) <= ledger.now_s),
+        return self._count_by_pool(n for n, t in nodes.items() if get_slow_time(ledger, t) <= ledger.now_s)
+
+    def count_late_nodes(self, demand: Demand) -> Counter[Pool]:
+        """Count the emptying nodes that are late for `demand`. An overloaded leader has thousands."""
+        is_node_late = functools.partial(is_late, self._ledger, demand)
+        if demand.cutoff_time_s == math.inf:
+            return self._count_by_pool(filter(is_node_late, self.overdue_nodes))
+        return Counter(
+            {
+                pool: bisect_left(nodes, True, key=lambda node: not is_node_late(node))
+                for pool, nodes in self._overdue_nodes_by_pool.items()
+            }
         )
 
     def add_booking(self, booking: Booking) -> Booking:
