@@ -383,8 +383,8 @@ import nodelease.agent.fence
 assert not {"ctypes", "nodelease.agent.containment.init_handle", "nodelease.transport"} & set(sys.modules)
 import nodelease.agent.main
 assert not {"aiohttp", "cryptography", "grpc", "rich", "typer"} & set(sys.modules)
-import nodelease.cli.main, nodelease.cli.agent
-assert "nodelease.protocol.resources" not in sys.modules
+import nodelease.cli.agent_process
+assert not {"nodelease.protocol.resources", "shutil", "typer"} & set(sys.modules)
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 

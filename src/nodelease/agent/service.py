@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import logging
 import math
+import secrets
 import signal
 import time
-import uuid
 from functools import partial
 from typing import Any, cast
 
@@ -85,7 +85,7 @@ class AgentService:
         logins: LoginGuard | None = None,
     ) -> None:
         self._sentinel, self._holder_exit = sentinel, holder_exit
-        boot_id = uuid.uuid4().hex
+        boot_id = secrets.token_hex(16)
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
         self._program_queries = ProgramQueries(self.link.send)
         self.pilot_handler = Handler(

@@ -2,14 +2,21 @@
 
 import os
 import socket
+from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from nodelease.cli.common import LabelOption, SiteConfigOption, parse_assignments
 
+if TYPE_CHECKING:
+    from nodelease.agent.main import AgentOptions
+
 DEFAULT_PORT = 7430
+# If set, it gets the path of the configuration and the options, and returns the exit code.
+START_AGENT: ContextVar[Callable[[Path, "AgentOptions"], int]] = ContextVar("start_agent")
 
 app = typer.Typer(help="Run the daemon of a compute node or a service host.", no_args_is_help=True)
 
@@ -96,5 +103,6 @@ def run_agent_daemon(
         is_dedicated=is_dedicated,
         uses_cgroups=uses_cgroups,
     )
-    if exit_code := run_agent(load_site_config(config_path), options):
+    start_agent = START_AGENT.get(lambda path, options: run_agent(load_site_config(path), options))
+    if exit_code := start_agent(config_path, options):
         raise typer.Exit(exit_code)

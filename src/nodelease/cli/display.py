@@ -4,12 +4,10 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from nodelease.cli.common import create_console, is_json_output, print_result
-
-if TYPE_CHECKING:
-    from nodelease.protocol.resources import UrgentRequest
+from nodelease.protocol.resources import UrgentRequest
 
 FOLLOW_INTERVAL_S = 0.5
 
@@ -39,7 +37,7 @@ def format_assignments(assignments: Mapping[str, object]) -> str:
     return ", ".join(f"{key}={value}" for key, value in assignments.items())
 
 
-def format_loss(request: "UrgentRequest") -> str:
+def format_loss(request: UrgentRequest) -> str:
     """Return what the victims have measured, never the estimate."""
     text = f"{sum(request.lost_slot_s.values()):.1f} slot-seconds"
     if request.is_loss_complete:

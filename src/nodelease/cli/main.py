@@ -6,12 +6,14 @@ import io
 import os
 import sys
 from collections.abc import Collection
+from typing import NoReturn
 
 import typer
 
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.cli.errors import format_error
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.version import VERSION
 
 NOUNS = {
@@ -42,7 +44,7 @@ _NOUNS_WITHOUT_VERBS = {"dashboard", "doctor", "demo", "exec", "status", "events
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 
-def main() -> None:
+def main() -> NoReturn:
     if sys.stdout is None:  # It was closed, as by `>&-`.
         sys.stdout = open(os.devnull, "w")  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):
@@ -144,8 +146,6 @@ def _create_overview() -> typer.Typer:
 
 
 def _report_error(error: NodeleaseError, options: Collection[str] = ()) -> int:
-    from nodelease.protocol.resources import ErrorBody  # An agent would keep that module's 1 MB for nothing.
-
     # A path may have undecodable bytes.
     message = format_error(error, options).encode(errors="backslashreplace").decode()
     try:
