@@ -178,7 +178,11 @@ class RequestPlanner:
         has_assignment = demand.id in self._plan.assignments
         all_pools = timeline.list_pools(demand, first_time_s, with_lost=True)
         may_fit = booking is not None or (
-            has_assignment and timeline.count_capacity(all_pools, demand.cutoff_time_s) >= count
+            has_assignment
+            and any(
+                timeline.count_capacity(pools, demand.cutoff_time_s) >= count
+                for pools in timeline.list_alternatives(demand, all_pools, count)
+            )
         )
         if (
             self._now_s >= demand.cutoff_time_s
