@@ -136,7 +136,7 @@ class Benchmark:
         duration_s = time.monotonic() - start_s
         with connection, connection.makefile() as file:
             rank_count = int(file.readline())
-        if (error := future.result()) or rank_count != expected_rank_count:
+        if (error := future.result(TIMEOUT_S)) or rank_count != expected_rank_count:
             raise NodeleaseError(f"{rank_count=} with {expected_rank_count=}: {error}")
         return duration_s
 
