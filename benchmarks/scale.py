@@ -47,6 +47,19 @@ class Site(NamedTuple):
     inject_faults: Callable[[], None]
 
 
+def add_site_options(parser: argparse.ArgumentParser, agents_per_process: int) -> None:
+    local = parser.add_argument_group("on this machine")
+    local.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
+    local.add_argument(
+        "--agents-per-process", type=parse_count, default=agents_per_process, help="each has 5 descriptors"
+    )
+    local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
+    remote = parser.add_argument_group("on separate machines")
+    remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
+    remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
+    remote.add_argument("--evidence-directory", type=Path, help="a new directory, the same on all machines")
+
+
 def parse_options() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=parse_count, default=4000, help="of the whole cluster")
@@ -59,15 +72,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--steady-duration", type=float, default=20.0, help="seconds without requests")
     parser.add_argument("--fault-duration", type=float, default=60.0, help="seconds of requests under faults")
     parser.add_argument("--output", type=Path, help="a file to which the figures are appended as a JSON line")
-    local = parser.add_argument_group("on this machine")
-    local.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
-    local.add_argument("--agents-per-process", type=parse_count, default=250, help="each has 5 descriptors")
-    local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
-    remote = parser.add_argument_group("on separate machines, where you inject the faults")
-    remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
-    remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
-    remote.add_argument("--evidence-directory", type=Path, help="a new directory, the same on all machines")
-    remote.add_argument("--interrupted-nodes", help="a host list of the nodes that you kill or cut off")
+    add_site_options(parser, agents_per_process=250)
+    parser.add_argument("--interrupted-nodes", help="on separate machines: those that you kill or cut off")
     options = parser.parse_args()
     for name, value in vars(options).items():
         if isinstance(value, int | float) and (

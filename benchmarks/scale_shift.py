@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup
-from scale import Site, start_local_site, summarize_times
+from scale import Site, add_site_options, start_local_site, summarize_times
 from scale_requests import Request, create_shift, create_storm, send_requests
 from scale_run import read_leader_metrics, wait_for_nodes
 from scale_workload import ScaleWorkload
@@ -58,14 +58,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--job-duration", type=parse_count, default=150, help="seconds of a long job")
     parser.add_argument("--deadline", type=parse_count, default=60, help="seconds until an answer is due")
     parser.add_argument("--calls", type=Path, help="a file for each request's send time and latency")
-    local = parser.add_argument_group("on this machine")
-    local.add_argument("--slots", type=parse_count, default=7, help="tasks on each node")
-    local.add_argument("--agents-per-process", type=parse_count, default=1000, help="each has 5 descriptors")
-    local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
-    remote = parser.add_argument_group("on separate machines")
-    remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
-    remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
-    remote.add_argument("--evidence-directory", type=Path, help="a new directory, the same on all machines")
+    add_site_options(parser, agents_per_process=1000)
     options = parser.parse_args()
     if len({value is None for value in (options.config, options.collector, options.evidence_directory)}) > 1:
         parser.error("give all or none of --config, --collector and --evidence-directory")
