@@ -20,8 +20,9 @@ MIN_KEPT_SAMPLE_NODE_COUNT = 2000
 ISOLATED_FRACTION = 3 / 4  # The leader resigns if this part of the sample is unreachable.
 MIN_TESTED_NODE_COUNT = 16
 MAX_EARLY_TEST_NODE_COUNT = 2000  # Each costs the leader a system call.
-# The next five are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
-EARLY_TEST_FRACTION = 0.07  # From a question, even if other nodes make progress.
+# The next six are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
+EARLY_TEST_FRACTION = 0.06  # From a question, even if other nodes make progress.
+EARLY_ACK_TIMEOUT_FRACTION = 1 / 15  # The question has already gone unacknowledged.
 STALL_TEST_FRACTION = 0.04  # From the latest progress.
 ACK_TIMEOUT_FRACTION = 0.1
 SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3  # It covers a retransmission, because a failover costs more.
@@ -52,7 +53,7 @@ def _compute_stall_test_time(ledger: Ledger, handoff: Handoff) -> float:
 
 def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
     """The early test skips a node that has acknowledged its question. The test after a stall does not."""
-    now_s, ack_timeout_s = ledger.now_s, ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
+    now_s = ledger.now_s
     untested = {name: node for name, node in handoff.awaited.items() if name in handoff.untested_nodes}
     if is_early := now_s >= _compute_early_test_time(ledger, handoff):
         handoff.early_test_step, names = handoff.report_request_step, list(untested)
@@ -62,6 +63,8 @@ def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
         handoff.stall_test_time_s, names = now_s, list(itertools.islice(untested, count))
         for name in names:
             del untested[name]
+    fraction = EARLY_ACK_TIMEOUT_FRACTION if is_early else ACK_TIMEOUT_FRACTION
+    ack_timeout_s = fraction * ledger.timeouts.substitution_timeout_s
     handoff.untested_nodes, probe = untested, Probe(None, now_s, ack_timeout_s, is_conditional=is_early)
     for name in names:
         ledger.send("agent", name, probe)
