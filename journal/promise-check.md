@@ -366,3 +366,55 @@ with a handoff, a time limit, a killed agent, or a pilot that was killed, stoppe
 | Requests that expect a refusal are `is_immediate`; a node that answers gets its substitute after 29.5 s, and is faulty after 60 s; jobs leave the headroom | Yes: each is a new requirement |
 | The gate exempts steps from the deadline, and a world whose node had a fault from starting everywhere | Yes: both are new features. Its `repeated_task` is stricter |
 | `true_result` accepts the kill of a failed world as an exit; `finished_node` waits for steps; `check_command_starts` tells steps by their label | Yes: only for worlds and steps, and a second start of one command still fails |
+
+## The second check of 0.4.0
+
+Until now, the check had never left one machine. It had met no power loss, no real step of a wall clock and no network file system.
+Elections, the follower's copy of the ledger, the proof before a grant and the init all changed during this check.
+
+### Separate machines
+
+| Option | Verdict |
+| --- | --- |
+| A controller that sends each fault to its machine | Rejected: it is a remote shell, and a partition would cut it too |
+| A new, smaller checker | Rejected: it would cover a fraction of the promises |
+| **The same users and checks; each machine injects its share of one seeded plan** | Chosen. Each head asks 0.4 s before a leader's fault whether it leads |
+
+Processes now write `CLOCK_BOOTTIME`, and each machine measures its offset from the clients' machine five times a second. A server states
+times by its own wall clock, so a head's clock steps only by 50,000 s, which the check can remove again. A sender marks the packets
+that a partition loses and the receiver drops them, so that TCP backs off as on a real network.
+
+The site was 12 virtual machines: three heads with 2 cores, eight compute machines with 1 core and 5 or 6 agents, and one for the clients and
+the file server. The kernel had no NFS, so the shared file system was MooseFS 3.0 with its default caches. A power loss killed every
+process and dropped the unsynced writes of the daemons' disks. The kernel kept running, so the daemons got a new boot id through a bind
+mount, and `CLOCK_BOOTTIME` did not restart. Empty and old disks, hooks, a full disk and killed containments remain on one machine.
+
+The load `contended` is new. It has heavy victims, a reservation, priorities and `min_nodes`, and it checks that an urgent command follows
+every kill. That last check judges only kills more than 15 s after a fault, and it runs only on separate machines.
+
+### Findings
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| **Wrong answer:** `node history --at` named the wrong owner, or found nothing for 1,091 of 2,024 ownerships | A segment that was sealed while the leader's wall clock was wrong kept those times, and after a step back it hid all earlier segments. On one machine only the cluster clock's reading had been stepped | `e2f22c8` restates archived events |
+| **A task failed to read its parent's result**, in 3 of about 1,500 dependents | Each parent had run on the same machine, whose kernel still cached the attempt's directory. Presumably the lookup of the new name returned `ESTALE`; the recorder did not yet log the error. Two mounts without nodelease gave that error in 12,353 of 27,825 such lookups, while other threads changed the old parent | `2b90a5c` resolves a parent's result before the start. A reader without `after` can still meet it |
+| After a power loss of all heads, two of three did not resume the cluster | The start gate waits for every member, as designed | The guarantees state it |
+| A client that disconnected during its admission caused an error with a traceback in the log | | Fixed with `e2f22c8`'s series |
+| A rank's log was reported as incomplete while its machine was cut from the file server | That is the promise. The check knew only a full disk | The check accepts that one error in that fault |
+| Two runs judged no failed world | The next scenario killed a containment on the same node, after the run had ended | The check judges up to the run's end, which is stricter. A first guess, the tolerance after the last fault, was wrong or incomplete |
+
+The first run with power loss was spoiled by the script that started the machines: it took a zombie for a live mount, so one head often stayed down.
+
+### Review of changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The rolling upgrade takes its load from 0.3.1's SDK | Yes: clients are upgraded last. Now the old and the new release also lead in turn |
+| The test that reported an exit code without its log at the grant's end | The old one was wrong: it asserted the loss of `output_error`. Its successors cover more |
+| `_prolong_step` | Yes: the check promises nothing for a lost rank. Every run below that reached the corruptions detected it |
+| A job waits 60 s for a silent node, where it waited 6 s | A changed behavior, now in the changelog. Both tests imported the constant, so any value passed; they now state 60 s |
+| The test of hook lateness | It was gone. Restored in `test_hook_time.py` for today's rule, with the substitute after a failed hook |
+| The bound on searches | `test_job_that_exceeds_the_usable_nodes_costs_no_search` bounds the calls |
+| The offers' state machine never met the default `max_loan_s` | Restored |
+| `ignore_clock_witnesses` is caught only with selected faults | Accepted: the check and the bug are the same. It shows that the check can fail, and not that random seeds would find the bug |
+| The exemption of a leader that is cut from the nodes | Removed, with the fault |
