@@ -399,7 +399,7 @@ every kill. That last check judges only kills more than 15 s after a fault, and 
 | **Wrong answer:** `node history --at` named the wrong owner, or found nothing for 1,091 of 2,024 ownerships | A segment that was sealed while the leader's wall clock was wrong kept those times, and after a step back it hid all earlier segments. On one machine only the cluster clock's reading had been stepped | `e2f22c8` restates archived events |
 | **A task failed to read its parent's result**, in 3 of about 1,500 dependents | Each parent had run on the same machine, whose kernel still cached the attempt's directory. Presumably the lookup of the new name returned `ESTALE`; the recorder did not yet log the error. Two mounts without nodelease gave that error in 12,353 of 27,825 such lookups, while other threads changed the old parent | `2b90a5c` resolves a parent's result before the start. A reader without `after` can still meet it |
 | After a power loss of all heads, two of three did not resume the cluster | The start gate waits for every member, as designed | The guarantees state it |
-| A client that disconnected during its admission caused an error with a traceback in the log | | Fixed with `e2f22c8`'s series |
+| A client that disconnected during its admission caused an error with a traceback in the log | | `e2f22c8` |
 | A rank's log was reported as incomplete while its machine was cut from the file server | That is the promise. The check knew only a full disk | The check accepts that one error in that fault |
 | Two runs judged no failed world | The next scenario killed a containment on the same node, after the run had ended | The check judges up to the run's end, which is stricter. A first guess, the tolerance after the last fault, was wrong or incomplete |
 
