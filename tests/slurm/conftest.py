@@ -15,7 +15,8 @@ from tests.slurm.support import (
 LONG_TASK_DURATION_S = 14_000
 POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
 SCHEDULER_LINE = (
-    "SchedulerParameters=defer,sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+    "SchedulerParameters=sched_min_interval=200000,"
+    "sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
 )
 CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
 

@@ -223,7 +223,8 @@ def test_loan_ends_before_the_planned_start(remaining_s, expected_limit_s):
     assert driver.run_until_change() == expected_call
 
 
-def test_transfer_releases_its_job_before_its_holders():
+@pytest.mark.parametrize(("error", "expected_ids"), [(None, []), ("scancel failed", ["1_1", "1_2"])])
+def test_transfer_releases_its_job_before_its_holders(error, expected_ids):
     driver = Driver()
     driver.add_holders("leaving", "leaving", "used")
     driver.set_transfer()
@@ -235,12 +236,13 @@ def test_transfer_releases_its_job_before_its_holders():
     driver.set_transfer(job_id="9")
     assert driver.run_until_change() is None
     driver.set_transfer(job_id="9", nodes=["n1", "n2"])
+    driver.error = error
     assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"], ["n3"], ["1_1", "1_2"])
     assert driver.report.released_holder_ids == []
     driver.jobs[3] = replace(HELD_JOB, state="pending")
     driver.jobs[0] = replace(driver.jobs[0], state="ending")
-    assert driver.run_until_change(9) is None and driver.report.released_holder_ids == ["1_1", "1_2"]
-    assert driver.run_until_change(2) == CancelJobs(["1_2"], False)
+    assert driver.run_until_change(9) is None and driver.report.released_holder_ids == expected_ids
+    assert driver.run_until_change(2 if error is None else 2 + CALL_INTERVAL_S) == CancelJobs(["1_2"], False)
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ from nodelease.integrations.slurm.commands import (
     fold_job_ids,
     format_node_list,
     get_grace_s,
+    has_spaced_passes,
     parse_jobs,
     parse_windows,
 )
@@ -129,3 +130,16 @@ def test_bridge_without_a_pool_table_names_it(capsys):
 )
 def test_node_list_has_a_range_only_at_the_end_of_a_name(nodes, expected_list):
     assert format_node_list(nodes) == expected_list
+
+
+@pytest.mark.parametrize(
+    ("parameters", "is_expected"),
+    [
+        ("(null)", False),
+        ("bf_continue,Defer", True),
+        ("defer_batch,sched_min_interval=2", False),
+        ("bf_interval=30,sched_min_interval=2000000", True),
+    ],
+)
+def test_either_setting_spaces_the_scheduling_passes(parameters, is_expected):
+    assert has_spaced_passes(parameters) == is_expected

@@ -51,7 +51,8 @@ BLOCKING_REASON_PREFIXES = (
 )
 JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
 MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
-MAX_UNDEFERRED_NODE_COUNT = 400  # See journal/slurm-congestion.md.
+MAX_UNSPACED_NODE_COUNT = 400  # See journal/slurm-congestion.md, also for the next.
+MIN_PASS_INTERVAL_US = 200_000
 
 _logger = logging.getLogger(__name__)
 
@@ -77,10 +78,12 @@ class SlurmSystem:
             grace_s = get_grace_s(settings, partition)
             if grace_s and "send_user_signal" not in " ".join(settings.values()):
                 _logger.warning("holders get no notice of a preemption; see docs/slurm.md for slurm.conf")
-            is_deferred = "defer" in settings.get("SchedulerParameters", "").lower().split(",")
-            if grace_s is not None and pool.max_nodes > MAX_UNDEFERRED_NODE_COUNT and not is_deferred:
+            is_spaced = has_spaced_passes(settings.get("SchedulerParameters", ""))
+            if grace_s is not None and pool.max_nodes > MAX_UNSPACED_NODE_COUNT and not is_spaced:
                 _logger.warning(
-                    "a large preemption can congest slurmctld; add `defer` to SchedulerParameters"
+                    "a large preemption can congest slurmctld; add sched_min_interval=%d to "
+                    "SchedulerParameters",
+                    MIN_PASS_INTERVAL_US,
                 )
             if pool.urgent_partition is not None:
                 tier = int(_read_partition(pool.urgent_partition)["PriorityTier"])
@@ -301,6 +304,13 @@ def check_partition(partition: dict[str, str], holder_time_limit_s: float) -> No
             max_time,
             name,
         )
+
+
+def has_spaced_passes(scheduler_parameters: str) -> bool:
+    """Return whether slurmctld can handle the ends of jobs between two scheduling passes."""
+    values = dict(item.partition("=")[::2] for item in scheduler_parameters.lower().split(","))
+    interval_us = values.get("sched_min_interval", "")
+    return "defer" in values or (interval_us.isdecimal() and int(interval_us) >= MIN_PASS_INTERVAL_US)
 
 
 def get_grace_s(settings: dict[str, str], partition: dict[str, str]) -> int | None:

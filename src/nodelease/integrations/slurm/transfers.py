@@ -18,6 +18,7 @@ MAX_SUBMISSION_COUNT = 2  # Each followed by a listing that lacks the job.
 class _Progress:
     submission_count: int = 0
     released_at_s: float = math.inf
+    cancelled_holder_ids: frozenset[str] = frozenset()
     error: str = ""
 
 
@@ -51,16 +52,21 @@ class TransferPlanner:
         if progress is not None and error is not None:
             progress.error = error
         elif progress is not None and isinstance(call, ReleaseJob):
-            progress.released_at_s = now_s
+            progress.released_at_s, progress.cancelled_holder_ids = now_s, frozenset(call.holder_ids)
 
     def list_released_ids(self) -> list[str]:
-        """Return the holders on the nodes of released jobs. Any earlier, other jobs could get the nodes."""
+        """Return the holders on the nodes of released jobs. Any earlier, other jobs could get the nodes.
+
+        A cancelled holder is left to the batch system: Slurm schedules at once after a job that it has
+        killed, but only after `batch_sched_delay` if the job had already exited and there is no Epilog.
+        """
         return [
             self._holder_ids[name]
             for transfer in self._transfers
             if not transfer.is_started and self._progress[transfer.key].released_at_s < math.inf
             for name in transfer.nodes
             if name in self._holder_ids
+            and self._holder_ids[name] not in self._progress[transfer.key].cancelled_holder_ids
         ]
 
     def list_reports(self, jobs: Mapping[str, Job]) -> list[TransferReport]:
