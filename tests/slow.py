@@ -32,6 +32,7 @@ SLOW_PREFIXES = (
     "tests/examples/test_checkpoint.py",
     "tests/examples/test_examples.py::test_foreign_pilot_system",
     "tests/exhaustive/test_planted_bugs.py",
+    "tests/cluster/test_silent_leader.py::test_leader_survives_",
     "tests/exhaustive/test_searches.py",
     "tests/formats/test_released_formats.py::test_stored_cluster_resumes[0.1.",
     "tests/formats/test_released_formats.py::test_stored_cluster_resumes[0.2.",
