@@ -77,7 +77,10 @@ benchmark: install
 	rm -rf $(RESULTS) && mkdir -p $(RESULTS)
 	$(BIN)/python benchmarks/floor.py --request-nodes $(REQUEST_NODES) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl $(ARGS)
-	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --grace default --count 30 > $(RESULTS)/default-grace.txt
+	$(BIN)/python benchmarks/floor.py --request-nodes $(REQUEST_NODES) --static > $(RESULTS)/static-probe.txt
+	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --static >> $(RESULTS)/static-probe.txt
+	$(BIN)/python benchmarks/storm.py $(CLUSTER_OPTIONS) --static --plain --task-duration 3000 --warm-up 0 \
+		--grace default --count 30 > $(RESULTS)/default-grace.txt
 	$(BIN)/python benchmarks/floor.py $(HEAVY_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/heavy_storm.py $(HEAVY_OPTIONS) $(HEAVY_ARGS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/shift.py --nodes $(NODES) --request-nodes $(REQUEST_NODES) > $(RESULTS)/shift.txt

@@ -89,3 +89,18 @@ An init has about 860 page faults until it is ready: 250 before our code runs, a
 has been about 4 MB above the PSS on a machine of its own, which has not been measured again.
 
 With the later changes to the init's start, commit `7654a31` had 42.6 MB free and 50.0 MB under a pilot, in one run without the workload.
+
+## Below 50 MB under a pilot
+
+Later features had raised the figure to 50.6 MB under a pilot and 53.1 MB after the workload. Each row adds to the one above, in one run.
+
+| Change | Under a pilot, MB | After the workload, MB |
+| --- | --- | --- |
+| The agent does not import the API's types | 50.1 | 52.7 |
+| A child parses the arguments, and `shutil` and `difflib` load on first use | 48.3 | 50.9 |
+
+The child has none of the re-execution's faults. The agent is imported once, keeps its command line, and on an error loads the parser to report it as before.
+
+After 10,000 tasks and 20 handoffs the upper bound is still 0.9 MB above the target. It counts all 1.6 MB of libc, which any other process of a node shares.
+The growth is the 2.5 MB that the agent writes after its keepers' forks, whose old contents the keepers then own. Forking new keepers when the node is idle would
+lower the figure, and cost more than it saves.

@@ -58,3 +58,10 @@ A review found that this missed an indirect dependent, and a task that is submit
 the 8 latest directories. A cap of 256 bounds the init's work after a failover, when the id ranges are unknown.
 With a new, existing `DIR` for each of 10 tasks, and every other reader submitted without `after`, 10 of 10 readers failed before
 the fix and none with it. If the task itself creates `DIR`, none failed either way.
+
+## ESTALE on the parent's own node
+
+On a network file system, 3 of about 1,500 dependents failed, each on the machine of its parent. That kernel still had the result under the attempt's
+name. The lookup of the published name must move the entry, and gives up with ESTALE while a sibling changes the staging directory. A launch now names
+the results of its parents among the node's latest 256, and the init opens each until that error ends, for at most 1 s. This has unit tests only. It
+covers neither a reader without `after` nor a parent from before a pilot's failover.
