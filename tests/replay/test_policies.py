@@ -35,7 +35,8 @@ def test_loans_fill_reserved_nodes_without_delaying_the_job():
     assert reclaim.usage["loaned_tasks"] == 0
     assert 0.49 < loans.usage["loaned_tasks"] < 0.5
     assert loans.batch_wait_percentiles_s[100] == pytest.approx(DURATION_S - 10, abs=0.1)
-    assert loans.killed_task_node_hours == pytest.approx(reclaim.killed_task_node_hours)
+    # Only the pilot's own 4 nodes lose tasks, at its end. A probe finds them ended up to 0.1 s sooner.
+    assert 0 <= (reclaim.killed_task_node_hours - loans.killed_task_node_hours) * 3600 <= 4 * 0.1
 
     with_headroom = run_replay("loans", jobs, headroom_node_count=9, headroom_limits_jobs=False, **options)
     assert 0.24 < with_headroom.usage["loaned_tasks"] < 0.25
