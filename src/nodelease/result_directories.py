@@ -8,6 +8,7 @@ import contextlib
 import errno
 import os
 import re
+import shutil
 import stat
 import time
 from collections.abc import Iterable
@@ -91,8 +92,6 @@ def publish_attempt(
 
     Return False if it was published before, or if the task has removed its directory.
     """
-    import shutil  # With its compression libraries, it would stay in each agent.
-
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
     try:

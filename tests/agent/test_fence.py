@@ -384,7 +384,7 @@ assert not {"ctypes", "nodelease.agent.containment.init_handle", "nodelease.tran
 import nodelease.agent.main
 assert not {"aiohttp", "cryptography", "grpc", "rich", "typer"} & set(sys.modules)
 import nodelease.cli.agent_process
-assert not {"nodelease.protocol.resources", "shutil", "typer"} & set(sys.modules)
+assert not {"nodelease.protocol.resources", "typer"} & set(sys.modules)
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 

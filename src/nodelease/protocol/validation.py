@@ -4,6 +4,7 @@ msgspec decides what is valid. This module asks it about ever smaller parts of a
 invalid one, and describes that from its declared type. It reads nothing from the text of msgspec's errors.
 """
 
+import difflib
 import math
 import operator
 import re
@@ -163,8 +164,6 @@ def _find_key_error(
     unknown_keys = [str(key)[:100] for key in value if key not in fields]
     if unknown_keys and struct_type.__struct_config__.forbid_unknown_fields:
         # The value is omitted because it may be a secret under a misspelled key.
-        import difflib  # Only for an error, because every agent imports this module.
-
         similar_keys = difflib.get_close_matches(unknown_keys[0], fields, 1)
         remedy = f"did you mean {similar_keys[0]}?" if similar_keys else f"use {', '.join(fields)}"
         return InvalidInputError(f"{prefix + unknown_keys[0]!r} is not a known key; {remedy}")
