@@ -130,12 +130,6 @@ class Election:
             leader_name = detector.leader_name
             try:
                 if leadership := await self._poll_leader(detector):
-                    _logger.info(
-                        "replaced the leader %r after %.2f s without a commit and %.2f of replica_timeout_s",
-                        detector.leader_name,
-                        detector.silence_s,
-                        detector.heartbeat_silence_fraction,
-                    )
                     self._set_leader_name(self._name)
                     return leadership
             except FencedError:
@@ -190,6 +184,7 @@ class Election:
             self._yielded_revision = revision
             await asyncio.sleep(SECOND_CANDIDATE_DELAY_S)
             return None
+        evidence = (detector.leader_name, detector.silence_s, detector.heartbeat_silence_fraction)
         try:
             writer = await self._claim_guard(guard, revision, self._name)
         except FencedError:
@@ -197,5 +192,8 @@ class Election:
         except UnavailableError:
             await clear_space_alarms(self._client)  # A full store has no leader to do this.
             raise
+        _logger.info(
+            "replaced the leader %r after %.2f s without a commit and %.2f of replica_timeout_s", *evidence
+        )
         is_live = detector.is_observed_live and guard.sequence > 0  # At 0 the payload is an inherited one.
         return Leadership(writer, guard.payload, detector.observed_at_s, is_live)

@@ -26,9 +26,9 @@ from nodelease.transport.tls import Identity
 
 COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # A new leader greets the agents of a handoff at once. Its other peers take a third of its time, and less
-# while urgent requests wait.
+# while urgent requests wait or keep arriving.
 GREETINGS_PER_SECOND = 12_000
-BUSY_GREETING_FRACTION = 0.3
+BUSY_GREETING_FRACTION = 0.25
 BACKLOG_DURATION_S = 0.5  # At first it serves only the requests that the failover has delayed.
 MIN_GREETING_BATCH_SIZE = 100
 MAX_GREETING_BATCH_SIZE = 400
@@ -119,7 +119,8 @@ class Peers:
         leader.scheduler.record_greeting(now_s)
         for name in [name for handoff in ledger.handoffs.values() for name in handoff.awaited]:
             self._greet_peer(self._connections.get(("agent", name)))
-        is_busy = ledger.has_urgent_demands and _are_most_nodes_usable(ledger)
+        has_requests = ledger.has_urgent_demands or now_s < ledger.request_stream.end_time_s
+        is_busy = has_requests and _are_most_nodes_usable(ledger)
         rate = GREETINGS_PER_SECOND * (BUSY_GREETING_FRACTION if is_busy else 1.0)
         credit_time_s = max(now_s, self._credit_time_s)
         credit = self._greeting_credit + (credit_time_s - self._credit_time_s) * rate
