@@ -4,6 +4,7 @@ import contextlib
 import random
 import threading
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 from nodelease.protocol.errors import NotFoundError
 from nodelease.verify.waiting import start_thread
@@ -57,11 +58,13 @@ def read_final_state(client, record, task_users):
 
 
 def read_node_histories(client, record):
-    first_executions = {(e.node, e.epoch): e for e in reversed(record.executions)}
-    for execution in first_executions.values():
+    def read_history(execution):
         try:
-            record.node_histories.append(
-                (execution, client.get_node_history(execution.node, at=execution.start_time))
-            )
+            history = client.get_node_history(execution.node, at=execution.start_time)
+            record.node_histories.append((execution, history))
         except NotFoundError as error:
             record.wrong_answers.append(f"no history has {execution}: {error}")
+
+    first_executions = {(e.node, e.epoch): e for e in reversed(record.executions)}
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(read_history, first_executions.values()))
