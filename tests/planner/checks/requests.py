@@ -33,10 +33,7 @@ class RequestCheck(Check):
     def handle_change(self, kind):
         if kind in ADVERSE_CHANGES or len(self.state.pending_requests) > 1:
             self._feasible_counts.clear()
-        if kind not in (
-            "failover",
-            "fault",
-        ):  # A node that reconnects has yet to report, and to get its terms.
+        if kind not in ("failover", "fault", "extension"):  # After these, agents have yet to get their terms.
             self._update_feasibility()
         for request, reservation in list(self._covered_requests.items()):
             if not self._is_covered(request, reservation):
