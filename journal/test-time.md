@@ -73,3 +73,17 @@ interpreter.
 
 After Ctrl-C, pytest-xdist ended its workers before their teardown. The controller now marks its environment, and after
 any unsuccessful run kills what has the mark: 0 of 93 processes remained, after SIGINT to the group or to pytest alone.
+
+## Release 0.4.0
+
+The suite had grown to 1,700 tests. With `taskset` on 2 cores of the development machine, whose load average ranged from 25 to 700,
+`make test` took 19 min 25 s. On an idle VM with 2 cores it took 14 minutes even without the tests that need Hypothesis, a browser or
+MPI, so load was not the cause. No single test dominated. The largest group was the simulator's planted bugs, with about 450 s of the
+workers' 3,300 s.
+
+About 95 more tests moved, unchanged, to `make test-slow`: second cases of parametrized faults, most planted bugs, and the older
+stored formats. `make test` keeps the reclaim storm, the paused pilot and the race of an offer. It then took 10 min 50 s at a load
+average of up to 400, and **8 min 6 s** on 2 cores of a VM whose other 30 ran benchmarks. `make demo` took 27 s there, with MPI.
+
+Two tests failed in those runs for reasons of their own. One read a request's start latency before a slow node had reported it. The
+other named `/tmp/a` in a command, which exposes the machine's file of that name if one exists.

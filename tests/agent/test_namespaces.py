@@ -53,7 +53,7 @@ async def test_next_owner_finds_no_file_or_ipc_object_of_the_former(site):
 async def test_files_of_each_amount_are_deleted_without_following_a_link(site):
     (kept_path := site.work_directory / "kept").mkdir()
     (kept_path / "file").touch()
-    scripts = ["true", "touch /tmp/file", "cd /tmp; seq 200 | xargs touch", "mkdir -p /tmp/a/b/c/d"]
+    scripts = ["true", "touch /tmp/file", "cd /tmp; seq 200 | xargs touch", "cd /tmp; mkdir -p a/b/c/d"]
     for index, script in enumerate(scripts):
         pilot = await site.grant_to_pilot(2 * index + 1)
         await run_script(pilot, index + 1, f"ln -s {kept_path} /tmp/link; {script}")

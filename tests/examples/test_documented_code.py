@@ -5,14 +5,16 @@ import shlex
 import sys
 import textwrap
 from pathlib import Path
+from typing import get_args
 
+import msgspec
 import pytest
 import typer
 
 from nodelease import Client
 from nodelease.cli.common import COMMAND_LINE
 from nodelease.cli.main import NOUNS, import_application
-from nodelease.config import load_site_config
+from nodelease.config import Section, SiteConfig, load_site_config
 from tests.documentation import ROOT, find_code_block, read_code_blocks, run_script
 
 PAGES = ["README.md", *sorted(f"docs/{path.name}" for path in ROOT.glob("docs/*.md"))]
@@ -50,6 +52,19 @@ def test_site_table_loads(tmp_path, page, table):
     path = tmp_path / "site.toml"
     path.write_text((ROOT / "deploy/site.toml").read_text() + find_code_block(page, "toml", f"[{table}]"))
     assert getattr(load_site_config(path), table)
+
+
+def test_every_configuration_key_is_documented():
+    def list_keys(key_type):
+        if isinstance(key_type, type) and issubclass(key_type, Section):
+            fields = msgspec.structs.fields(key_type)
+            return [key for field in fields for key in list_keys(field.type) or [field.name]]
+        return [key for argument in get_args(key_type) for key in list_keys(argument)]
+
+    text = (ROOT / "docs/configuration.md").read_text()
+    keys = list_keys(SiteConfig)
+    assert {"store_quota_mb", "node_lease_s", "partition", "retry_interval_s"} <= set(keys)
+    assert [key for key in keys if f"`{key}`" not in text] == []
 
 
 def test_python_blocks(start_default_cluster):
