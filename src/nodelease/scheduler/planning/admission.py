@@ -68,10 +68,11 @@ class UrgentSchedule:
 
     def _admit_peers(self, demands: list[Demand]) -> None:
         """Book requests of one priority. The minimum of each precedes the optional nodes of the others."""
+        flexible_demands = [demand for demand in demands if demand.min_node_count < demand.node_count]
         for is_new, group in itertools.groupby(demands, key=lambda d: d.id not in self._ledger.handoffs):
             peers = list(group)
             for demand in peers:
-                if not self._admit_again(demand) and not self._admit_minimum(demand, demands):
+                if not self._admit_again(demand) and not self._admit_minimum(demand, flexible_demands):
                     self.waiting_requests[demand] = self._book_lost_nodes(demand)
             for demand in () if is_new else peers:
                 if demand.min_node_count == demand.node_count:
@@ -104,6 +105,7 @@ class UrgentSchedule:
         return count > demand.min_node_count and self._admit_request(demand, count)
 
     def _admit_minimum(self, demand: Demand, peers: list[Demand]) -> bool:
+        """If necessary, `peers` give up their optional nodes for it."""
         if self._admit_request(demand, demand.min_node_count):
             return True
         enlarged = [
@@ -111,10 +113,12 @@ class UrgentSchedule:
             for p in peers
             if p in self.bookings and self.get_node_count(self.bookings[p]) > p.min_node_count
         ]
+        if not enlarged:
+            return False
         previous_bookings, shift_count = dict(self.bookings), self.timeline.shift_count
         for peer in enlarged:
             self._book_request(peer, peer.min_node_count, self.count_present_nodes(peer))
-        if enlarged and not self._admit_request(demand, demand.min_node_count):
+        if not self._admit_request(demand, demand.min_node_count):
             self._restore_bookings(previous_bookings, shift_count)
         return demand in self.bookings
 

@@ -69,9 +69,7 @@ class NodeSelector:
             lost_count = min(handoff.failure_count, self._count_missing_nodes())
             spare_count = max(spare_count, LAST_ROUND_SPARES_PER_FAILURE * lost_count) if lost_count else 0
         if late and now_s + 2 * ledger.timeouts.substitution_timeout_s > demand.last_reclaim_time_s:
-            spare_count = max(
-                spare_count, failure_count
-            )  # No further round of substitutes could follow this one.
+            spare_count = max(spare_count, failure_count)  # No further round could follow this one.
 
         self._target_count = self.node_count + spare_count
         self._take_nodes(clean)
