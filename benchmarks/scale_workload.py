@@ -73,7 +73,10 @@ class ScaleWorkload(Workload):
         self._submit_jobs(client, options.jobs + 1)
         # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
         for index, (name, size) in enumerate(zip(self.pilots, sizes, strict=True)):
-            size += len(real_nodes[index :: len(sizes)])
+            if real_count := len(real_nodes[index :: len(sizes)]):
+                self._submit_tasks(client, name, real_count * self.slots, min_fraction=0.001)
+                size += real_count
+                self._slot_counts[name] = size * self.slots
             client.resize_pilot(name, nodes=size, max_nodes=math.ceil(GROWTH_FACTOR * size))
         if real_nodes:
             client.resume_nodes(real_nodes)

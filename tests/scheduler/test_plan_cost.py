@@ -158,3 +158,18 @@ def test_large_handoff_waits_longer_for_a_silent_node(monkeypatch):
     assert not any(node.quarantine for node in nodes)
     cluster.advance_time(2)
     assert any(node.quarantine for node in nodes)
+
+
+def test_grants_with_long_node_lists_are_paced_and_not_repeated(monkeypatch):
+    for name, value in (("MAX_STEP_NODE_COUNT", 5), ("MAX_STEP_LIST_BYTES", 1), ("LIST_BYTES_PER_S", 8)):
+        monkeypatch.setattr(terms_queue, name, value)
+    cluster = Cluster(20)
+    job_id = cluster.submit_job(20, 1000)
+    cluster.advance_time(9.5)
+    ranks = [agent.grant.rank_command for agent in cluster.agents.values() if agent.grant]
+    assert [rank.node_list for rank in ranks] == ["n[00-19]"] * 10
+    cluster.advance_time(11)
+    scheduler = cluster.scheduler
+    scheduler.extend_run(scheduler.get_run("job", job_id), 2000, cluster.now_s, is_admin=True)
+    cluster.advance_time(0.1)
+    assert [agent.grant.rank_command.node_list for agent in cluster.agents.values()] == [""] * 20

@@ -103,9 +103,7 @@ class Scheduler:
         self._planner.defer_queue_plans(time_s)
 
     def get_next_step_time(self) -> float:
-        if self._terms_queue:
-            return self.ledger.now_s
-        return min(self.ledger.timers.get_next_time(), self._planner.get_next_time())
+        return min(each.get_next_time() for each in (self.ledger.timers, self._planner, self._terms_queue))
 
     def run_step(self, now_s: float) -> Output:
         ledger = self._set_time(now_s)

@@ -114,6 +114,12 @@ def format_launch_address(node: Node) -> str:
     )
 
 
+def get_unsent_node_list(run: Run, node: Node) -> str:
+    """An agent reads the list only when it starts the command, so the Grant of a running rank has none."""
+    index = run.ranks.get(node.name)
+    return "" if index is None or run.record.rank_states[index] == "running" else run.node_list
+
+
 def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
     """Complete the `grant` of a node that `run` owns."""
     record, spec, convert_time = run.record, run.record.spec, node.clock.convert_time
@@ -127,7 +133,7 @@ def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
         get_output_path(ledger, run, index),
         index,
         len(record.nodes),
-        run.node_list,
+        get_unsent_node_list(run, node),
         convert_time(record.start_time_s or 0.0),
         spec.walltime_s,
         spec.ranks_per_node,
