@@ -134,6 +134,18 @@ def test_stalled_agent_whose_kernel_acknowledges_keeps_its_timeout():
     assert count_victims(cluster, request_id) == 10
 
 
+def test_node_that_is_known_to_be_emptying_keeps_its_timeout_without_an_acknowledgement():
+    cluster = create_cluster(8, 8)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    cluster.agents["n00"].has_unkillable_process = True
+    request_id = cluster.request_urgent(2)
+    cut_off_nodes(cluster, ["n00"])
+    cluster.advance_time(1.4)
+    assert count_victims(cluster, request_id) == 2
+    cluster.advance_time(0.2)
+    assert cluster.get_run(request_id).nodes == ["n01", "n02"]
+
+
 def test_isolated_leader_resigns_and_takes_no_substitutes():
     cluster = create_cluster(40, 40)
     cut_off_nodes(cluster, cluster.agents)

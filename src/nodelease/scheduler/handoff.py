@@ -135,6 +135,8 @@ def _probe_nodes(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> None:
     for node in nodes:
         handoff.await_report(node, ledger.step, ledger.now_s)
         ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
+        if not node.is_clean:  # The release of its memory can occupy every core, and delay even TCP.
+            del handoff.untested_nodes[node.name]
 
 
 def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
