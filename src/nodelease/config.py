@@ -69,8 +69,12 @@ class NodeSettings(Section, frozen=True, kw_only=True):
     min_user_id: Annotated[int, Meta(ge=1)] = 1000
     # With cgroups, what commands cannot use. Default: 3% of the memory, and at least 256.
     reserved_memory_mb: Annotated[int, Meta(ge=0)] | None = None
-    # Both shorten the exit of tasks that hold much memory; see journal/heavy-victims.md.
-    huge_pages: bool = True  # Moves the memory that a task has fully written into huge pages.
+    # These shorten the exit of tasks that hold much memory; see journal/heavy-victims.md.
+    huge_pages: bool = True  # Moves what a task's main process has fully written into huge pages.
+    # Does so for its descendants too, which then exit about 15 times faster. It is off because one that exits
+    # during the copy frees its memory only after its parent has seen the exit, so the next program of a
+    # script could run out of memory. Turn it on if tasks run one large program under a wrapper script.
+    huge_pages_in_descendants: bool = False
     parallel_release: bool = True  # Frees the memory of a large, killed process on several cores.
 
     def __post_init__(self) -> None:

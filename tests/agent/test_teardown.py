@@ -103,7 +103,7 @@ def test_process_is_collapsed_once_it_is_steady_and_again_after_growth():
     collapse_indices = []
     for index, size_mib in enumerate(sizes_mib):
         table.record_sample({7: size_mib * MIB, 8: 10 * MIB}, index)
-        while pid := table.take_next_collapse(()):
+        while pid := table.take_next_collapse({7, 8}):
             collapse_indices.append((pid, index))
     assert collapse_indices == [(7, 2), (7, 6), (7, 9)]
 
@@ -121,7 +121,7 @@ def test_short_tasks_are_collapsed_only_at_the_rate_of_the_budget():
     table, collapsed_bytes = MemoryTable(8 * GIB, 0.0), 0
     for now_s in range(round(10 * COLLAPSE_PERIOD_S)):
         table.record_sample({1 + now_s // 3: 6 * GIB}, now_s)
-        collapsed_bytes += 6 * GIB * bool(table.take_next_collapse(()))
+        collapsed_bytes += 6 * GIB * bool(table.take_next_collapse(table.processes))
     assert 10 * 8 * GIB <= collapsed_bytes <= 12 * 8 * GIB
 
 
@@ -199,8 +199,8 @@ def test_stopped_tracer_neither_keeps_its_tracee_alive_nor_loses_a_signal():
 
 
 class FakeChild:
-    def __init__(self, name, *_):
-        self.name, self.is_killed = name, False
+    def __init__(self, name, _, function):
+        self.name, self.function, self.is_killed = name, function, False
         self.ready, self.exited = asyncio.Future(), asyncio.Future()
 
     def kill(self):
@@ -208,7 +208,7 @@ class FakeChild:
 
 
 @contextlib.asynccontextmanager
-async def open_manager(monkeypatch, sizes_bytes):
+async def open_manager(monkeypatch, sizes_bytes, collapses_descendants=False):
     """Yield a manager whose first collapse is running, its children, and all that it has passed on."""
     children, passed = [], []
     for name, value in {
@@ -217,12 +217,15 @@ async def open_manager(monkeypatch, sizes_bytes):
         "MAX_SIGNAL_DELAY_S": 60.0,
         "is_collapse_allowed": lambda: True,
         "iterate_descendants": lambda _: list(sizes_bytes),
+        "list_children": lambda _: [7],
         "read_anonymous_bytes": sizes_bytes.get,
         "read_small_page_bytes": lambda: 100 * GIB,
     }.items():
         monkeypatch.setattr(manager, name, value)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
-    teardown = TeardownManager(TeardownSettings(0, True, True), lambda: 1, passed.append, passed.extend)
+    teardown = TeardownManager(
+        TeardownSettings(0, True, True, collapses_descendants), lambda: 1, passed.append, passed.extend
+    )
     teardown.submit_command(OpenContainment(1, "user", "queue"))
     await wait_until(lambda: children)
     passed.clear()
@@ -251,6 +254,13 @@ async def test_signal_waits_for_the_collapse_and_the_tracer(monkeypatch, command
             assert not passed
             future.set_result(None)
         assert await wait_until(lambda: passed) == commands
+
+
+@pytest.mark.parametrize(("collapses_descendants", "expected_pid"), [(False, 7), (True, 8)])
+@run_in_event_loop
+async def test_descendant_is_collapsed_only_on_request(monkeypatch, collapses_descendants, expected_pid):
+    async with open_manager(monkeypatch, {7: GIB, 8: 2 * GIB}, collapses_descendants) as (_, children, _):
+        assert children[0].function.args == (expected_pid,)
 
 
 @run_in_event_loop

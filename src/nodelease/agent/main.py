@@ -180,7 +180,12 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
             requires_init_exit=bool(config.hook) or options.is_dedicated,
             namespaces=namespaces,
             cgroups=cgroups,
-            teardown=TeardownSettings(daemon_tag, config.node.huge_pages, config.node.parallel_release),
+            teardown=TeardownSettings(
+                daemon_tag,
+                config.node.huge_pages,
+                config.node.parallel_release,
+                config.node.huge_pages_in_descendants,
+            ),
         )
         service = AgentService(
             options.name,

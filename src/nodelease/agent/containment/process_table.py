@@ -35,15 +35,18 @@ def list_thread_ids(proc_pid: int) -> list[str]:
     return []
 
 
+def list_children(proc_pid: int) -> list[int]:
+    paths = (f"{proc_pid}/task/{thread_id}/children" for thread_id in list_thread_ids(proc_pid))
+    return [int(child) for path in paths for child in read_proc_file(path).split()]
+
+
 def iterate_descendants(proc_pid: int) -> Iterator[int]:
     """It may miss a process that is forked or adopted meanwhile."""
     parents = [proc_pid]
     while parents:
-        parent = parents.pop()
-        for thread_id in list_thread_ids(parent):
-            children = list(map(int, read_proc_file(f"{parent}/task/{thread_id}/children").split()))
-            parents += children
-            yield from children
+        children = list_children(parents.pop())
+        parents += children
+        yield from children
 
 
 def has_ended(proc_pid: int) -> bool:

@@ -2,7 +2,8 @@
 
 The kernel gives the whole exit of an address space to the last process that refers to it. A collapse is such
 a reference, so its victim could be reaped while its memory and its mapped files are still in use. Therefore
-an outcome or a proof waits until the collapsing child has exited.
+an outcome or a proof waits until the collapsing child has exited. Nothing can delay the next command of a
+task's own script, so by default only the init's children are collapsed.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from nodelease.agent.containment.channel import AgentToInit, InitToAgent
-from nodelease.agent.containment.process_table import iterate_descendants
+from nodelease.agent.containment.process_table import iterate_descendants, list_children
 from nodelease.agent.effects import CloseContainment, OpenContainment, SignalProcesses
 from nodelease.agent.teardown.child import Child, open_tagged_process
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
@@ -46,6 +47,7 @@ class TeardownSettings:
     daemon_tag: int = 0
     collapses_memory: bool = False
     releases_in_parallel: bool = False
+    collapses_descendants: bool = False
 
 
 class TeardownManager:
@@ -147,7 +149,12 @@ class TeardownManager:
         max_count = (
             max(len(os.sched_getaffinity(0)) // _CORES_PER_COLLAPSE, 1) if is_collapse_allowed() else 0
         )
-        while len(self._collapses) < max_count and (pid := self._table.take_next_collapse(self._collapses)):
+        pids = set(self._table.processes)
+        if not self._settings.collapses_descendants:
+            pids.intersection_update(list_children(self._get_init_pid()))
+        while len(self._collapses) < max_count and (
+            pid := self._table.take_next_collapse(pids - self._collapses.keys())
+        ):
             with contextlib.suppress(OSError):
                 child = Child(b"nl-collapse", self._settings.daemon_tag, partial(self._run_collapse, pid))
                 self._collapses[pid] = (child, self._table.processes[pid].size_bytes)

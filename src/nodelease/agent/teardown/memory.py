@@ -77,11 +77,9 @@ class MemoryTable:
         duration_ms = min(total_bytes, small_page_bytes) / _EXIT_BYTES_PER_MS
         return 1 << round(math.log2(duration_ms)) if duration_ms >= _MIN_PREDICTED_MS else 0
 
-    def take_next_collapse(self, busy_pids: Container[int]) -> int | None:
-        """Return the pid of the process with the most new memory, and charge that to the budget."""
-        due = {
-            pid: each for pid, each in self.processes.items() if each.is_collapse_due and pid not in busy_pids
-        }
+    def take_next_collapse(self, pids: Container[int]) -> int | None:
+        """Return the one of `pids` with the most new memory, and charge that to the budget."""
+        due = {pid: each for pid, each in self.processes.items() if each.is_collapse_due and pid in pids}
         if not due or self._budget_bytes <= 0:
             return None
         pid = max(due, key=lambda pid: due[pid].size_bytes - due[pid].collapsed_bytes)
