@@ -62,11 +62,12 @@ Containment.send = lambda self, command: isinstance(command, CloseContainment) o
 """
 # Task 2 finishes while the init is descheduled just before its first signal to that task.
 STALLED_NOTICE_SCRIPT = """
-import os, pathlib, sys, time
+import os, pathlib, signal, sys, time
 from nodelease.agent.containment.process_table import has_ended
 kill, work_directory = os.kill, pathlib.Path(sys.argv[1], "work")
 def kill_late(pid, signal_number):
-    if os.getpid() == 1 and abs(pid) in (1, task_pid := int((work_directory / "pid").read_text())):
+    is_for_task = os.getpid() == 1 and signal_number != signal.SIGCHLD  # The end of a slow start sends that.
+    if is_for_task and abs(pid) in (1, task_pid := int((work_directory / "pid").read_text())):
         (work_directory / "finish").touch()
         while not has_ended(task_pid):
             time.sleep(0.01)
