@@ -55,6 +55,8 @@ def create_router():
     with enter_namespace():
         run_ip_commands([f"address add {CLIENT_HOST}/32 dev lo"])
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # The namespace inherits the host's value, and the router's address is on none of its links.
+        Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("0")
         yield
 
 
