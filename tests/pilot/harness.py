@@ -115,7 +115,7 @@ class Link:
 
 class Incarnation:
     def __init__(self, number, timeouts):
-        self.core = PilotCore(number, timeouts, Policy(idle_release_s=2))
+        self.core = PilotCore(number, timeouts, Policy(idle_release_s=2), holder_time_limit_s=110)
         self.links = {}
         self.dialed_nodes = set()
         self.unreachable_nodes = set()

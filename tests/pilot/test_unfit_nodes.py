@@ -82,6 +82,14 @@ def test_early_reclaims_of_holders_fail_no_task():
     assert (harness.queue.get_state(1), len(harness.starts)) == ("queued", MAX_OUTLASTED_HOLDER_COUNT + 1)
 
 
+def test_holders_that_the_pilot_gets_near_their_end_fail_no_task():
+    harness = Harness(node_count=1, holder=Holder("1"))
+    harness.submit(create_task(1000, exit_code=-15))
+    for _ in range(MAX_OUTLASTED_HOLDER_COUNT + 1):
+        run_holder(harness, 45)  # Their time limit is 110 s.
+    assert harness.queue.get_state(1) == "queued" and len(harness.starts) >= MAX_OUTLASTED_HOLDER_COUNT
+
+
 def test_end_of_the_walltime_fails_no_task():
     harness = Harness(node_count=1, holder=Holder("1"))
     harness.walltime_s = 100

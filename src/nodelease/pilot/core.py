@@ -22,13 +22,16 @@ class PilotCore:
     once while the dispatcher `has_pending_work`.
     """
 
-    def __init__(self, incarnation: int, timeouts: Timeouts, policy: Policy) -> None:
+    def __init__(
+        self, incarnation: int, timeouts: Timeouts, policy: Policy, holder_time_limit_s: float = 0.0
+    ) -> None:
         self.negotiator = Negotiator(timeouts, policy)
         self.dispatcher: Dispatcher | None = None  # None until the queue is recovered.
         self.workload: AdvisedWorkload | None = None
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._policy = policy
+        self._holder_time_limit_s = holder_time_limit_s
         self._now_s = 0.0
         self._next_tick_s = self._next_session_tick_s = 0.0
         self._applied_grants_version = 0
@@ -40,7 +43,15 @@ class PilotCore:
     ) -> Dispatcher:
         if (generation_base := get_generation_base(self._incarnation)) > queue.generation_base:
             queue.append(Restored(generation_base))
-        dispatcher = Dispatcher(queue, allocation, self._incarnation, self._timeouts, self._policy, now_s)
+        dispatcher = Dispatcher(
+            queue,
+            allocation,
+            self._incarnation,
+            self._timeouts,
+            self._policy,
+            now_s,
+            self._holder_time_limit_s,
+        )
         self.dispatcher = dispatcher
         pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)

@@ -29,7 +29,8 @@ class PilotDriver(ABC):
         self, config: SiteConfig, name: str, incarnation: int, read_clock_s: Callable[[], float]
     ) -> None:
         self.name = name
-        self.core = PilotCore(incarnation, config.timeouts, config.policy)
+        holder_time_limit_s = config.pool.holder_time_limit_s if config.pool else 0.0
+        self.core = PilotCore(incarnation, config.timeouts, config.policy, holder_time_limit_s)
         self.workers = WorkerService(self.core, incarnation, self.wait_until, self.wait_for_commit)
         self.snapshot_position = 0  # The log position that the latest stored snapshot covers.
         self._read_clock_s = read_clock_s

@@ -68,6 +68,7 @@ class Dispatcher:
         timeouts: Timeouts,
         policy: Policy,
         now_s: float,
+        holder_time_limit_s: float,
     ) -> None:
         self.queue = queue
         self.granted_sessions: dict[str, Session] = {}
@@ -86,6 +87,7 @@ class Dispatcher:
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._reclaim_grace_s = policy.reclaim_grace_s
+        self._holder_time_limit_s = holder_time_limit_s
         self._leases = allocation.lease_timeouts or timeouts.lease_timeouts
         self.placement = Placement(
             queue, self.window, self.granted_sessions, self.health, timeouts.return_margin_s
@@ -436,11 +438,13 @@ class Dispatcher:
         remaining_s = session.end_time_s - self.clock_offset_s - now_s
         # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
         is_at_end = remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
-        lifetimes = self.placement.holder_lifetimes
+        lifetimes, available_s = self.placement.holder_lifetimes, outcome.duration_s + max(0.0, remaining_s)
         return (
             is_at_end
+            # `lifetimes` is too short if this incarnation has only had holders that were near their end.
+            and available_s >= self._holder_time_limit_s / 2
             and not lifetimes.is_limited_by_walltime
-            and lifetimes.covers_longest_lifetime(outcome.duration_s + max(0.0, remaining_s))
+            and lifetimes.covers_longest_lifetime(available_s)
         )
 
     def _place_attempt(self, session: Session, task: TaskStatus, started_at_s: float) -> None:
