@@ -54,5 +54,18 @@ by their magnitude. Each figure is one run.
   nodes they were no faster, so the bridge does not have them.
 
 **Chosen:** single-node holders, released at once, and an urgent job that names its nodes, which makes the search
-short. For preemptions that Slurm decides, `docs/slurm.md` asks for `defer`. The trial saw no congestion up to 400
+short. For preemptions that Slurm decides, the site must space its passes. The trial saw no congestion up to 400
 nodes, though it preempted only 30 there, so the bridge warns above that size.
+
+## Spaced passes in place of `defer`
+
+`defer` also delays an urgent script by up to `batch_sched_delay`. `sched_min_interval` counts from the end of a pass, so it leaves the
+locks free for that long, and the pass that the last holder requests still follows at once. On an idle VM with 32 vCPUs, one run each:
+
+| Case | Seconds | Nodes ended | Passes |
+| --- | --- | --- | --- |
+| `grace_defer` | 9.0 | 300 | 11 of 535 ms |
+| `grace_spaced`, with 0.2 s | 7.0 | 300 | 9 of 496 ms |
+
+The manual now recommends the second, and the bridge accepts either. The times of the first table include a cost of the benchmark
+that is [gone now](slurm-start-delay.md#causes): `exit` takes 0.7 s for 300 of 340 nodes.
