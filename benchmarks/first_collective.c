@@ -29,6 +29,5 @@ int main(int argc, char **argv) {
     int is_correct = sum == size;
     MPI_Reduce(&is_correct, &correct_count, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank == 0) dprintf(connect_to_benchmark(argv), "%d\n", correct_count);
-    usleep(200000); /* Without a pause, MPICH over TCP sometimes hangs in MPI_Finalize, also under its mpirun. */
     return MPI_Finalize();
 }

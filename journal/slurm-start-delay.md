@@ -16,7 +16,7 @@ The time runs from the first send until the script's `srun` runs on the last nod
 | `6743361` | 2.22, 2.42; 2.24, 2.35; 2.11, 2.27 |
 
 So the target is met in that set-up, and **most of the distance from 5 to 13 s was a fault of the benchmark**. The changes to the
-bridge gain about 0.6 s in the median, and remove the stalls of 10 s and more. The job is submitted after 0.15 s, the nodes are
+bridge gain 0.7 s in the median, and remove the stalls of 10 s and more. The job is submitted after 0.15 s, the nodes are
 committed after 0.33 s, the job is released after 0.43 s, and its first rank runs after 1.4 to 1.8 s.
 
 **With `select/cons_tres` the target is missed:** 2.7 to 3.9 s for 300 of 340 nodes. That plug-in waits until every holder has
@@ -60,9 +60,9 @@ The columns of 340 nodes have the changes for causes 2 and 5, and a later and fa
 
 | Change | By itself | Decision |
 | --- | --- | --- |
-| `scancel` directly after the release | 0.8 s under `linear`, nothing in the median under `cons_tres`, and no stall in 24 requests | Kept. Holders end as `CANCELLED` |
+| `scancel` directly after the release | 0.8 s under `linear`, nothing in the median under `cons_tres`, and no stall in 26 requests | Kept. Holders end as `CANCELLED` |
 | Not telling cancelled holders to exit | Within the noise here | Kept for cause 4: a holder that exits first sends no epilog message. If `scancel` fails, they are told |
-| Excluding the pool's other nodes | Passes of 2 ms, for 300 of 450. Without it, `cons_tres` at 1,000 nodes took 5.5 to 6.0 s with every way to end the holders | Kept. Preemptible jobs outside the pool are still searched |
+| Excluding the pool's other nodes | Passes of 2 ms, for 300 of 450. Without it, `cons_tres` with an `Epilog` at 1,000 nodes took 5.5 to 6.0 s with every way to end the holders | Kept. Preemptible jobs outside the pool are still searched |
 | No pause after a call that changes jobs | 0.05 to 0.07 s, in 2 of 2 requests for 8 nodes | Kept. The pause after a listing still bounds any loop |
 | `os._exit` in the holder | About 0.1 s, near the noise | Kept: it is one line |
 | `sched_min_interval=200000` in place of `defer` | 12 nodes on a loaded machine were allocated 0.4 to 1.0 s after the release, against 3 s in 3 of 4 requests | Recommended; see [slurm-congestion.md](slurm-congestion.md) |
