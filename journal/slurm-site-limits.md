@@ -28,6 +28,13 @@ reason.
 The first run on a real Slurm submitted nothing. The call that reads the nodes had the lowest priority, and with
 `poll_interval_s=1` a listing was always due. [slurm-bridge.md](slurm-bridge.md) records the same mistake for submissions.
 
+## Holders that a pilot gets near their end
+
+Simulator seed 5061 failed a task as too long for any holder, although holders of 100,000 s existed. The pilot learns a holder's lifetime
+from its own grants, and had only been given holders with seconds left. Accepting that in the checker would have hidden a wrong result. A
+kill now counts only if the attempt had at least half of `holder_time_limit_s`. If a site shortens holders in another way, such a
+task is queued again without end, which loses nothing.
+
 ## Two address families
 
 A listener on `HOST:0` got one socket for each address of the host, each with its own port, and advertised the first.

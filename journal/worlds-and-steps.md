@@ -111,6 +111,34 @@ Two savings were rejected as defaults. `btl=^ofi` would replace a site's own lis
 calls on Slingshot or EFA, so the manual names it. A synthetic topology might give wrong distances to a rank that asks its server
 for the nearest network card, which we cannot test.
 
+## The overhead above the library's own start
+
+`launch.py` now has a floor with all ranks: their PMI servers are up, and waiting processes execute the program at one signal. It
+still includes our exchange of addresses. The figures are medians of 5 alternating samples of `96ff160`, for 4 nodes with 2 ranks each on
+one VM with 8 vCPUs, with MPICH 5 over libfabric on the loopback interface.
+
+| Method | Seconds (range) | Above the floor |
+| --- | --- | --- |
+| The floor | 0.490 (0.486-0.500) | |
+| A request for busy nodes | 0.657 (0.636-0.665) | 0.17 |
+| `mpirun` on held nodes, with steps as its remote shell | 0.645 (0.629-0.684) | 0.16 |
+| `srun` on idle nodes | 0.537 (0.537-0.549) | 0.05 |
+| `srun` that preempts sleeping jobs | 0.574 (0.571-0.579) | 0.08 |
+
+The overhead is below 0.3 s at this size, and twice that of `srun` where the target is half. In an earlier run, a step on nodes whose
+servers were up was 0.01 s above the floor, and the request 0.14 s. So the overhead is the handoff plus the step server's start, whose
+imports took 0.135 s on another machine: 48 ms for asyncio, 18 for msgspec, 17 for `typing`, 13 for cryptography and 12 for PMIx.
+
+| Option | Gain | Decision |
+| --- | --- | --- |
+| Start the server beside the ranks if `ranks_per_node` is above 1 | 0.602 and 0.603 s against 0.635, 0.642 and 0.635 s, as medians of 7 | Not kept. It removes a fifth of the overhead, and costs plain commands an interpreter. A third run hung |
+| A server that waits in the spare containment | At most its start, about 0.12 s | Not built. It needs an interpreter on each idle node, and must drop root's rights itself |
+| A fork of an interpreter outside the containment | The same | Not built. The init would not be its parent, which the proof of emptiness assumes |
+
+MPICH's ranks sometimes all spin before the first collective in this set-up. We first took that for the known hang in `MPI_Finalize`,
+and a pause there changed nothing. It also occurred in 1 of 70 runs of MPICH's own `mpiexec`, without nodelease, so it probably explains
+the run that hung.
+
 ## The end after a crash
 
 From the kill of one rank until no process of 4 nodes held a shared file lock, 10 samples each had a median of 0.30 s under MPICH and
