@@ -33,4 +33,4 @@ Slurm's third run had not ended after 80 s, and we did not find out why. With a 
 
 Huge pages are the tuning that an administrator could add, so 10 is the fair ratio. Slurm's times are those of `slurmd`'s polls
 for an ending job, at 0.67 and 1.67 s, plus about 0.12 s for the start. The ratio therefore moves in steps with the victims' size. It
-was not measured for younger tasks, which [take us longer](heavy-victims.md).
+was not measured for younger tasks.
