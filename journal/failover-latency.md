@@ -70,7 +70,7 @@ that timed out. The cost: a live leader that needs over 0.4 s for the clock is a
 ### The store's leader: unchanged
 
 The wait is etcd's election, a random 0.5 to 1 s. A shorter timeout would turn slow fsyncs into elections, each
-of which stops every commit. It was not tried.
+of which stops every commit. It was not tried then; [replica-heartbeats.md](replica-heartbeats.md) has the measurement.
 
 ## The other faults
 

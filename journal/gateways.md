@@ -139,6 +139,8 @@ such a lease while agents arrive did not apply, because no agent is greeted befo
 
 ## What remains
 
+This was the state at the time. [warm-followers.md](warm-followers.md) and [replica-heartbeats.md](replica-heartbeats.md) cover the first three items.
+
 **The next bottleneck is the leader's one thread in a failover**: 8 to 10 s until the term starts, and 30 to 40 s of greetings, against a
 roofline of 4 s for the state machine. The same thread writes the leader's heartbeat, so any step above a second deposes it. In order:
 
