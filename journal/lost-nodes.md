@@ -35,8 +35,12 @@ also a second segment behind the `Revoke`, which lets TCP repair a single loss w
 timeout of 0.5 s on purpose: nothing tells it from a stalled one.
 
 The first version probed only after 30 ms without progress, since probing 300 busy agents would slow every storm. So the test began
-after the last proof. An early test, 52 ms after the question, now reads `tcpi_unacked` and probes only the nodes that have not
-acknowledged their `Revoke`.
+after the last proof. An early test, 45 ms after the question, now reads `tcpi_unacked`, probes only the nodes that have not
+acknowledged their `Revoke`, and gives them 50 ms.
+
+That a live kernel always acknowledges in time was a wrong guess. On VMs of 2 cores, whose network runs in a process, the release of 6 GiB
+delayed an acknowledgement beyond 75 ms, and 1 of about 900 requests emptied a node for nobody. A node that has answered and is emptying now
+keeps the long timeout. One that stalls so before its first answer can still cost a substitute.
 
 ## Which side is cut off
 
@@ -47,3 +51,33 @@ millisecond, confirm the quarantine. If 12 are unacknowledged after 0.25 s, it r
 
 A first version also let a leader without any report resign. With all nodes down, the three replicas would then have resigned in turn,
 and left a request without a leader to refuse it. The sample now has only nodes that have reported in this term.
+
+## Measurements
+
+`benchmarks/lost_victims.py` cuts off 5% of a request's nodes just before it is sent. All figures are start latencies of real processes.
+
+300 of 1,000 nodes on 32 cores at `8b09b83`, in three alternating runs with and without the early test. It then began after 52 ms and
+waited 75 ms. A stopped agent gets the timeout that every silent node got before, so that row is also the figure without TCP's evidence.
+
+| Victims | Requests in a run | Median in each run | Maximum |
+| --- | --- | --- | --- |
+| No fault | 2 | 0.23, 0.24, 0.23 s | 0.33 s |
+| Agents killed | 2 | 0.25, 0.25, 0.24 s | 0.27 s |
+| Agents stopped | 2 | 0.79, 0.77, 0.77 s | 0.82 s |
+| Cut off | 14 | 0.36, 0.35, 0.34 s | 0.39 s |
+| Cut off, without the early test | 14 | 0.39, 0.35, 0.35 s | 0.42 s |
+
+The early test gained nothing measurable there. It was then shortened from 127 to 95 ms, and that change was not timed by itself.
+
+75 of 250 nodes on a VM of 8 cores, at `96ff160`:
+
+| Victims | Requests | Median | 99th percentile | Maximum |
+| --- | --- | --- | --- | --- |
+| No fault | 10 | 0.26 s | | 0.39 s |
+| Agents killed | 10 | 0.33 s | | 0.44 s |
+| Agents stopped | 10 | 0.87 s | | 1.33 s |
+| Cut off | 300 | 0.38 s | **0.52 s** | 0.57 s |
+
+**The target of 0.4 s is missed.** A cut costs about 0.12 s on both machines: the test, another commit and the substitutes' kill. The rest
+is the storm itself, which with 31 agents on each core reached 0.39 s without any fault. Linux's delayed acknowledgement keeps the test from
+falling far below 90 ms, so the target needs a storm whose own tail is below 0.28 s. One agent on each machine was not measured.
