@@ -90,3 +90,10 @@ Only the last two were built. The search of cluster time now has elections that 
 that has followed the leader starts a new `clock_id`, whatever the wall clocks say. Before, any wrong wall clock excused that, which
 is why it had not found this. Requests are still refused if the successor was not watching and either has no witness or a wall clock
 that differs from its predecessor's.
+
+## An unverified replica must not win
+
+On separate machines, promise seed 1023859544 had three feasible requests refused although two replicas never went down. The third had
+rebooted with a wall clock 50,000 s behind, during a store outage, so it had read no live heartbeat. Its wait for witnesses was over, and
+it claimed the lead first. A replica that would start a new `clock_id` now waits 4 leader timeouts, so that any other wins. That delays the
+first leader by up to 4 s if none can verify its time. Asking a peer for the time would avoid the wait, but needs a new message.

@@ -3,13 +3,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from nodelease.config import SiteConfig
+from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.protocol.message import ClockWitness
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.protocol.service_host import ServiceHello
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.replica import Replica
-from nodelease.store.election import Leadership
+from nodelease.store.election import CALL_TIMEOUT_S, Leadership
 from nodelease.transport.endpoints import MAX_BACKOFF_S
 
 START_UNIX_TIME_S = 10_000.0
@@ -205,3 +205,35 @@ def test_replica_defers_its_claim_until_it_has_read_a_heartbeat():
     leader.start_term(Leadership(None, b"", 0.0, False))
     replica._clock.track_heartbeat(leader.encode_heartbeat())
     assert replica._get_min_silence_s() < config.timeouts.node_lease_s
+
+
+@pytest.mark.parametrize(
+    ("wall_clock_error_s", "change_count", "replica_count", "is_deferred"),
+    [(-50_000.0, 0, 3, True), (8.0, 1, 3, True), (8.0, 2, 3, False), (0.0, 0, 3, False), (8.0, 0, 1, False)],
+)
+def test_replica_that_would_refuse_open_requests_lets_the_others_claim_first(
+    wall_clock_error_s, change_count, replica_count, is_deferred
+):
+    """It has restarted, and its wait for further witnesses is over."""
+    outage = Outage(wall_clock_error_s)
+    outage.clock.record_hello(AgentHello("boot", NodeDescription("", 1)))
+    outage.connect_witness(3, 0.0)
+    outage.now_s += MAX_BACKOFF_S
+    outage.clock.track_heartbeat(outage.payload)
+    leader = outage.create_clock("a", 0.0)
+    leader.start_term(Leadership(None, b"", 0.0, False))
+    for _ in range(change_count):
+        outage.now_s += TRACKING_INTERVAL_S
+        outage.payload = leader.encode_heartbeat()
+        outage.clock.track_heartbeat(outage.payload)
+    replicas = [
+        SchedulerReplica(name=n, address=f"{n}:1", http_address=f"{n}:2") for n in "bcd"[:replica_count]
+    ]
+    config = SiteConfig(store=[], scheduler=replicas, tls_directory="", output_directory="")
+    replica = Replica(config, "b", None)
+    replica._clock = outage.clock
+    min_silence_s = replica._get_min_silence_s()
+    assert (min_silence_s >= CALL_TIMEOUT_S + config.timeouts.leader_timeout_s) == is_deferred
+    assert min_silence_s < config.timeouts.node_lease_s
+    outage.start_term(outage.clock, 4)
+    assert (outage.clock.clock_id == 4 and replica_count > 1) == is_deferred

@@ -9,6 +9,7 @@ from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, Cluste
 from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
+from nodelease.scheduler.service.replica import UNVERIFIED_TIMEOUT_FACTOR
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
 from nodelease.transport.tls import Identity
@@ -91,6 +92,8 @@ class ReplicaProcess(Process):
                 holder, _ = self.site.network.listeners[Identity("scheduler", guard.writer_name)]
                 detector.has_leader_exited = not holder.is_alive
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
+            if not self.clock.is_verified and len(self.site.replica_names) > 1:
+                is_deferring |= detector.silence_s < UNVERIFIED_TIMEOUT_FACTOR * timeouts.leader_timeout_s
             if (detector.is_vacant or self.suspects_leader) and not (is_deferring and guard.revision):
                 break
             await self.sleep(POLL_INTERVAL_S)

@@ -68,11 +68,17 @@ class ClusterClock:
         now_s = self._read_clock_s()
         if self._max_lag_s < math.inf or now_s >= self._first_agent_hello_at_s + MAX_BACKOFF_S:
             return False
-        if not self._tracked_payload:
+        return not self.is_verified  # The first witness may be far behind, if its announcement was delayed.
+
+    @property
+    def is_verified(self) -> bool:
+        """Whether a term that began now would keep `clock_id`, and with it the open requests."""
+        if self._max_lag_s <= MAX_LAG_AFTER_TWO_CHANGES_S:
             return True
-        # The first witness may be far behind, because the announcement that it got was delayed.
+        if not self._tracked_payload:
+            return False
         wall_estimate_s = self._estimate_by_wall_clock(_decode_heartbeat(self._tracked_payload))
-        return not self._is_confirmed_by_witness(wall_estimate_s, now_s)
+        return self._is_confirmed_by_witness(wall_estimate_s, self._read_clock_s())
 
     def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
         if self._witness_term < self._min_witness_term:

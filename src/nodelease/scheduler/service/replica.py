@@ -28,6 +28,8 @@ from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HandshakePool
 
 COLD_TIMEOUT_FACTOR = 1.5
+# After a store outage, another replica may need a store call's 3 s and a leader timeout to claim the lead.
+UNVERIFIED_TIMEOUT_FACTOR = 4.0
 LOG_READ_THREAD_COUNT = 16
 
 _logger = logging.getLogger(__name__)
@@ -87,6 +89,8 @@ class Replica:
         # After `node_lease_s`, tasks run only under a live pilot, whose hello would have been a witness.
         if self._clock.needs_witness:
             return self.config.timeouts.node_lease_s
+        if not self._clock.is_verified and len(self.config.scheduler) > 1:  # It would refuse open requests.
+            return UNVERIFIED_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
         is_cold |= self.gateways.is_cold or self._follower is None or self._follower.is_cold
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
