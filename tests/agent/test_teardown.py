@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import os
 import re
@@ -15,7 +16,7 @@ from nodelease import linux
 from nodelease.agent.containment.channel import RankStarted
 from nodelease.agent.containment.process_table import iterate_descendants, read_proc_file
 from nodelease.agent.effects import CloseContainment, KillAttempt, OpenContainment, SignalProcesses
-from nodelease.agent.teardown import kernel, manager, parallel_release
+from nodelease.agent.teardown import huge_pages, kernel, manager, parallel_release
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
 from nodelease.agent.teardown.manager import TeardownManager, TeardownSettings
 from nodelease.agent.teardown.memory import COLLAPSE_PERIOD_S, MemoryTable
@@ -95,6 +96,25 @@ def test_only_fully_written_memory_is_collapsed_and_none_is_added(statement, is_
         assert read_memory_mib(victim.pid, b"Anonymous") == pytest.approx(size_mib, abs=1)
         victim.stdin.close()
         assert victim.wait() == 0
+
+
+@pytest.mark.parametrize(("failure_period", "expected_call_count"), [(1, 100), (2, 500)])
+def test_collapse_outlasts_a_failed_compaction_but_not_a_lack_of_huge_pages(
+    monkeypatch, failure_period, expected_call_count
+):
+    addresses = []
+
+    def collapse_range(_, address, __):
+        addresses.append(address)
+        if len(addresses) % failure_period == 0:
+            raise OSError(errno.ENOMEM, "no huge page")
+
+    monkeypatch.setattr(huge_pages, "collapse_range", collapse_range)
+    monkeypatch.setattr(huge_pages, "_FAILURE_DELAY_S", 0.0)
+    monkeypatch.setattr(huge_pages, "_list_mappings", lambda _: [(0, 0)])
+    monkeypatch.setattr(huge_pages, "_iterate_dense_ranges", lambda *_: [(index, 1) for index in range(500)])
+    collapse_memory(os.getpid(), -1)
+    assert addresses == list(range(expected_call_count))
 
 
 def test_process_is_collapsed_once_it_is_steady_and_again_after_growth():

@@ -10,6 +10,7 @@ import mmap
 import os
 import re
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,6 +22,9 @@ HUGE_PAGE_BYTES = 2**21
 _SETTINGS_DIRECTORY = Path("/sys/kernel/mm/transparent_hugepage")
 _CALL_BYTES = 4 * HUGE_PAGE_BYTES  # SIGKILL does not interrupt a call, so a reclaim waits for this much.
 _MIN_RESIDENT_FRACTION = 1 / 256  # Of a mapping. It bounds the scan of a reservation of terabytes.
+# On a full node the kernel's compaction fails now and then, and it then skips up to 64 attempts.
+_MAX_FAILURE_COUNT = 100  # In a row.
+_FAILURE_DELAY_S = 0.05
 _ENTRY_BYTES = 8  # In /proc/PID/pagemap.
 _FLAGS_INDEX = _ENTRY_BYTES - 1 if sys.byteorder == "little" else 0
 _DENSE_FLAGS = b"\x81" * (HUGE_PAGE_BYTES // mmap.PAGESIZE)  # Bits 63 and 56: present and exclusive.
@@ -40,16 +44,23 @@ def is_collapse_allowed() -> bool:
 
 
 def collapse_memory(pid: int, pidfd: int) -> None:
-    """Return at the end of the address space, when the process has ended, or when no huge page is free."""
+    """Return at the end of the address space, when the process has ended, or when huge pages stay scarce."""
+    failure_count = 0
     with contextlib.suppress(OSError), open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
         for start, end in _list_mappings(pid):
             for address, size_bytes in _iterate_dense_ranges(pagemap.fileno(), start, end):
                 try:
                     collapse_range(pidfd, address, size_bytes)
+                    failure_count = 0
                 except OSError as error:
                     if error.errno == errno.EINVAL:  # The mapping forbids it, or the kernel is too old.
                         break
-                    if error.errno != errno.EAGAIN:  # Which means that a page is pinned or locked.
+                    if (
+                        error.errno == errno.ENOMEM
+                        and (failure_count := failure_count + 1) < _MAX_FAILURE_COUNT
+                    ):
+                        time.sleep(_FAILURE_DELAY_S)
+                    elif error.errno != errno.EAGAIN:  # Which means that a page is pinned or locked.
                         raise
 
 
