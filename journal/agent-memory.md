@@ -97,10 +97,11 @@ Later features had raised the figure to 50.6 MB under a pilot and 53.1 MB after 
 | Change | Under a pilot, MB | After the workload, MB |
 | --- | --- | --- |
 | The agent does not import the API's types | 50.1 | 52.7 |
-| A child parses the arguments, and `shutil` and `difflib` load on first use | 48.3 | 50.9 |
+| A child parses the arguments | 48.3 | 50.6 |
 
 The child has none of the re-execution's faults. The agent is imported once, keeps its command line, and on an error loads the parser to report it as before.
+Importing `shutil` and `difflib` on first use gained nothing measurable, and broke the publisher, which has dropped its privileges by then.
 
-After 10,000 tasks and 20 handoffs the upper bound is still 0.9 MB above the target. It counts all 1.6 MB of libc, which any other process of a node shares.
+After 10,000 tasks and 20 handoffs the upper bound is still 0.6 MB above the target. It counts all 1.6 MB of libc, which any other process of a node shares.
 The growth is the 2.5 MB that the agent writes after its keepers' forks, whose old contents the keepers then own. Forking new keepers when the node is idle would
 lower the figure, and cost more than it saves.

@@ -44,3 +44,5 @@ namespace frees as it exits. That exit is one of the two proofs of a clean node.
 namespace, and hands it to the deleting process, which waits until the agent has closed its own.
 
 The cost is that the next owner starts up to two seconds before the former's shared memory is free.
+
+The `rm` cost 4 ms for each grant, so a thread now closes the namespace and deletes small directories itself; see [light-storm.md](light-storm.md).

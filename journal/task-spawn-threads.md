@@ -52,3 +52,5 @@ oldest such child.
 Each grant still costs its mounts, three directories on disk, a thread, and a shell with `rm` for its temporary files. In a
 profile of the storm on 1,000 nodes, that deletion had 7% of the samples. A pilot's regrowth waits for this work when
 the urgent command is shorter than the creation of the spare.
+
+[light-storm.md](light-storm.md) continues this, and shows that the pilot, and not the init, limited the task rate.
