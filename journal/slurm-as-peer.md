@@ -14,8 +14,16 @@ SIGTERM. `proctrack/cgroup`, which real sites use, was not tried.
 
 ## The light storm
 
-`slurm_preemption.py --kind multi-node` took 1.95, 1.49 and 1.72 s for 300 of 1,000 nodes on an idle VM with 32 vCPUs, and ended the
-pilots of 302 to 311 nodes. Our storm was not in that run, so this gives no ratio.
+`storm.py --static` of `14d3fa9` and `slurm_preemption.py --kind multi-node --count 3`, in the same three runs on an idle VM with 32 vCPUs,
+for 300 of 1,000 nodes. Slurm's victims are one sleeping process a node and its command is `date`, where ours are seven probes and a probe.
+
+| Run | nodelease, p50 | Slurm, p50 (range) | Ratio |
+| --- | --- | --- | --- |
+| 1 | 0.194 s | 0.95 s (0.93-1.59) | 4.9 |
+| 2 | 0.167 s | 1.38 s (1.35-1.46) | 8.3 |
+| 3 | 0.165 s | 1.46 s (1.46-1.48) | 8.9 |
+
+The target of 15 is **missed**. It assumed Slurm's 1.88 s on the uncorrected benchmark, and would now need 0.09 s from us.
 
 ## The heavy storm
 
