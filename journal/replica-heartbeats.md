@@ -78,7 +78,7 @@ A follower logs each silence above half of `replica_timeout_s`, so one run shows
 | Where | False failovers | Silences that came close |
 | --- | --- | --- |
 | Four idle local clusters with 0.05, 0.1, 0.15 and 0.2 s, for 10 minutes on 32 vCPUs at a load of 700 (2,500 at most) | 0 in each | Three of 0.03 s, and one of 0.19 s, in which the leader committed before the claim |
-| 8,060 nodes at 40 requests a second, the leader 74% busy, 0.2 s | None in the first 10 minutes | None above 0.1 s |
+| An hour at 8,060 nodes and 40 requests a second, the leader 70% busy, 0.2 s (`98ae73f`; 144,069 requests, all granted, and the gate passed) | **0** | None above 0.1 s |
 | 100,000 nodes, 15 minutes, 0.2 s | **1**, while the leader's machine sent 180 MB of grants for a request of 10,000 nodes | 0.10, 0.14 and 0.19 s, while the pilots started |
 
 The default is 0.2. A stall of 0.19 s occurred both on a busy host and at size, and 0.15 gained little, because the store's election takes

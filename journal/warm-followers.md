@@ -69,14 +69,22 @@ Each of these was found in a profile or a log of a failover on separate machines
 `head_faults.py` during `scale_shift.py` on separate VMs: three head machines of 8 vCPUs with six gateways each, 300 pilots with every slot
 busy, 1,000 waiting jobs, thousands of loaned nodes. Each fault stops all daemons of one machine. No pilot lost its lease in any run.
 
-| | A, `f708881` | B, about `28aa99f` | C, `96ff160` |
-| --- | --- | --- | --- |
-| Requests a second | 8 | 15 | |
-| Timeouts | The defaults | `heartbeat_interval_s` 10, `node_timeout_s` 25 | |
-| From the fault until the claim | 0.20 to 0.28 s | 0.24 to 0.27 s | |
-| Until a request that was sent after the fault runs | | 0.72 to 1.03 s | |
-| The gate | Not completed | Passed | |
+| | A, `f708881` | B, `28aa99f` with uncommitted planner changes |
+| --- | --- | --- |
+| Requests a second | 8 | 15 |
+| Timeouts | The defaults | `heartbeat_interval_s` 10, `node_timeout_s` 25 |
+| Faults | 5 pauses, 4 of them of the leader | 6 pauses and a new disk, 5 of them of the leader |
+| From the fault until the claim | 0.20 to 0.28 s | 0.24 to 0.27 s |
+| From the claim until the term starts | 0.08 to 0.24 s | 0.11 to 0.15 s |
+| From the fault until a request that was sent after it runs | Not measured | **0.72, 0.75, 0.84, 0.88 and 1.03 s** |
+| The same, when only the store's leader stops | Not measured | 1.07 s |
+| The requests that overlap a fault | | p50 0.84 s, maximum 4.0 s, of 131 |
+| The gate | Not completed | Passed |
 
+So the failover's target of 1 s is met in four of five, and the p99 of 0.6 s is missed at this size. The detection takes as long as at 8,000 nodes.
+The rest is a leader that is near its limit: its p99 without any fault was 0.36 s at 20 requests a second. B's longer timeouts were chosen
+to lower the cost of heartbeats, not for the failover. The slower greetings during a stream of requests came after B, and were not
+measured at this size.
 
 ## What remains
 
