@@ -67,6 +67,11 @@ clock, and the estimate comes from the machine's `AnonPages`. `/proc/PID/stat` i
 for a lock that an exec holds while it closes files. For one process of 20 GiB, the estimates at 0.2, 1.2 and 2.2 s predicted
 an empty node at 3.17, 2.89 and 2.76 s. It was empty at 3.05 s.
 
+There is no estimate until a tenth of the memory is free. Forked processes free their shared pages only with the last exit, so the first
+few pages predict minutes, and the leader takes a substitute at once. With 6 GiB shared by 63 processes on each node, a request for 2
+nodes killed a third task in 2 of 3 runs without this bound, and in 0 of 3 with it; the grant took 4.1 to 4.6 s. The estimates of the
+failed runs were not logged: the cause is inferred from a substitute 0.35 s after the SIGKILL, without a quarantine.
+
 The init is killed 2 s after the close, so a task that had called `exit` and was still freeing memory lost its result. The
 init now spools what it knows after 0.25 s, with the exit code from `/proc`. That field reads 0 without ptrace permission,
 which would be a false success, so the permission is tested first.

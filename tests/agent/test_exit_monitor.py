@@ -7,8 +7,19 @@ from nodelease.agent.containment import exit_monitor
 from nodelease.agent.containment.exit_monitor import ExitMonitor, ExitProgress
 
 
-def test_progress_is_cpu_time_or_an_exit_and_the_estimate_follows_the_memory(monkeypatch):
-    memory_readings_kib = iter([1100, 900, 900])
+@pytest.mark.parametrize(
+    ("memory_kib", "expected_estimate_s"),
+    [
+        pytest.param(900, pytest.approx(8.0), id="800 KiB remain at 100 KiB/s"),
+        pytest.param(1099, None, id="shared pages are not freed yet"),
+        pytest.param(1200, None, id="another process allocates"),
+        pytest.param(50, None, id="below the baseline"),
+    ],
+)
+def test_progress_is_cpu_time_or_an_exit_and_the_estimate_follows_the_memory(
+    monkeypatch, memory_kib, expected_estimate_s
+):
+    memory_readings_kib = iter([1100, memory_kib, memory_kib])
     monkeypatch.setattr(exit_monitor, "read_anonymous_memory_kib", lambda: next(memory_readings_kib))
     script = "echo; read line; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; echo; read line"
     with subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as victim:
@@ -19,6 +30,6 @@ def test_progress_is_cpu_time_or_an_exit_and_the_estimate_follows_the_memory(mon
 
         os.write(victim.stdin.fileno(), b"\n")
         victim.stdout.readline()
-        assert monitor.measure_progress(2.0).estimate_s == pytest.approx(8.0)  # 800 KiB at 100 KiB/s.
+        assert monitor.measure_progress(2.0).estimate_s == expected_estimate_s
         assert monitor.measure_progress(3.0) is None
     assert monitor.measure_progress(4.0) == ExitProgress(None)

@@ -8,6 +8,8 @@ from nodelease.agent.containment.process_table import iterate_descendants, read_
 
 # Less CPU time than this is no progress: a process that polls a hung server uses some too.
 _MIN_CPU_TIME_S = 0.01
+# Forked processes free their shared pages only with the last exit, so a smaller fraction shows no rate.
+_MIN_FREED_FRACTION = 0.1
 
 
 class ExitProgress(NamedTuple):
@@ -38,7 +40,8 @@ class ExitMonitor:
         self._cpu_times_s = cpu_times_s
         memory_kib = read_anonymous_memory_kib()
         freed_kib, remaining_kib = self._start_kib - memory_kib, memory_kib - self._baseline_kib
-        if used_s < _MIN_CPU_TIME_S or freed_kib <= 0 or remaining_kib <= 0:
+        is_rate_known = freed_kib >= _MIN_FREED_FRACTION * (freed_kib + remaining_kib)
+        if used_s < _MIN_CPU_TIME_S or remaining_kib <= 0 or not is_rate_known:
             return ExitProgress(None)
         return ExitProgress(remaining_kib / freed_kib * (now_s - self._start_s))
 
