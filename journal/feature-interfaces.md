@@ -34,3 +34,11 @@ None of the features costs a request measurable time. Nothing was changed for th
 
 The benchmark's first version took the newest sequence number for the number of events. Runs draw from the same counter, so
 sequence numbers have gaps.
+
+## A second run
+
+The manual's table is of `560f6e5`, on 16 vCPUs of a VM whose other cores ran `make test` and further benchmarks. One plain request for 60
+nodes took 2.4 s there, which was not traced. The figures of `depth.py`, `loans.py`, `waste.py` and `interfaces.py` are of that run too.
+`peers.py` had 14 of its cores, and gave 4,300, 3,189 and 2,857 tasks a second: only 1.42 times Parsl's rate and 1.54 times Dask's. Alone on
+32 cores at `efd02a7`, the ratios were 3.86 and 2.28. So the lead over the peers depends on spare cores or on an idle machine; the two
+causes were not separated.
