@@ -107,7 +107,7 @@ class Forwarder:
     def _read_new_records(self) -> None:
         """Unlike `Evidence`, it keeps no record that is sent, so its memory does not grow."""
         lines, _, self._partial_line = (self._partial_line + self._records_file.read()).rpartition(b"\n")
-        records = msgspec.json.Decoder(Record).decode_lines(lines)
+        records = decode_records(lines)
         self._unsent_records += records
         for record in records:
             if record.task_id >= 0 and record.kind in ("start", "end") and record.node in self._real_nodes:
@@ -192,6 +192,15 @@ def run_collector(address: str, directory: Path) -> None:
             await asyncio.Event().wait()
 
     run_daemon(serve_forwarders)
+
+
+def decode_records(lines: bytes) -> list[Record]:
+    """SIGKILL can end a probe's write at a page boundary. The next record then follows on the same line."""
+    decoder = msgspec.json.Decoder(Record)
+    try:
+        return decoder.decode_lines(lines)
+    except msgspec.DecodeError:
+        return [decoder.decode(line[line.rfind(b'["') :]) for line in lines.splitlines()]
 
 
 def wait_for_last_records(directory: Path) -> None:
