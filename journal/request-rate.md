@@ -22,6 +22,7 @@ not timed one by one unless a figure is given.
 | Each accepted loan forced a plan of the whole queue | On a large site the next plan applies the acceptances together |
 | A request of 300 nodes sent a message to, and stored a record of, most pilots before its command started | Above 32 pilots both wait until after the start. The node's agent tells the pilot at once anyway |
 | A node returned to its pilot and was taken again within 0.1 s: 26 offers for each request at 30 a second | From 10 requests a second, a free node waits 0.4 s for the next request. The price is a slower regrowth during such a stream |
+| Each renewal of a pilot left a reference cycle, and the nodes' costs were tracked: collections of 0.12 to 0.22 s every 4 s | Neither is. The next run logged none above 0.1 s during a shift |
 | Young garbage collections | Their threshold is 20,000 objects |
 
 ## Steps that deposed the leader
@@ -34,11 +35,21 @@ A step longer than `leader_timeout_s` ends the term, and the next leader meets t
 | Messages to all nodes of a large job | 500 agents a step, small runs first |
 | All pilots ran out of tasks, and 20 jobs of 5,000 nodes started in one plan | 15,000 nodes start together, or one entry of any size |
 | A 10,000-node handoff was planned again in each of its steps, and took 24 s | The interval between plans grows with the nodes of open handoffs |
+| Each pending request counted all overdue nodes | They are sorted once for each plan, and a request bisects them |
+| 10,000 Grants with the node list at once, and again for a later end time | 80 MB/s, and a running rank's Grant has no list |
 | Clients timed out after 0.4 s, reconnected, and their handshakes delayed the other answers | The client's timeout grows with the deadline, up to 3 s |
 | 200 pilots started at once on one service host, missed their start timeout and restarted for ever | The host paces the starts |
 
+A handoff of thousands of nodes also waits 0.2 ms for each before it takes one for silent. Before that it quarantined live nodes, whose
+answers were in the leader's own backlog.
+
 **One job of about 100,000 nodes is still granted in one step** of a few seconds. Splitting it would need a state between
 queued and running in the stored record. Such a site needs a longer `leader_timeout_s`.
+
+## At 1,000 nodes
+
+The state machine's CPU time for a request of 300 nodes, as the minimum of 30 in each of three alternated runs on a noisy machine: 10 to 17 ms in
+release 0.3.1, 15 to 26 ms with the new planner, and 13 to 16 ms now. So the regression is about undone, and no gain over 0.3.1 was shown there.
 
 ## Tried or considered, and not kept
 

@@ -147,7 +147,7 @@ over 2,310 handoffs, as its history filled (release 0.2.0: 69 to 79 MiB). No run
 
 ## What would break at 100,000 nodes
 
-By extrapolation from the runs up to 19,500, in the order in which they would appear:
+[loaded-cluster.md](loaded-cluster.md) has since measured it. By extrapolation from the runs up to 19,500, in the order in which they would appear:
 
 1. **Heartbeats.** They cost about 11% of a core for each 10,000 nodes, so the leader saturates near 80,000. Relays
    that send a rack's heartbeats as one message would fix that; the relay that was built did not batch them.
