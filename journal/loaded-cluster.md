@@ -47,6 +47,7 @@ Cells are p50 / max in seconds, with the samples. Each run passed the gate.
 | A, a backlog grows | 60 | 977 | 2.4 | 4.7 | 4.8 |
 | A, for 270 s, with job starts and injected failovers | 15 | 4,025 | 0.40 | 2.2 | 4.8 |
 | B | 20 | 372 | 0.12 | 0.45 | 0.51 |
+| B, for 100 s, with a job's start | 15 | 1,438 | 0.10 | 1.05 | 3.2 |
 | B, for only 4 s; a backlog grows | 100 | 425 | 2.9 | 3.8 | 3.9 |
 
 Run A's gate covered 2,197,684 tasks, 6,464 requests and 9,803 loaned nodes. Run B's covered 1,521,516 tasks, 2,261 requests and 129 loaned nodes.
@@ -76,6 +77,8 @@ into the gateways, or several leaders. The service hosts come next: see run C.
   requests a second, a plan counted all overdue nodes for each pending request, and deposed every new leader. Both are fixed.
 - **Run A's requests for 10,000 nodes** were committed after 3.2 and 3.4 s, but their last ranks started at about the times of TCP's
   retransmissions, and the second burst caused a false failover. The Grants are now paced at 80 MB/s.
+- **Run B lost its leader without a fault** after its last phase, while the queued jobs were cancelled and all tasks ended at once.
+  The cluster recovered and the gate passed, but the cause was not read from the logs. Run A and those of 1,008 and 30,002 nodes kept theirs there.
 - **Run C (`96ff160`) was to give the storm's 300 samples, and has no gate.** A probe that was killed in its write left half a
   record, and the benchmark's forwarder then ended on three machines, with 21,000 agents. Its answers took 0.68 s (p50), 1.46 s (p99) and
   at most 1.91 s. A shift of 20 a second for 150 s followed, with **1.5 s (p50) and 2.6 s (p99)**. The service hosts' load had climbed from 30% to
