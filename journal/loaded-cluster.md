@@ -89,6 +89,26 @@ into the gateways, or several leaders. The service hosts come next: see run C.
   are the likely cause; they were fixed later for that reason, but this was not confirmed. In the following 70 minutes, with jobs but no
   requests, the leader kept its term, and each follower grew from 225 to 335 MiB.
 
+## A soak of 24 minutes, without a gate
+
+`96ff160` with the default timeouts: 24,120 nodes, 100 pilots, 2 gateways, schedulers of 4 cores, and 15 requests a second. All 21,833 were
+granted, in one term. The machines' budget ended before the gate had run, so these figures are unverified.
+
+| After minutes | 4 | 8 | 12 | 16 | 20 | 24 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start on model agents, p50 in s (about 3,500 samples each) | 0.07 | 0.08 | 0.12 | 0.17 | 0.14 | 0.10 |
+| The same, p99 | 0.89 | 0.89 | 0.72 | 1.07 | 0.80 | 0.88 |
+| The same, max | 2.8 | 2.4 | 1.7 | 2.8 | 1.8 | 1.6 |
+| On real agents, p50 (about 110 samples each) | 0.15 | 0.14 | 0.18 | 0.23 | 0.20 | 0.18 |
+| The leader, MiB | 242 | 248 | 250 | 256 | 257 | 259 |
+| Its gateways, MiB | 961 | 978 | 990 | 996 | 999 | 1,000 |
+| A follower, MiB | 223 | 221 | 230 | 231 | 232 | 232 |
+| etcd, MiB | 279 | 357 | 419 | 498 | 538 | 605 |
+| The store, % of its quota | 1.9 | 2.5 | 2.9 | 3.2 | 3.6 | 3.7 |
+
+**etcd's memory had not levelled off.** When all tasks then ended at once, the leader resigned with "most nodes are silent". Probably the processes
+of 2,000 model agents were too busy to answer. Run B's failover may have had the same cause; neither was confirmed.
+
 ## Not measured
 
 - Draining all nodes ran only against the state machine, not on separate machines.
