@@ -397,7 +397,9 @@ every kill. That last check judges only kills more than 15 s after a fault, and 
 | Finding | Cause | Fix |
 | --- | --- | --- |
 | **Wrong answer:** `node history --at` named the wrong owner, or found nothing for 1,091 of 2,024 ownerships | A segment that was sealed while the leader's wall clock was wrong kept those times, and after a step back it hid all earlier segments. On one machine only the cluster clock's reading had been stepped | `e2f22c8` restates archived events |
-| **A task failed to read its parent's result**, in 3 of about 1,500 dependents | Each parent had run on the same machine, whose kernel still cached the attempt's directory. Presumably the lookup of the new name returned `ESTALE`; the recorder did not yet log the error. Two mounts without nodelease gave that error in 12,353 of 27,825 such lookups, while other threads changed the old parent | `2b90a5c` resolves a parent's result before the start. A reader without `after` can still meet it |
+| **A task failed to read its parent's result**, in 3 of about 1,500 dependents | Each parent had run on the same machine, whose kernel still cached the attempt's directory. The lookup of the new name returns `ESTALE`, as a later run recorded. Two mounts without nodelease gave that error in 12,353 of 27,825 such lookups, while other threads changed the old parent | `2b90a5c` resolves a parent's result before the start. A reader without `after` can still meet it |
+| **Wrong refusal**, seed 1023859544: three feasible requests were refused because "all schedulers were down", although two never were | One head rebooted with a wall clock 50,000 s behind while the store had no quorum, and then won the election | `815a61a` lets an unverified replica wait. `test_unverified_replica.py` failed 4 of 4 runs before it, and passed 4 of 4 after it |
+| **Open**, seed 3461029183: two dependents got `ESTALE` after `2b90a5c` | Their parent had run under another agent on the same kernel, and the fix knows only the node's own results | None. A site has one agent on each machine, but no run has shown the fix with that layout. The check is unchanged |
 | After a power loss of all heads, two of three did not resume the cluster | The start gate waits for every member, as designed | The guarantees state it |
 | A client that disconnected during its admission caused an error with a traceback in the log | | `e2f22c8` |
 | A rank's log was reported as incomplete while its machine was cut from the file server | That is the promise. The check knew only a full disk | The check accepts that one error in that fault |
@@ -418,3 +420,59 @@ The first run with power loss was spoiled by the script that started the machine
 | The offers' state machine never met the default `max_loan_s` | Restored |
 | `ignore_clock_witnesses` is caught only with selected faults | Accepted: the check and the bug are the same. It shows that the check can fail, and not that random seeds would find the bug |
 | The exemption of a leader that is cut from the nodes | Removed, with the fault |
+| The planner's oracle | **No.** See below |
+| The other changed tests up to `59edc54` | As strict. One import check now permits `shutil`, and one replay allows 0.1 s for each node; both follow a change of the source |
+
+The oracle gained excuses for kills while the planner was corrected. Seeds 7700000 to 7702499, with the number that fail `kill_for_nobody`:
+
+| Planner | Oracle of `3a84b17` | Oracle of the same commit |
+| --- | --- | --- |
+| Before `9f97dca` | 3 | 3, and 2 with the oracle of `9f97dca` |
+| `9f97dca` | 5 | 0 |
+| `96ff160` | 3 | 0 |
+
+In seeds 7701225 and 7701413 the former oracle is right. Nothing fails, and a run's walltime ends before the victim's SIGKILL, which the plan
+could have known. The request takes that node, and the victim goes back to its pilot. The excuse was narrowed to the last 6 s of a deadline,
+and the guarantees state the limit. At `96ff160` the oracle counts 1,579 of 15,077 emptied nodes as for nobody, and excuses them all.
+
+### Results
+
+This is every run. The one machine was shared, at load averages of 1 to 1,200, so no time here is a figure.
+
+| `promises_hold` on one machine | Seed | Result |
+| --- | --- | --- |
+| `73f23e4` | 3146914496 | **Failed**, at a load of up to 450: one rank did not start within its walltime, and the logs of 5 ranks took over 2 s to copy. The cause was not traced beyond that load |
+| `000252f` | 3015778210 | Passed |
+| `094664b` | 711943551 | No violation. **The test failed**, because it judged no failed world. The corrected check passes on that record |
+| `f35749f` | 1162415439 | Passed |
+| `2b06a94` | 54156536 | As seed 711943551 |
+| `7867fbf`, `5e546bc`, `c834dab` | 175455904, 1793246381, 138499285 | Passed |
+| `96ff160` | 128272582, 3230024939 | Passed |
+| `7ebb4ca` | 2309664612 | Passed, with 76,332 tasks, 285 requests and 180 faults |
+| `59edc54`, the last change of the source | 1555269732 | No violation in 59,252 tasks, 246 requests and 171 faults. **The test failed**, because no loan went to a pilot with a long notice. The corruptions of all other checks were detected |
+| `59edc54`, a second run to cover that notice | 3009877230 | No violation in 74,431 tasks, 293 requests and 181 faults. **The test failed** for the same reason: one worker ran on a judged loan, and ended 9 s before its return |
+
+So the signal before a loan's end was last judged at `7ebb4ca`, in 8 attempts on one machine and 3 on separate ones. Earlier runs had 0 to 13 such
+attempts, because the workload leaves it to chance which pilot gets a loan. It needs a user that forces one. `59edc54` changes only the agent's
+estimate of an exit's duration.
+
+| On separate machines | Load and seed | Power losses | Result |
+| --- | --- | --- | --- |
+| Before `094664b` | Mixed, 2983171682 | | The store lacked a library, and did not start |
+| Before `094664b` | Mixed, 694347699 | 15 | Spoiled, as above. It revealed the wrong history |
+| `47d791d` | Contended, 1479199024 | 7 | **Failed:** one missing parent's result |
+| `47d791d` | Mixed, 300075844 | 7 | **Failed:** the history, two missing results, and the two logs |
+| `7867fbf` | Mixed, 395590437 | 4 | Passed |
+| `96ff160` | Mixed, 1023859544 | 8 | **Failed:** the three refusals |
+| `96ff160` | Contended, 3461029183 | 5 | **Failed:** the two `ESTALE`. All 88 requests were granted, 22 rounds kept their priorities, and an urgent command followed all 423 judged kills |
+| `7ebb4ca` | Mixed, 1023859544 | 8 | Passed, with 45,508 tasks, 305 requests and 75 faults. Its power losses came 10 s later than in the failed run, so it did not repeat that sequence |
+
+| Other tests | Result |
+| --- | --- |
+| Short deadlines | All granted: 1,003 at `dfe4f99`, 1,007 at `5e546bc`, 1,008 at `96ff160` and 1,009 at `7ebb4ca`. The median answer rose from 0.07 s in the first run to between 0.23 and 0.46 s, which was not traced |
+| Random faults | All granted: 2,866 at `2b06a94`, 2,316 at `96ff160` and 2,643 at `7ebb4ca` |
+| Contention | Passed at `2b06a94`, `7ebb4ca` and `59edc54`. At `96ff160`, seed 4019099741 **ended in an error**: the test's own FUSE server exited, for an unknown reason. The run at `7ebb4ca` had that seed |
+| Command outages, worlds, overload and large commits | Passed at `96ff160`. At `2b06a94`, five outage tests failed on a changed signature of the harness; they passed at `7867fbf` |
+| `test-operations` from 0.3.1, and the stored formats | Passed at `92f5192`, `96ff160` and `59edc54`, each with 2 skipped. At `73f23e4` the upgrade was first given a wrong path, and then passed. It also passed at `b8af24b` and `7ebb4ca` |
+| The examples and documented code of 0.3.1 | Passed at `96ff160` |
+| `three_failures` on 1,000 nodes; the load `contended` after `96ff160` | Not run |
