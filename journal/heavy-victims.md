@@ -143,6 +143,19 @@ Starts after `drop_caches`, on a local disk, three runs each:
 The agent can know only the program and its libraries, and an interpreter's time goes into files that it opens later. The gain is 15 ms for a small program that
 no task has used, and each handoff would pay a fork to read as the user. A slow shared file system was not tried, and would show more.
 
+## Against the baseline
+
+`bf90cf1` has neither the heavy workload nor its gate, so a plain SDK script timed both commits, alternating on one idle machine of 32 cores.
+A request with a grace of 0 took both nodes of a local cluster. Cells are the medians of three runs of 3 requests. **These runs have no gate.**
+
+| Victims on each node | `bf90cf1` | `59edc54` |
+| --- | --- | --- |
+| One process that burns a core and has held 6 GiB for 15 s | 0.519, 0.514, 0.697 s | 0.044, 0.050, 0.086 s |
+| 7 shells that print 25 KB a second, on a local disk | 0.040, 0.034, 0.041 s | 0.034, 0.026, 0.027 s |
+| The same with 20 ms for each operation on `output_directory` | 0.042, 0.039, 0.038 s | 0.026, 0.030, 0.032 s |
+
+The slow file system did not delay the baseline on this workload. A hung one was not tried there, and the baseline has no bridge to Slurm.
+
 ## Three traces
 
 - **A latency of 27 s in the shift** was the scheduler waiting on purpose. The benchmark compressed tasks to 30 s but kept the default grace of 30 s.
