@@ -129,6 +129,13 @@ def start_local_site(options: argparse.Namespace) -> Iterator[Site]:
             yield Site(cluster.client_config_path, directory, inject_faults)
 
 
+def open_site(options: argparse.Namespace) -> contextlib.AbstractContextManager[Site]:
+    """Use the cluster of `--config`, or start one on this machine."""
+    if options.config is None:
+        return start_local_site(options)
+    return contextlib.nullcontext(Site(options.config, options.evidence_directory, lambda: None))
+
+
 def summarize_times(values_s: list[float]) -> dict[str, float]:
     fractions = {"p50": 0.5, "p99": 0.99, "max": 1.0}
     return {name: round(compute_percentile(values_s, fraction), 3) for name, fraction in fractions.items()}
@@ -234,11 +241,7 @@ def main() -> bool:
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     gc.disable()  # The history only grows, and a collection would count as a request's latency.
     with contextlib.ExitStack() as stack:
-        if options.config is None:
-            site = stack.enter_context(start_local_site(options))
-        else:
-            site = Site(options.config, options.evidence_directory, lambda: None)
-        return run_benchmark(site, options, stack)
+        return run_benchmark(stack.enter_context(open_site(options)), options, stack)
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup
-from scale import Site, add_site_options, start_local_site, summarize_times
+from scale import Site, add_site_options, open_site, summarize_times
 from scale_requests import Request, create_shift, create_storm, send_requests
 from scale_run import read_leader_metrics, wait_for_nodes
 from scale_workload import ScaleWorkload
@@ -191,11 +191,7 @@ def main() -> bool:
     options = parse_options()
     gc.disable()  # The history only grows.
     with contextlib.ExitStack() as stack:
-        if options.config is None:
-            site = stack.enter_context(start_local_site(options))
-        else:
-            site = Site(options.config, options.evidence_directory, lambda: None)
-        return run_benchmark(site, options, stack)
+        return run_benchmark(stack.enter_context(open_site(options)), options, stack)
 
 
 if __name__ == "__main__":
