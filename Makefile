@@ -4,7 +4,7 @@ BIN := .venv/bin
 TEST_WORKER_COUNT ?= $(shell n=$$(nproc); echo $$((n < 26 ? n / 2 + 3 : 16)))
 PARALLEL_OPTIONS = --numprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
-.PHONY: install demo test test-slow test-simulator test-operations test-fuzz test-slurm test-faults test-peers lint benchmark check-install
+.PHONY: install demo test test-slow test-simulator test-operations test-fuzz test-slurm test-faults test-peers test-reproductions lint benchmark check-install
 
 # An editable install has no bytecode, and with PYTHONDONTWRITEBYTECODE every process would compile it again.
 install: .venv/installed
@@ -50,6 +50,11 @@ test-faults: install
 # Needs root, and creates two temporary Unix accounts. OLD_BUILD is a virtual environment to upgrade from.
 test-operations: install
 	NODELEASE_OLD_BUILD=$(OLD_BUILD) $(BIN)/pytest tests/operations $(ARGS)
+
+# Needs root, and the Debian packages that .ci/run installs. Several scripts measure durations, so each gets over 2 cores.
+REPRODUCTION_WORKER_COUNT ?= $(shell echo $$(($$(nproc) * 3 / 8 + 1)))
+test-reproductions: install
+	bash tests/reproductions/run --numprocesses $(REPRODUCTION_WORKER_COUNT) --dist worksteal $(ARGS)
 
 FUZZ_FACTOR ?= 50
 test-fuzz: install

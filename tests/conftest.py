@@ -21,7 +21,7 @@ LARGE_CLUSTER_NODE_COUNT = 200
 LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
 RUN_VARIABLE = "NODELEASE_TEST_RUN"  # Marks every process that one pytest run starts.
 
-collect_ignore = ["fault_harness", "operations"]  # `make test-faults` and `make test-operations` name them.
+collect_ignore = ["fault_harness", "operations", "reproductions"]  # Each has its own target in the Makefile.
 
 
 def pytest_configure(config):
