@@ -14,6 +14,7 @@ from typing import NamedTuple
 CAP_DAC_OVERRIDE = 1
 CAP_KILL = 5
 CAP_SYS_ADMIN = 21
+CAP_SYS_RESOURCE = 24
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUTS = 0x04000000
 CLONE_NEWIPC = 0x08000000
@@ -110,6 +111,13 @@ def limit_capabilities(effective: int, *permitted: int) -> None:
     """Drop all others of the calling thread. Each is below 32, and no program inherits it."""
     permitted_mask = sum(1 << capability for capability in (effective, *permitted))
     _check_result("capset", _libc.capset(_CAPABILITY_HEADER, _CapabilitySets(1 << effective, permitted_mask)))
+
+
+def drop_capability(capability: int) -> None:
+    """Make `capability`, which is below 32, ineffective in the calling thread and in those that it starts."""
+    _check_result("capget", _libc.capget(_CAPABILITY_HEADER, sets := _CapabilitySets()))
+    sets[0] &= ~(1 << capability)
+    _check_result("capset", _libc.capset(_CAPABILITY_HEADER, sets))
 
 
 @contextlib.contextmanager

@@ -82,6 +82,7 @@ def run_copier(
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if owner is not None:
         os.setgroups(owner.group_ids)
+        linux.drop_capability(linux.CAP_SYS_RESOURCE)  # It overrides disk quotas, whatever the user id.
     _Copier(agent_socket, run_directory, owner).serve_requests()
 
 
@@ -248,13 +249,13 @@ class _Copy:
     def _open_target(self) -> None:
         """Root creates what the owner could not. Where the server squashes root, the owner creates it."""
         owner, (directory, file_name) = self._job.owner, os.path.split(self._job.path)
-        directory_mode = 0o777 if self._job.is_rank_log else 0o700
+        shared_mode = 0o777 if os.geteuid() else 0o755  # Readers trust the content of root's directories.
+        directory_mode = shared_mode if self._job.is_rank_log else 0o700
         with contextlib.suppress(OSError):
+            os.makedirs(os.path.dirname(directory), shared_mode, exist_ok=True)
             os.makedirs(directory, directory_mode, exist_ok=True)
             if self._job.is_rank_log:
-                self._descriptor = os.open(self._job.path, _FILE_FLAGS, 0o600)
-                if owner is not None:  # The descriptor is usable even if this fails.
-                    os.fchown(self._descriptor, owner.user_id, owner.group_id)
+                self._descriptor = self._open_rank_log()
             else:
                 self._open_task_directory(directory)
         if self._descriptor is None:
@@ -264,10 +265,29 @@ class _Copy:
                     self._directory_descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
                 self._descriptor = os.open(file_name, _FILE_FLAGS, 0o600, dir_fd=self._directory_descriptor)
 
+    def _open_rank_log(self) -> int:
+        """Root gives an empty file to the owner, who opens it again: NFS writes as the user who opened it."""
+        descriptor, owner = os.open(self._job.path, _FILE_FLAGS, 0o600), self._job.owner
+        if owner is None:
+            return descriptor
+        try:
+            status = os.fstat(descriptor)
+            if status.st_uid != owner.user_id and (status.st_size, status.st_nlink) == (0, 1):
+                try:
+                    os.fchown(descriptor, owner.user_id, owner.group_id)
+                except PermissionError:  # Root is squashed, so its descriptor has no privileges.
+                    return os.dup(descriptor)
+            with _access_files_as(owner):
+                return os.open(f"/proc/self/fd/{descriptor}", os.O_RDWR)
+        finally:
+            os.close(descriptor)
+
     def _open_task_directory(self, path: str) -> None:
+        """A directory in which another user has files keeps its owner."""
         descriptor, owner = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW), self._job.owner
         try:
-            if owner is not None and os.fstat(descriptor).st_uid != owner.user_id:
+            user_id = os.fstat(descriptor).st_uid
+            if owner is not None and user_id != owner.user_id and not (user_id and os.listdir(descriptor)):
                 os.fchown(descriptor, owner.user_id, owner.group_id)
         except OSError:
             os.close(descriptor)
@@ -307,7 +327,7 @@ class _Copy:
         offset = max(self._offset, self._kept_bytes)
         data, self._offset = data[offset - self._offset :], self._offset + len(data)
         self._has_unsynced_data = True
-        with self._record_error():
+        with self._record_error(), _access_files_as(self._job.owner):
             while data and not self._error:
                 byte_count = os.pwrite(self._get_descriptor(), data, offset)
                 data, offset = data[byte_count:], offset + byte_count

@@ -6,13 +6,13 @@ import logging
 import math
 import os
 import re
-import shutil
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from nodelease.config import SiteConfig
+from nodelease.output_files import delete_output_directory
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.owners.incarnations import DELETION_TOPIC
 from nodelease.scheduler.owners.pilot_deletion import (
@@ -113,7 +113,7 @@ def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
         for name in filter(pattern.fullmatch, os.listdir(config.archive_directory)):
             Path(config.archive_directory, name).unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):
-        shutil.rmtree(Path(config.output_directory, "tasks", queue_id))
+        delete_output_directory(Path(config.output_directory, "tasks", queue_id))
 
 
 def _start_deletion(function: Callable[[], None]) -> asyncio.Future[None]:
