@@ -5,16 +5,26 @@ import pytest
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from nodelease.protocol.resources import PilotSpec
-from nodelease.scheduler.owners import pilot_deletion, pilots
+from nodelease.scheduler.owners import incarnations, pilot_deletion, pilots
 from tests.scheduler.harness import Cluster
 
 DAY_S = 86_400
 
 
+def send_renewal(cluster, name, task_counts, **fields):
+    cluster.send_as_pilot(name, Renew(0.0, 0, task_counts=task_counts, is_settled=True, **fields))
+    cluster.advance_time(0)
+
+
+def confirm_seal(cluster, name, task_counts, **fields):
+    cluster.advance_time(0)
+    send_renewal(cluster, name, task_counts, seal_id=cluster.allocations[name].seal_id, **fields)
+
+
 def report_idle(cluster, name, task_counts):
     cluster.advance_time(pilots.MIN_OPEN_DURATION_S)
-    cluster.send_as_pilot(name, Renew(0.0, 0, task_counts=task_counts, is_settled=True, is_idle=True))
-    cluster.advance_time(0)
+    send_renewal(cluster, name, task_counts, is_idle=True)
+    confirm_seal(cluster, name, task_counts, is_idle=True)
 
 
 def end_pilot(cluster, name, task_counts):
@@ -109,3 +119,52 @@ def test_retention_deletes_results_only_if_the_site_sets_it(retention_s, age_s, 
     cluster.advance_time(0)
     pilot_deletion.delete_expired_pilots(cluster.scheduler.ledger)
     assert [pilot.name for pilot in ended_pilots if pilot.record.is_deleted] == expected_names
+
+
+def create_ended_pilot_with_process(**policy):
+    cluster = Cluster(1, **policy)
+    cluster.scheduler.stop_pilot(pilot := cluster.start_pilot("tomo", 1), cluster.now_s)
+    cluster.advance_time(pilots.MIN_OPEN_DURATION_S)
+    send_renewal(cluster, "tomo", {"queued": 0})
+    return cluster, pilot
+
+
+@pytest.mark.parametrize("queued_count", [0, 100])
+def test_deletion_decides_by_the_counts_under_its_seal(queued_count):
+    cluster, pilot = create_ended_pilot_with_process()
+    seal = cluster.scheduler.delete_pilot(pilot, cluster.now_s)
+    send_renewal(cluster, "tomo", {"queued": 0})  # Sent before the seal arrived.
+    assert not pilot.record.is_deleted
+    confirm_seal(cluster, "tomo", {"queued": queued_count})
+    assert (pilot.record.is_deleted, seal.unfinished_count) == (queued_count == 0, queued_count)
+    assert bool(cluster.allocations["tomo"].seal_id) == pilot.record.is_deleted
+
+
+def test_late_confirmation_deletes_nothing():
+    cluster, pilot = create_ended_pilot_with_process()
+    cluster.scheduler.delete_pilot(pilot, cluster.now_s)
+    cluster.advance_time(60)
+    assert not pilot.record.is_deleted
+    confirm_seal(cluster, "tomo", {"succeeded": 1})
+    assert (pilot.record.is_deleted, cluster.allocations["tomo"].seal_id) == (False, 0)
+
+
+def test_stale_idle_renewal_does_not_end_the_process():
+    cluster, pilot = create_ended_pilot_with_process()
+    send_renewal(cluster, "tomo", {"queued": 0}, is_idle=True)
+    assert pilot.record.needs_process
+    confirm_seal(cluster, "tomo", {"queued": 100})
+    assert (pilot.record.needs_process, pilot.record.task_counts) == (True, {"queued": 100})
+
+
+@pytest.mark.parametrize("task_counts", [{"queued": 0}, {"queued": 1}, {"succeeded": 1}])
+def test_retention_verifies_the_counts_that_an_earlier_release_stored(task_counts):
+    cluster, pilot = create_ended_pilot_with_process()
+    pilot.record.needs_process = False
+    incarnations.end_incarnation(cluster.scheduler.ledger, pilot, "unused", is_dead=True)
+    cluster.advance_time(8 * DAY_S)
+    cluster.advance_time(0)
+    pilot_deletion.delete_expired_pilots(cluster.scheduler.ledger)
+    assert not pilot.record.is_deleted
+    confirm_seal(cluster, "tomo", task_counts)
+    assert pilot.record.is_deleted == (task_counts == {"queued": 0})

@@ -54,6 +54,7 @@ class Negotiator:
         self.node_sizes: list[NodeSize] = []  # Of the latest `LeaseRenewed`.
         self.is_fenced = False
         self.is_idle = False
+        self.open_submission_count = 0  # Of the calls that may still add tasks.
         self._timeouts = timeouts
         self._policy = policy
         self._cluster_clock = PeerClock()
@@ -67,7 +68,7 @@ class Negotiator:
         self._answered_offer_ids: set[str] = set()
         self._first_tick_s: float | None = None
         self._next_renewal_s = -math.inf
-        self._reported_demand = (0, False, list[NodeSize]())  # As `_get_demand` returns it.
+        self._reported_demand = (0, False, list[NodeSize](), 0)  # As `_get_demand` returns it.
         self._needs_all_costs = True
 
     def is_releasing(self, node: str) -> bool:
@@ -171,9 +172,16 @@ class Negotiator:
             nodes_by_cause[reason, detail][node] = epoch
         self._messages += [Release(nodes, *cause) for cause, nodes in nodes_by_cause.items()]
 
-    def _get_demand(self, progress: Progress) -> tuple[int, bool, list[NodeSize]]:
+    def _get_demand(self, progress: Progress) -> tuple[int, bool, list[NodeSize], int]:
         """Return the part of a `Renew` whose change is sent at once."""
-        return (self._get_desired_node_count(), progress.is_settled, progress.required_sizes)
+        seal_id = self._get_confirmed_seal_id()
+        return (self._get_desired_node_count(), progress.is_settled, progress.required_sizes, seal_id)
+
+    def _get_confirmed_seal_id(self) -> int:
+        """The recovery of `workload` has fenced the earlier incarnations, so only this one can add tasks."""
+        if self.allocation is None or self.workload is None or self.open_submission_count:
+            return 0
+        return self.allocation.seal_id
 
     def _renew_lease(self, now_s: float) -> None:
         progress = self._get_progress()
@@ -183,6 +191,7 @@ class Negotiator:
             now_s, desired_node_count, is_idle=self.is_idle, accepts_deltas=True, **progress._asdict()
         )
         if self.workload is not None:
+            renew.seal_id = self._get_confirmed_seal_id()
             renew.losses = self.workload.take_losses()
             nodes = self.workload.take_changed_nodes()
             if self._needs_all_costs:

@@ -3,8 +3,9 @@
 `PilotService` runs it on asyncio, and the fault simulator on virtual time.
 """
 
+import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any
 
 from nodelease.config import SiteConfig
@@ -20,6 +21,7 @@ from nodelease.protocol.attempts import AgentToPilot
 from nodelease.protocol.errors import UnavailableError
 
 COMMIT_TIMEOUT_S = 10.0
+SEAL_WAIT_S = 1.0
 
 
 class PilotDriver(ABC):
@@ -74,6 +76,18 @@ class PilotDriver(ABC):
         self._schedule_advance()
         if not await self.wait_until(lambda: queue.committed_position >= position, COMMIT_TIMEOUT_S):
             raise UnavailableError(f"pilot {self.name}: the store has not committed in {COMMIT_TIMEOUT_S} s")
+
+    @contextlib.asynccontextmanager
+    async def admit_submission(self) -> AsyncIterator[None]:
+        """Tasks are added only inside this block, which a seal of the queue excludes and waits for."""
+        await self.wait_until(lambda: not self.get_allocation().seal_id, SEAL_WAIT_S)
+        if self.get_allocation().seal_id:
+            raise UnavailableError(f"pilot {self.name} is sealed for its deletion or its process's exit")
+        self.core.negotiator.open_submission_count += 1
+        try:
+            yield
+        finally:
+            self.core.negotiator.open_submission_count -= 1
 
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
         self.core.negotiator.handle_message(message, self._read_clock_s())

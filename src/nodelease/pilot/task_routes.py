@@ -102,7 +102,8 @@ class TaskRoutes:
     async def _submit_tasks(
         self, _: web.Request, body: Submission, staging_directory: StagingDirectory = ""
     ) -> Receipt:
-        return await self._tasks.submit_tasks(body, staging_directory)
+        async with self._service.admit_submission():
+            return await self._tasks.submit_tasks(body, staging_directory)
 
     async def _list_tasks(
         self,
@@ -128,7 +129,8 @@ class TaskRoutes:
         return await self._tasks.wait_for_results(cursor, wait)
 
     async def _resubmit_tasks(self, _: web.Request, body: Resubmission) -> Receipt:
-        return await self._tasks.resubmit_tasks(body)
+        async with self._service.admit_submission():
+            return await self._tasks.resubmit_tasks(body)
 
     async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
         return await self._tasks.cancel_tasks(body)

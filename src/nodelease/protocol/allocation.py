@@ -79,6 +79,7 @@ class Renew(Message):
     required_sizes: list[NodeSize] = []
     losses: list[NodeLoss] = []  # Of the grants that have ended since the previous `Renew`.
     wait_reason: str = ""  # Why its queued tasks do not run.
+    seal_id: int = 0  # Confirms that of the `Allocation`: `task_counts` has every task, and none is added.
 
     def __post_init__(self) -> None:
         self.wait_reason = truncate_text(self.wait_reason)
@@ -148,6 +149,7 @@ class Allocation(Message):
     is_contended: bool  # Others wait for nodes, so the pilot releases those that stay idle.
     are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
     lease_timeouts: LeaseTimeouts | None = None  # They replace the pilot's own. Release 0.3.0 sends None.
+    seal_id: int = 0  # Unless it is 0, the queue is sealed: the pilot adds no task, and confirms that.
 
 
 class AllocationDelta(Message):

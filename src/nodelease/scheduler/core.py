@@ -24,7 +24,7 @@ from nodelease.protocol.resources import (
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler import drains, handoff, isolation, nodes
 from nodelease.scheduler.batch_pool import pool, transfers
-from nodelease.scheduler.entities import Node, Pilot, Run, ServiceHost
+from nodelease.scheduler.entities import Node, Pilot, Run, Seal, ServiceHost
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.outbox import Outbox, PeerRole
@@ -181,6 +181,7 @@ class Scheduler:
                 ledger.request_plan()
             case Renew():
                 pilots.apply_renewal(ledger, pilot, message)
+                pilot_deletion.advance_seal(ledger, pilot, message)
             case Release(reason="faulty"):
                 drains.apply_faulty_release(ledger, pilot, message)
             case Release():
@@ -287,8 +288,8 @@ class Scheduler:
     def stop_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.stop_pilot(self._set_time(now_s), pilot, "stopped by a user")
 
-    def delete_pilot(self, pilot: Pilot, now_s: float, *, force: bool = False) -> None:
-        pilot_deletion.delete_pilot(self._set_time(now_s), pilot, force=force)
+    def delete_pilot(self, pilot: Pilot, now_s: float, *, force: bool = False) -> Seal | None:
+        return pilot_deletion.delete_pilot(self._set_time(now_s), pilot, force=force)
 
     def create_reservation(self, spec: ReservationSpec, unix_offset_s: float, now_s: float) -> Reservation:
         """`unix_offset_s` is Unix time minus cluster time. Raise `RefusedError` if it cannot be kept."""

@@ -74,6 +74,16 @@ class Node:
         return self.sent_version != (self.state.epoch, self.state.version)
 
 
+@dataclass
+class Seal:
+    """A request to a pilot's process to add no task, so that the task counts that it reports are exact."""
+
+    id: int
+    deletion_deadline_s: float = -math.inf  # A user's deletion applies if the confirmation precedes it.
+    applies_retention: bool = False
+    unfinished_count: int = 0  # Set by the confirmation.
+
+
 @dataclass(slots=True, eq=False)
 class Pilot:
     name: str
@@ -85,6 +95,7 @@ class Pilot:
     endpoint: str | None = None  # Set while its current incarnation is connected.
     renewed_time_s: float = -math.inf
     opened_time_s: float = -math.inf
+    seal: Seal | None = None  # Until its process has confirmed it.
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()

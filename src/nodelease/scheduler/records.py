@@ -120,6 +120,7 @@ class PilotRecord(StoredRecord):
     start_call_ids: list[str] = []  # Of the latest calls that have queued it. A retry of one starts nothing.
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.
+    has_final_counts: bool = False  # Its latest process has confirmed `task_counts` under a seal, and ended.
 
     @property
     def key(self) -> str:

@@ -46,6 +46,7 @@ from nodelease.scheduler.drains import find_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
 from nodelease.scheduler.owners.limits import check_urgent_limits
+from nodelease.scheduler.owners.pilot_deletion import require_finished_tasks
 from nodelease.scheduler.owners.run_history import find_user_run
 from nodelease.scheduler.owners.runs import validate_extension
 from nodelease.scheduler.pacing import iterate_paced
@@ -309,8 +310,16 @@ async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_W
     pilot = call.scheduler.ledger.pilots.get(call.request.match_info["name"])
     if pilot is not None and pilot.record.is_deleted:  # A retry.
         require_user(call.principal, pilot.record.user)
-    else:
-        call.scheduler.delete_pilot(pilot := call.get_pilot(), call.now_s, force=force)
+    elif seal := call.scheduler.delete_pilot(pilot := call.get_pilot(), call.now_s, force=force):
+        wait_end_time_s = call.now_s + wait
+        await call.leader.wait_until(pilot.owner, lambda: pilot.seal is not seal, wait)
+        if not pilot.record.is_deleted:
+            require_finished_tasks(pilot, seal.unfinished_count)
+            raise UnavailableError(
+                f"no process of pilot {pilot.name!r} has confirmed that its tasks are finished; try again, "
+                "or delete it with force"
+            )
+        wait = wait_end_time_s - call.now_s
     # Until its process has exited, a client that knows its endpoint could still read and submit tasks.
     await call.leader.wait_until(pilot.owner, lambda: not pilot.record.predecessors, wait)
     if pilot.record.predecessors:

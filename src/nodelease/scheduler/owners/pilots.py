@@ -22,7 +22,7 @@ from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import PilotResize, PilotSpec
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.incarnations import end_incarnation, set_lease_timer, start_incarnation
+from nodelease.scheduler.owners.incarnations import set_lease_timer, start_incarnation
 from nodelease.scheduler.owners.limits import (
     ACTIVE_STATES,
     check_larger_minimum,
@@ -90,7 +90,7 @@ def submit_pilot(
         record.lease_timeouts = ledger.timeouts.lease_timeouts
     record.spec, record.state, record.sequence = spec, "queued", ledger.issue_sequence()
     record.start_time_s = record.end_time_s = record.reason = record.due_time_s = None
-    record.is_restricted = not is_admin
+    record.is_restricted, pilot.seal = not is_admin, None
     ledger.planned_entries.pop(pilot.owner, None)
     ledger.waiting[pilot.owner] = pilot
     ledger.mark_pilot(pilot)
@@ -127,7 +127,7 @@ def open_pilot(ledger: Ledger, pilot: Pilot) -> None:
 def _require_process(ledger: Ledger, pilot: Pilot) -> None:
     pilot.opened_time_s = ledger.now_s
     if not pilot.record.needs_process:
-        pilot.record.needs_process = True
+        pilot.record.needs_process, pilot.record.has_final_counts = True, False
         ledger.mark_pilot(pilot)
     if pilot.record.incarnation_number == 0 or f"lease/{pilot.name}" not in ledger.timers:
         start_incarnation(ledger, pilot)
@@ -273,10 +273,6 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     if record.state == "stopping" and renew.is_settled:
         record.state = "ended"
         ledger.mark_pilot(pilot)
-    is_unused = renew.is_idle and ledger.now_s - pilot.opened_time_s >= MIN_OPEN_DURATION_S
-    if record.state in ("queued", "ended") and renew.is_settled and is_unused:
-        record.needs_process, record.closed_time_s = False, ledger.now_s
-        end_incarnation(ledger, pilot, f"the pilot is {record.state}, and no client calls it", is_dead=False)
 
 
 def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
@@ -354,4 +350,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         ledger.plan is not None and pilot in ledger.plan.releasing_pilots,
         not record.predecessors,
         record.lease_timeouts,
+        seal_id=pilot.seal.id if pilot.seal else 0,
     )
