@@ -97,7 +97,7 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     pilot.launch(8, "pwd; echo error >/dev/stderr; cat; exit 3")
     lines = (await pilot.receive_outcome(7)).stdout.inline.decode().splitlines()
     environment = dict(line.split("=", 1) for line in lines)
-    assert all(environment.pop(name) for name in ("PATH", "HOME", "LANG"))
+    assert all(environment.pop(name) for name in ("PATH", "HOME", "LANG", "TMPDIR"))
     assert environment.pop("NODELEASE_CHECKPOINT_PIPE").startswith("/")
     assert environment == {
         "USER": site.agent_user,

@@ -171,12 +171,12 @@ def test_hung_mount_in_the_machine_directory_blocks_neither_the_init_nor_the_age
 def test_local_nodes_have_their_own_host_names_and_directories(start_cluster):
     program = """
 import os, socket
-for directory in "/tmp", "/dev/shm":
+for directory in "/tmp", "/dev/shm", os.environ["TMPDIR"]:
     os.makedirs(directory + "/exclusive/read-only")
     os.chmod(directory + "/exclusive", 0o500)
 print(socket.gethostname(), *(socket.gethostbyname(name) for name in ("node0001", "node0002", "localhost")))
 """
-    cluster = start_cluster(2, 1, replicas=1)
+    cluster = start_cluster(2, 1, replicas=1, node={"private_directories": list(DIRECTORIES)})
     addresses = [node.host for node in cluster.read_topology().list_daemons("node")]
     with Client(cluster.client_config_path) as client:
         request = client.request_urgent(

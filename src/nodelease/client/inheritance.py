@@ -16,13 +16,12 @@ _LOCAL_VARIABLE_PATTERN = re.compile(
     rb"""
     NODELEASE_(?!CONFIG$|MPI$).* | SLURMD?_(?!CONF).* | (PBS|LSB|FLUX|PMI|OMPI_COMM_WORLD)_.*
     | PMIX_(?!MCA_).* | (CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES | GPU_DEVICE_ORDINAL | ZE_AFFINITY_MASK
-    | HOSTNAME | HOME | USER | LOGNAME | PWD | OLDPWD | SHLVL | _
+    | HOSTNAME | HOME | USER | LOGNAME | PWD | OLDPWD | SHLVL | TMPDIR | _
     | DISPLAY | SSH_(AUTH_SOCK|CLIENT|CONNECTION|TTY)
     | XDG_RUNTIME_DIR | XDG_SESSION_.* | DBUS_SESSION_BUS_ADDRESS | NOTIFY_SOCKET | LISTEN_(PID|FDS|FDNAMES)
     """,
     re.VERBOSE,
 )
-_LOCAL_DIRECTORY_PATTERN = re.compile(rb"/(tmp|var/tmp|dev/shm|run)(/|$)")
 _NAME_PATTERN = re.compile(r"[^=\s\0]+")
 
 
@@ -58,12 +57,11 @@ def _pack_selection(variables: tuple[tuple[bytes, bytes], ...], names: tuple[str
             name: value
             for name, value in variables
             if os.fsdecode(name) in names
-            or ("ALL" in names and name and name not in run_names and not _is_local(name, value))
+            or (
+                "ALL" in names
+                and name
+                and name not in run_names
+                and not _LOCAL_VARIABLE_PATTERN.fullmatch(name)
+            )
         }
     )
-
-
-def _is_local(name: bytes, value: bytes) -> bool:
-    if name == b"TMPDIR":
-        return bool(_LOCAL_DIRECTORY_PATTERN.match(value))
-    return bool(_LOCAL_VARIABLE_PATTERN.fullmatch(name))

@@ -10,8 +10,12 @@ import subprocess
 import termios
 from collections.abc import Callable
 
+import msgspec
+from msgspec.structs import replace
+
 from nodelease import linux
 from nodelease.launch.channel import Channel
+from nodelease.launch.control import LOST_FILES_EXIT_CODE, DirectoryReply, DirectoryRequest
 from nodelease.launch.environment import create_rank_variables
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.launch.messages import (
@@ -41,6 +45,8 @@ class StepProcesses:
         self._account_environment = account_environment
         self.service = WorldService(request.step, context.secret, lambda: None, self._handle_world_failure)
         self._context, self._request, self._channel = context, request, channel
+        command = context.command if request.is_remote_shell else request.command
+        self._command = replace(command, argv=request.command.argv)
         self._pids: set[int] = set()  # Of the unreaped ranks, each of which leads a process group.
         self._input_descriptor: int | None = None
         self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
@@ -102,6 +108,8 @@ class StepProcesses:
     async def _run_rank(self, local_rank: int) -> None:
         with contextlib.ExitStack() as stack:
             try:
+                if (preparation := _call_init(DirectoryRequest(self._command))).error:
+                    raise OSError(preparation.error)
                 process, readers = self._start_rank(local_rank, stack)
             except (OSError, ValueError, subprocess.SubprocessError) as error:
                 notice = f"nodelease: cannot start the command on {self._context.node_name}: {error}\n"
@@ -121,7 +129,11 @@ class StepProcesses:
             for stream, reader in readers.items():
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
-            self._handle_exit(local_rank, process.wait())
+            request = DirectoryRequest(self._command, exit_code := process.wait(), preparation.conflict_count)
+            if exit_code >= 0 and (cause := _call_init(request).error):
+                self._channel.send(Output(local_rank, 2, f"nodelease: {cause}\n".encode()))
+                exit_code = exit_code or LOST_FILES_EXIT_CODE
+            self._handle_exit(local_rank, exit_code)
 
     def _handle_exit(self, local_rank: int, exit_code: int) -> None:
         world = self.service.world
@@ -135,8 +147,7 @@ class StepProcesses:
         self, local_rank: int, stack: contextlib.ExitStack
     ) -> tuple["subprocess.Popen[bytes]", dict[int, int]]:
         """Return the process and the descriptors from which its streams are read, which `stack` closes."""
-        request = self._request
-        command = self._context.command if request.is_remote_shell else request.command
+        request, command = self._request, self._command
         umask = command.inheritance.umask if command.inheritance else None
         environment = self._account_environment | unpack_variables(command.inheritance) | command.environment
         environment |= create_rank_variables(
@@ -155,7 +166,7 @@ class StepProcesses:
         with contextlib.ExitStack() as child_stack:
             readers, child_ends = self._open_streams(local_rank, stack, child_stack)
             process = subprocess.Popen(
-                request.command.argv,
+                command.argv,
                 stdin=child_ends.get(0, subprocess.DEVNULL),
                 stdout=child_ends[1],
                 stderr=child_ends.get(2, subprocess.STDOUT),
@@ -200,6 +211,14 @@ class StepProcesses:
         if data:
             self._channel.send(Output(local_rank, stream, data))
         return bool(data)
+
+
+def _call_init(request: DirectoryRequest) -> DirectoryReply:
+    """Only the init can mount and see the machine's temporary files. Its event loop never blocks."""
+    with open(0, "wb", closefd=False) as writer:
+        writer.write(msgspec.json.encode(request) + b"\n")
+    with open(0, "rb", closefd=False) as reader:
+        return msgspec.json.decode(reader.readline(), type=DirectoryReply)
 
 
 async def _wait_until_readable(descriptor: int) -> None:

@@ -232,6 +232,7 @@ class LocalCluster:
         if not manifest.is_initialized:
             configuration.create_config_files(state, topology.list_daemons())
         configuration.update_site_config(state, **{name: table for name, table in sections.items() if table})
+        configuration.add_node_defaults(state)
         if not manifest.is_initialized or topology.node_count != self.read_topology().node_count:
             configuration.create_cluster_certificates(state, topology.list_daemons(), external_agent_names)
         state.write_manifest(manifest)

@@ -21,6 +21,8 @@ from nodelease.transport.tls import Identity
 _SOURCE_HOST = "127.0.0.1"
 # The store shares its disk and its processors with all nodes, and no member can lose its machine alone.
 _ONE_MACHINE_TIMEOUTS = {"store_election_timeout_s": 0.5}
+# The submitter has the same /tmp and /var/tmp as the nodes, and expects a command's files there.
+_ONE_MACHINE_NODE_SETTINGS = {"private_directories": ["/dev/shm"]}
 
 
 def create_config_files(state: StateDirectory, daemons: Sequence[Daemon]) -> None:
@@ -58,7 +60,7 @@ def update_site_config(state: StateDirectory, **sections: Mapping[str, object]) 
     load_site_config(state.site_config_path)
     if not any(sections.values()):
         return
-    table = tomllib.loads(state.site_config_path.read_text(encoding="utf-8-sig"))
+    table = _read_site_table(state)
     for name, settings in sections.items():
         table[name] = {**table.get(name, {}), **settings}
     candidate_path = state.site_config_path.with_suffix(".toml.new")
@@ -75,6 +77,14 @@ def update_site_config(state: StateDirectory, **sections: Mapping[str, object]) 
     candidate_path.replace(state.site_config_path)
 
 
+def add_node_defaults(state: StateDirectory) -> None:
+    """Add the `[node]` settings of a local cluster that site.toml lacks."""
+    settings = _read_site_table(state).get("node", {})
+    update_site_config(
+        state, node={key: value for key, value in _ONE_MACHINE_NODE_SETTINGS.items() if key not in settings}
+    )
+
+
 def create_cluster_certificates(
     state: StateDirectory, daemons: Sequence[Daemon], external_agent_names: Sequence[str] = ()
 ) -> None:
@@ -86,6 +96,10 @@ def create_cluster_certificates(
         if daemon.kind != "node":
             hosts_by_identity[Identity(STORE_ROLE, daemon.name)] = [daemon.host, _SOURCE_HOST]
     create_certificates(state.tls_directory, hosts_by_identity)
+
+
+def _read_site_table(state: StateDirectory) -> dict[str, Any]:
+    return tomllib.loads(state.site_config_path.read_text(encoding="utf-8-sig"))
 
 
 def _get_user_name() -> str:

@@ -37,6 +37,7 @@ class Attempt(Struct, eq=False):
     kill_reason: str = ""
     saved_s: float = 0.0
     is_directory_missing: bool = False
+    conflict_count: int = 0  # That of `PrivateDirectories` at the start.
 
     def get_kind(self) -> OutcomeKind:
         # SIGKILL reaches the main process first, so any other exit code means that it had already ended.

@@ -1,11 +1,13 @@
 """The environment of an init's commands.
 
 A command's own variables override its *defaults*: the node's device variables, then the inherited ones, then
-the account's. The tasks of one submission have the same defaults, so those are unpacked and encoded once.
+the account's and the grant's TMPDIR. The tasks of one submission have the same defaults, so those are
+unpacked and encoded once.
 """
 
+from nodelease.agent.containment.named_entries import Entry
 from nodelease.agent.containment.posix_spawn import EncodedVariables
-from nodelease.agent.containment.private_directories import Entry, PrivateDirectories
+from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 
@@ -15,28 +17,33 @@ _CACHE_SIZE = 8
 class Environments:
     """`directories` is None if the grant has no private ones."""
 
-    def __init__(self, device_variables: dict[str, str], directories: PrivateDirectories | None) -> None:
+    def __init__(
+        self, device_variables: dict[str, str], directories: PrivateDirectories | None, tmpdir: str
+    ) -> None:
         self.account_variables: dict[str, str] = {}  # Set before the first `get_defaults`.
         self._device_variables = device_variables
-        self._directories = directories
+        self.directories = directories
+        self._tmpdir = tmpdir
         self._inherited: dict[Inheritance | None, tuple[dict[str, str], set[Entry]]] = {}
         self._defaults: dict[tuple[Inheritance | None, tuple[str, ...]], EncodedVariables] = {}
 
-    def prepare_command(self, command: Command) -> Command:
-        """Make the temporary files that `command` names reachable, and return the command to start."""
-        if self._directories is None:
-            return command
+    def prepare_command(self, command: Command) -> int:
+        """Make the temporary files that `command` names reachable, and return the `conflict_count`."""
+        if self.directories is None:
+            return 0
         variables, entries = self._get_inherited(command.inheritance)
         if entries and not variables.keys().isdisjoint(command.environment):
             kept_values = (value for name, value in variables.items() if name not in command.environment)
-            entries = self._directories.find_entries(kept_values)
-        return self._directories.prepare_command(command, entries)
+            entries = self.directories.find_entries(kept_values)
+        self.directories.prepare_command(command, entries)
+        return self.directories.conflict_count
 
     def get_defaults(self, command: Command) -> EncodedVariables:
         """Return those that `command` does not override, or raise ValueError."""
         key = (command.inheritance, tuple(command.environment))
         if (defaults := self._defaults.get(key)) is None:
-            variables = self.account_variables | self._get_inherited(command.inheritance)[0]
+            variables = self.account_variables | {"TMPDIR": self._tmpdir}
+            variables |= self._get_inherited(command.inheritance)[0]
             for name in variables.keys() & command.environment.keys():
                 del variables[name]
             if len(self._defaults) >= _CACHE_SIZE:
@@ -48,7 +55,7 @@ class Environments:
         """Return the variables, and the entries of temporary directories that they name."""
         if (inherited := self._inherited.get(inheritance)) is None:
             variables = unpack_variables(inheritance) | self._device_variables
-            entries = self._directories.find_entries(variables.values()) if self._directories else set()
+            entries = self.directories.find_entries(variables.values()) if self.directories else set()
             if len(self._inherited) >= _CACHE_SIZE:
                 self._inherited.clear()
             inherited = self._inherited[inheritance] = (variables, entries)

@@ -46,7 +46,8 @@ def enter_namespaces(settings: NamespaceSettings, containment_id: str) -> Privat
             linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
         if settings.virtual_host is not None:
             _enter_virtual_host(settings.virtual_host)
-        directories = PrivateDirectories(settings.storage, containment_id, settings.shared_paths)
+        if paths := [path for path in settings.storage.path_prefixes if path not in settings.shared_paths]:
+            directories = PrivateDirectories(settings.storage, containment_id, paths, settings.shared_paths)
     _randomize_next_pid()
     return directories
 

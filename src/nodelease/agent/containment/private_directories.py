@@ -1,7 +1,8 @@
 """A containment's own /tmp, /var/tmp and /dev/shm. See journal/private-directories.md.
 
 Each starts empty. An entry of the machine's directory is bind-mounted into it when a command names that
-entry, so a working directory or an input file under /tmp stays reachable.
+entry, so a working directory or an input file under /tmp stays reachable. No search of a command is complete,
+so a command fails if a private entry has hidden the machine's entry of that name while it ran: a *conflict*.
 """
 
 import contextlib
@@ -9,26 +10,25 @@ import fcntl
 import glob
 import logging
 import os
-import re
 import stat
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from nodelease import linux
 from nodelease.agent.containment.deletion import Deletions
+from nodelease.agent.containment.named_entries import Entry, EntryFinder, list_command_texts, resolve_path
 from nodelease.protocol.message import Command
+from nodelease.result_directories import STAGING_VARIABLE
 
 MEMORY_DIRECTORY = "/dev/shm"
-# A working directory of /tmp itself becomes this entry, which is the machine's whole /tmp.
-MACHINE_ENTRY = ".machine"
 _STORAGE_PREFIX = ".nodelease-private-"
+_TMPDIR_ENTRY = ".nodelease-tmp"  # Not /tmp itself, whose clean-up would delete the mounted entries' files.
+_DEFAULT_TMPDIR = "/tmp"
 _PATH_FLAGS = os.O_PATH | os.O_NOFOLLOW
-_WORD_END_PATTERN = re.compile(r"""[\s:;,=&|<>()'"`\udc80-\udcff]""")
-
-Entry = tuple[str, str]  # (private directory, name)
+_MAX_LINK_COUNT = 40  # The kernel's MAXSYMLINKS.
+# Runtimes keep temporary files under these fixed names, and leave the directories on a machine.
+_RUNTIME_PREFIXES = ("hsperfdata_", "torchinductor_", "pytest-of-", "ompi.", "prte.", "dask-scratch-space")
 
 _logger = logging.getLogger(__name__)
 
@@ -39,14 +39,15 @@ class DirectoryStorage:
 
     # By private directory: a containment's id completes the path. None stands for a new tmpfs.
     path_prefixes: dict[str, str | None]
-    # Matches (directory, name). The agent compiles it, because that takes an init longer than its mounts.
-    entry_pattern: re.Pattern[str] = field(init=False)
+    # Of the files of TMPDIR if all private directories are in memory.
+    run_directory_prefix: str | None = None
+    # Of TMPDIR if no directory is private. The run directory's path may be too long for a Unix socket.
+    unmounted_prefix: str = f"{_DEFAULT_TMPDIR}/{_STORAGE_PREFIX}"
+    entry_finder: EntryFinder = field(init=False)
     deletions: Deletions = field(default_factory=Deletions)
 
     def __post_init__(self) -> None:
-        self.entry_pattern = re.compile(
-            f"({'|'.join(map(re.escape, self.path_prefixes))})/+([^/\0]{{1,255}})"
-        )
+        self.entry_finder = EntryFinder(self.path_prefixes)
 
     @classmethod
     def create(
@@ -54,41 +55,67 @@ class DirectoryStorage:
     ) -> "DirectoryStorage":
         """The files stay on the file system of each directory, unless `uses_run_directory` is set."""
         prefixes: dict[str, str | None] = {}
+        name = f"{_STORAGE_PREFIX}{daemon_tag:x}-"
         for directory in filter(os.path.isdir, map(os.path.realpath, directories)):
             is_same_device = os.stat(directory).st_dev == run_directory.stat().st_dev
             parent = run_directory.resolve() if uses_run_directory or is_same_device else directory
             is_memory = directory == os.path.realpath(MEMORY_DIRECTORY)
-            prefixes[directory] = None if is_memory else f"{parent}/{_STORAGE_PREFIX}{daemon_tag:x}-"
-        return cls(prefixes)
+            prefixes[directory] = None if is_memory else f"{parent}/{name}"
+        return cls(prefixes, f"{run_directory.resolve()}/{name}", f"{_DEFAULT_TMPDIR}/{name}")
 
-    def list_paths(self, containment_id: str) -> list[str]:
-        return [prefix + containment_id for prefix in set(self.path_prefixes.values()) if prefix]
+    def create_unmounted_tmpdir(self, containment_id: str) -> str:
+        """Return the TMPDIR of a containment that has no private directory."""
+        parent = self.unmounted_prefix + containment_id
+        try:
+            os.mkdir(parent, 0o700)
+            _lock_directory(parent)
+            os.chmod(parent, 0o711)
+            return _create_sticky_directory(f"{parent}/0")
+        except OSError as error:
+            _logger.warning("cannot create %s, so TMPDIR is %s: %s", parent, _DEFAULT_TMPDIR, error)
+            return _DEFAULT_TMPDIR
 
     def delete_files(self, containment_id: str, mount_namespace: int | None) -> None:
         """Start the deletion for a containment whose processes are dead, and close `mount_namespace`."""
-        self.deletions.start_deletion(self.list_paths(containment_id), mount_namespace)
+        paths = _select_own_paths(prefix + containment_id for prefix in self._list_prefixes())
+        self.deletions.start_deletion(paths, mount_namespace)
 
     def delete_predecessor_files(self) -> None:
         """Start the deletion of what an earlier agent left. Call it before the first containment."""
-        paths = []
-        for prefix in filter(None, set(self.path_prefixes.values())):
-            for path in glob.glob(glob.escape(prefix) + "*"):
-                with contextlib.suppress(FileNotFoundError):
-                    if os.lstat(path).st_uid == os.geteuid():
-                        paths.append(path)
-        if paths:
+        patterns = [glob.escape(prefix) + "*" for prefix in self._list_prefixes()]
+        if paths := _select_own_paths(path for pattern in patterns for path in glob.glob(pattern)):
             self.deletions.start_deletion(paths)
+
+    def _list_prefixes(self) -> set[str]:
+        prefixes = (*self.path_prefixes.values(), self.run_directory_prefix, self.unmounted_prefix)
+        return set(filter(None, prefixes))
 
 
 class PrivateDirectories:
     """Mounts them. It needs CAP_SYS_ADMIN permitted, and a mount namespace that propagates no mount."""
 
-    def __init__(self, storage: DirectoryStorage, containment_id: str, shared_paths: Sequence[str]) -> None:
-        directories = [directory for directory in storage.path_prefixes if directory not in shared_paths]
+    def __init__(
+        self,
+        storage: DirectoryStorage,
+        containment_id: str,
+        directories: list[str],
+        shared_paths: Sequence[str],
+    ) -> None:
+        """`directories` is not empty."""
+        self.tmpdir = f"{directories[0]}/{_TMPDIR_ENTRY}"
+        self.conflict_count = 0
+        self._conflict_path = ""  # Of the latest conflict.
+        self._mounted_files: dict[Entry, linux.FileIdentity] = {}
+        self._agent_entries: set[Entry] = set()  # The owner's account cannot delete their mount points.
+        self._finder = storage.entry_finder
         # Every source is opened before the first mount, which may cover it.
         self._machine_descriptors = {directory: os.open(directory, _PATH_FLAGS) for directory in directories}
-        sources = _create_sources(storage, containment_id, directories)
-        for directory in directories:
+        prefixes = {directory: storage.path_prefixes[directory] for directory in directories}
+        prefixes[self.tmpdir] = next(filter(None, prefixes.values()), storage.run_directory_prefix)
+        sources = _create_sources(prefixes, containment_id)
+        for directory in prefixes:
+            if directory == self.tmpdir:
+                os.mkdir(directory)
             if (source := sources.get(directory)) is not None:
                 linux.bind_mount(f"/proc/self/fd/{source}", directory)
                 os.close(source)
@@ -100,88 +127,187 @@ class PrivateDirectories:
                     f"mode=1777,size={usage.f_blocks * usage.f_frsize}",
                     is_executable=True,
                 )
-        self._mounted_files: dict[str, linux.FileIdentity] = {}  # By mount point.
-        self._pattern = storage.entry_pattern
         self._share_entries(self.find_entries(shared_paths))
+        self._agent_entries.update(self._mounted_files)
 
-    def prepare_command(self, command: Command, inherited_entries: set[Entry]) -> Command:
-        """Make the entries that `command` names reachable, and return the command to start."""
-        directory = command.working_directory.rstrip("/")
-        if directory in self._machine_descriptors:
-            self._share_entry(directory, ".", MACHINE_ENTRY)
-            command = replace(command, working_directory=f"{directory}/{MACHINE_ENTRY}")
-        texts = [directory, *command.argv, *command.environment.values()]
-        if command.worker_request:
-            texts.append(os.fsdecode(command.worker_request))
-        self._share_entries(self.find_entries(texts) | inherited_entries)
-        return command
+    def prepare_command(self, command: Command, inherited_entries: set[Entry]) -> None:
+        """Make the entries that `command` names reachable, or raise OSError or ValueError."""
+        self._resolve_conflicts()
+        entries = self.find_entries(list_command_texts(command))
+        self._share_entries(entries | inherited_entries | set(self._mounted_files))
+        if staging_directory := command.environment.get(STAGING_VARIABLE):
+            entry = self._get_entry(path := resolve_path(staging_directory, ".."))
+            if entry is not None and entry not in self._mounted_files:
+                raise ValueError(
+                    f"result_directory={path!r} is in this node's private {entry[0]}, which is deleted after "
+                    "the grant; use a shared file system"
+                )
+
+    def check_command_end(self, command: Command, exit_code: int, conflict_count: int) -> str:
+        """Return why `command` has failed, or an empty string. `conflict_count` is that at its start."""
+        if exit_code != 0:
+            return self._describe_mounted_file(command)
+        try:
+            self._resolve_conflicts()
+        except OSError as error:
+            return f"cannot compare the private directories with the machine's: {error}"
+        if conflict_count != self.conflict_count:
+            return (
+                f"a private {self._conflict_path!r} hid the machine's while the command ran, so writes to it "
+                "are discarded; pass its absolute path in an argument or variable, or add it to shared_paths"
+            )
+        if (directory := resolve_path(command.working_directory)) in self._machine_descriptors:
+            for entry in self._list_argument_entries(command) - self._mounted_files.keys():
+                if entry[0] == directory and _is_shareable(entry[1]) and os.path.lexists("/".join(entry)):
+                    return (
+                        f"working_directory={directory!r} is private, so {'/'.join(entry)!r} is deleted "
+                        "after the grant; submit the command from another directory"
+                    )
+        return ""
 
     def find_entries(self, texts: Iterable[str]) -> set[Entry]:
-        text, offset, entries = "\0".join(texts), 0, set()
-        while self._machine_descriptors and (match := self._pattern.search(text, offset)):
-            # The name ends at the next slash in a path, and may end earlier in a script or a list of paths.
-            directory, name = match.groups()
-            if directory in self._machine_descriptors:
-                entries |= {(directory, name), (directory, _WORD_END_PATTERN.split(name, 1)[0])}
-            offset = match.start(2)
-        return entries
+        return {entry for entry in self._finder.find_entries(texts) if entry[0] in self._machine_descriptors}
+
+    def _get_entry(self, path: str) -> Entry | None:
+        """Return the entry that contains the normalized `path`. A private directory has an empty name."""
+        for directory in self._machine_descriptors:
+            if f"{path}/".startswith(f"{directory}/"):
+                return directory, path[len(directory) + 1 :].partition("/")[0]
+        return None
+
+    def _list_argument_entries(self, command: Command) -> set[Entry]:
+        paths = (
+            resolve_path(command.working_directory, each.rpartition("=")[2]) for each in command.argv[1:]
+        )
+        return set(filter(None, map(self._get_entry, paths)))
+
+    def _describe_mounted_file(self, command: Command) -> str:
+        for entry in self._list_argument_entries(command) & self._mounted_files.keys():
+            if stat.S_ISREG(self._mounted_files[entry].file_type):
+                return (
+                    f"{'/'.join(entry)!r} is a mount point in the private {entry[0]}, so a command can "
+                    "replace or delete it only if you move it into a subdirectory"
+                )
+        return ""
+
+    def _resolve_conflicts(self) -> None:
+        """Remove each private entry that hides one which the owner could have written on the machine."""
+        for directory, descriptor in self._machine_descriptors.items():
+            for name in filter(_is_shareable, os.listdir(directory)):
+                if (directory, name) in self._mounted_files or name.startswith(_RUNTIME_PREFIXES):
+                    continue
+                identity = linux.read_file_identity(descriptor, os.fsencode(name))
+                if identity is None or _is_empty_directory(f"{directory}/{name}"):
+                    continue
+                with contextlib.suppress(FileNotFoundError):
+                    if identity.device != os.fstat(descriptor).st_dev and stat.S_ISDIR(identity.file_type):
+                        self._share_entries({(directory, name)})  # The `lstat` of a mount point can block.
+                    elif (status := os.lstat(name, dir_fd=descriptor)).st_uid == os.geteuid():
+                        self._share_entries({(directory, name)})
+                    elif not status.st_mode & stat.S_ISVTX and os.access(
+                        name, os.W_OK, dir_fd=descriptor, follow_symlinks=False
+                    ):
+                        self._remove_private_entry(f"{directory}/{name}")  # Another user's must be named.
+
+    def _remove_private_entry(self, path: str) -> None:
+        """Its files remain under another name, because a deletion would block the init."""
+        with contextlib.suppress(FileNotFoundError):
+            try:
+                os.rmdir(path)
+            except OSError:
+                os.rename(path, f"{os.path.dirname(path)}/{_STORAGE_PREFIX}{os.urandom(8).hex()}")
+                self.conflict_count, self._conflict_path = self.conflict_count + 1, path
 
     def _share_entries(self, entries: set[Entry]) -> None:
-        for directory, name in entries:
-            if name not in ("", ".", "..", MACHINE_ENTRY) and not name.startswith(_STORAGE_PREFIX):
-                self._share_entry(directory, name, name)
-
-    def _share_entry(self, directory: str, source_name: str, target_name: str) -> None:
-        """Mount the machine's current entry, unless the owner has created a private one of that name."""
-        target = f"{directory}/{target_name}"
-        previous, directory_descriptor = self._mounted_files.get(target), self._machine_descriptors[directory]
-        try:
-            if linux.read_file_identity(directory_descriptor, os.fsencode(source_name)) == previous:
+        """Mount `entries`, and the entries that symbolic links among them name."""
+        visited_entries: set[Entry] = set()
+        for _ in range(_MAX_LINK_COUNT + 1):
+            visited_entries |= entries
+            link_paths = [self._share_entry(*entry) for entry in entries if _is_shareable(entry[1])]
+            if not (entries := self.find_entries(filter(None, link_paths)) - visited_entries):
                 return
+
+    def _share_entry(self, directory: str, name: str) -> str | None:
+        """Mount the machine's current entry. Return its target if it is a newly mounted symbolic link."""
+        entry, target = (directory, name), f"{directory}/{name}"
+        previous, directory_descriptor = self._mounted_files.get(entry), self._machine_descriptors[directory]
+        try:
+            if linux.read_file_identity(directory_descriptor, os.fsencode(name)) == previous:
+                return None
         except UnicodeEncodeError:
-            return
+            return None
         with contextlib.ExitStack() as stack:
             identity = None
             with contextlib.suppress(OSError):
-                source = os.open(source_name, _PATH_FLAGS, dir_fd=directory_descriptor)
+                source = os.open(name, _PATH_FLAGS, dir_fd=directory_descriptor)
                 stack.callback(os.close, source)
                 identity = linux.read_file_identity(source)
+            is_mount_point_fixed = entry in self._agent_entries
+            if identity is None and is_mount_point_fixed:
+                return None
             stack.enter_context(linux.raise_capability(linux.CAP_SYS_ADMIN))
             if previous is not None:  # The machine's entry was deleted or replaced.
-                del self._mounted_files[target]
+                del self._mounted_files[entry]
                 linux.unmount(target)
-                (os.rmdir if stat.S_ISDIR(previous.file_type) else os.unlink)(target)
+                if not is_mount_point_fixed:
+                    (os.rmdir if stat.S_ISDIR(previous.file_type) else os.unlink)(target)
             if identity is None:
-                return
-            with contextlib.suppress(FileExistsError):
-                if stat.S_ISLNK(identity.file_type):
-                    os.symlink(link_text := os.readlink("", dir_fd=source), target)
-                    link_path = os.path.normpath(os.path.join(directory, link_text))
-                    self._share_entries(self.find_entries([link_path]))
-                    return
+                return None
+            if not is_mount_point_fixed:
+                self._remove_private_entry(target)
                 (os.mkdir if stat.S_ISDIR(identity.file_type) else os.mknod)(target)
-                # By descriptor, so that a task cannot redirect the mount with a symbolic link.
-                stack.callback(os.close, mount_point := os.open(target, _PATH_FLAGS))
-                linux.bind_mount(f"/proc/self/fd/{source}", f"/proc/self/fd/{mount_point}")
-                self._mounted_files[target] = identity
-                if source_name == ".":  # The recursive mount has copied the private one that covers `source`.
-                    linux.unmount(target)
+            # By descriptor, so that a task cannot redirect the mount with a symbolic link. A link is mounted
+            # too: a copy would have another owner, and `fs.protected_symlinks` would not apply to it.
+            stack.callback(os.close, mount_point := os.open(target, _PATH_FLAGS))
+            linux.bind_mount(f"/proc/self/fd/{source}", f"/proc/self/fd/{mount_point}")
+            self._mounted_files[entry] = identity
+            is_link = stat.S_ISLNK(identity.file_type)
+            return resolve_path(directory, os.readlink("", dir_fd=source)) if is_link else None
 
 
-def _create_sources(storage: DirectoryStorage, containment_id: str, directories: list[str]) -> dict[str, int]:
-    """Create an empty directory on disk for each of `directories`, and return their descriptors."""
+def _is_shareable(name: str) -> bool:
+    return name not in ("", ".", "..", _TMPDIR_ENTRY) and not name.startswith(_STORAGE_PREFIX)
+
+
+def _is_empty_directory(path: str) -> bool:
+    if not os.path.islink(path):
+        with contextlib.suppress(OSError), os.scandir(path) as entries:
+            return next(entries, None) is None
+    return False
+
+
+def _select_own_paths(paths: Iterable[str]) -> list[str]:
+    """Any user can create a path with the storage's name in /tmp."""
+    own_paths = []
+    for path in paths:
+        with contextlib.suppress(OSError):
+            if os.lstat(path).st_uid == os.geteuid():
+                own_paths.append(path)
+    return own_paths
+
+
+def _lock_directory(path: str) -> None:
+    """The descriptor stays open: systemd-tmpfiles deletes no old files in a locked directory."""
+    fcntl.flock(os.open(path, os.O_RDONLY | os.O_DIRECTORY), fcntl.LOCK_SH)
+
+
+def _create_sticky_directory(path: str) -> str:
+    os.mkdir(path)
+    os.chmod(path, 0o1777)
+    return path
+
+
+def _create_sources(prefixes: dict[str, str | None], containment_id: str) -> dict[str, int]:
+    """Create an empty directory on disk for each mount point with a prefix, and return their descriptors."""
     sources = {}
-    for parent in storage.list_paths(containment_id):
+    for prefix in filter(None, set(prefixes.values())):
         try:
-            os.makedirs(parent, mode=0o700)
-            if os.path.dirname(parent) in directories:
-                # The descriptor stays open: systemd-tmpfiles deletes no old files in a locked directory.
-                fcntl.flock(os.open(parent, os.O_RDONLY | os.O_DIRECTORY), fcntl.LOCK_SH)
-            for index, directory in enumerate(directories):
-                if f"{storage.path_prefixes[directory]}{containment_id}" == parent:
-                    os.mkdir(path := f"{parent}/{index}")
-                    os.chmod(path, 0o1777)
-                    sources[directory] = os.open(path, _PATH_FLAGS)
+            os.makedirs(parent := prefix + containment_id, mode=0o700)
+            if os.path.dirname(parent) in prefixes:
+                _lock_directory(parent)
+            for index, directory in enumerate(prefixes):
+                if prefixes[directory] == prefix:
+                    sources[directory] = os.open(_create_sticky_directory(f"{parent}/{index}"), _PATH_FLAGS)
         except OSError as error:  # A disk that the former owner has filled must not fail the next grant.
             _logger.warning("cannot create %s, so this grant's temporary files use memory: %s", parent, error)
     return sources

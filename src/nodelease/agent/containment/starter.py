@@ -14,6 +14,7 @@ from nodelease.agent.containment.spawner import (
     StartMissedError,
     is_node_error,
 )
+from nodelease.agent.containment.step_requests import StepRequests
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import OpenContainment, StartProcess
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG
@@ -31,6 +32,7 @@ class Starter:
         spawner: Spawner,
         pipes: OutputPipes,
         environments: Environments,
+        step_requests: StepRequests,
     ) -> None:
         self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
         self._supervisor = supervisor
@@ -38,6 +40,7 @@ class Starter:
         self._spawner = spawner
         self._pipes = pipes
         self._environments = environments
+        self._step_requests = step_requests
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
 
     def open_grant(self, grant: OpenContainment) -> None:
@@ -71,12 +74,13 @@ class Starter:
             writers = self._pipes.open_pipes(attempt)
             if account_error is not None:
                 raise account_error
+            command, descriptors = start.command, {1: writers[0], 2: writers[1]}
             if start.run_command is not None:
                 self._environments.prepare_command(start.run_command)
-            command = self._environments.prepare_command(start.command)
+                descriptors[0] = self._step_requests.open_socket()
+            attempt.conflict_count = self._environments.prepare_command(command)
             if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
-            descriptors = {1: writers[0], 2: writers[1]}
             if command.worker_request is not None and self._grant.queue_id:
                 worker = supervisor.workers.send_request(command, start.limits, attempt.tag, writers)
                 supervisor.attach_worker(attempt, worker)

@@ -12,6 +12,7 @@ from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.channel import Channel, RankStarted
 from nodelease.agent.containment.outcomes import OutcomeWriter
 from nodelease.agent.containment.pipes import OutputPipes
+from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.process_table import ProcessTable, has_executed, read_exit_code, send_signal
 from nodelease.agent.containment.workers import Worker, WorkerCache
 from nodelease.agent.process_tags import read_attempt_tag
@@ -31,6 +32,7 @@ class Supervisor:
         pipes: OutputPipes,
         spool: Spool,
         cgroups: ContainmentCgroups | None,
+        directories: PrivateDirectories | None,
     ) -> None:
         self.attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
         self.running: dict[int, Attempt] = {}  # By the pid of the unreaped main process.
@@ -38,7 +40,7 @@ class Supervisor:
         self.worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
         self.awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
         self.workers = WorkerCache()
-        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts)
+        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts, directories)
         self.is_closed = False
         # Gets the pid of each child that has stopped or exited, and whether it has stopped.
         self.on_child_change: Callable[[int, bool], None] | None = None
