@@ -8,8 +8,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from nodelease.config import SchedulerReplica
+from nodelease.directory_markers import create_marker
 from nodelease.protocol.allocation import Renew
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.scheduler import pacing
 from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
@@ -199,17 +201,53 @@ def test_events_with_many_nodes_are_sealed_early(monkeypatch):
     assert sum(event.kind == "succeeded" for event in events) == 5
 
 
-def test_totals_stay_right_and_old_times_are_an_error_beyond_the_share_of_the_store(monkeypatch):
+def test_events_stay_beyond_the_share_of_the_store(monkeypatch):
     max_stored_bytes = 3000
     monkeypatch.setattr(archive, "MAX_STORE_FRACTION", max_stored_bytes / (6400 << 20))
     cluster = LoggedCluster(monkeypatch, None)
     cluster.run_workload(30)
     segments = asyncio.run(cluster.get_prefix(archive.SEGMENT_PREFIX))
-    assert max_stored_bytes / 2 < sum(map(len, segments.values())) <= max_stored_bytes
+    assert sum(map(len, segments.values())) > max_stored_bytes
+    report = asyncio.run(cluster.log.get_usage(None, None, None))
+    assert report.users[0].node_s == pytest.approx(6 * (report.end_time - report.start_time), rel=0.01)
+    unix_time, owners = cluster.samples[0]
+    assert asyncio.run(cluster.log.get_node_history("n00", unix_time)).owner == owners["n00"]
+
+
+def test_totals_stay_right_and_old_times_are_an_error_without_the_oldest_files(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(30)
+    for path in sorted((tmp_path / "events").iterdir())[:-2]:
+        path.unlink()
     report = asyncio.run(cluster.log.get_usage(None, None, None))
     assert report.users[0].node_s == pytest.approx(6 * (report.end_time - report.start_time), rel=0.01)
     with pytest.raises(NotFoundError, match="does not cover"):
         asyncio.run(cluster.log.get_node_history("n00", cluster.samples[0][0]))
+
+
+def test_unmounted_archive_gets_no_segment_and_hides_no_event(monkeypatch, tmp_path):
+    def count_successes(after):
+        events = asyncio.run(cluster.log.list_events(after, 10_000, None))
+        return sum(event.kind == "succeeded" for event in events)
+
+    (directory := tmp_path / "archive").mkdir()
+    cluster = LoggedCluster(monkeypatch, directory)
+    cluster.config = replace(cluster.config, scheduler=[SchedulerReplica("s1", "host:1", "host:2")])
+    cluster.start_term()
+    cluster.run_workload(5)
+    assert (count_successes(0), list(directory.iterdir())) == (5, [])
+    create_marker(directory, "s1")
+    asyncio.run(cluster.log.move_stored_segments())
+    assert not cluster.segment_values
+    sequence = cluster.scheduler.ledger.counters.sequence
+    directory.rename(tmp_path / "shared")
+    directory.mkdir()
+    cluster.run_requests(5)
+    assert count_successes(sequence) == 5
+    with pytest.raises(NodeleaseError, match="is not mounted"):
+        count_successes(0)
+    (tmp_path / "shared").rename(directory)  # It fails unless the mount point is still empty.
+    assert count_successes(0) == 10
 
 
 def test_segments_of_a_later_term_replace_those_after_a_restored_backup(monkeypatch, tmp_path):

@@ -33,6 +33,7 @@ from nodelease.certificates import (
     read_expiry,
 )
 from nodelease.config import BaseHook, SchedulerReplica, SiteConfig, StoreMember
+from nodelease.directory_markers import require_marker_majority
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
@@ -62,9 +63,9 @@ def check_machine(config: SiteConfig) -> list[Finding]:
         findings += map(_check_hook, (*config.hook, *config.health_hook))
         findings += _check_logins()
     if roles & {"agent", "scheduler", "service"}:  # The last two serve the output.
-        findings.append(_check_directory("output_directory", config.output_directory))
+        findings.append(_check_directory("output_directory", config.output_directory, config))
     if roles & {"scheduler", "service"} and config.archive_directory is not None:
-        findings.append(_check_directory("archive_directory", config.archive_directory))
+        findings.append(_check_directory("archive_directory", config.archive_directory, config))
     findings += [asyncio.run(_check_scheduler(config, replica)) for replica in config.scheduler]
     if STORE_ROLE in roles:
         findings += _check_store(config)
@@ -118,7 +119,7 @@ def _find_address_mismatch(config: SiteConfig, identity: Identity, hosts: list[s
     return None
 
 
-def _check_directory(key: str, path: str) -> Finding:
+def _check_directory(key: str, path: str, config: SiteConfig) -> Finding:
     try:
         with tempfile.TemporaryFile(dir=path) as file:
             owner_id = os.fstat(file.fileno()).st_uid
@@ -126,6 +127,10 @@ def _check_directory(key: str, path: str) -> Finding:
         return Finding(key, "error", f"cannot create a file in {path}: {error.strerror}")
     if owner_id != os.geteuid():
         return Finding(key, "error", f"a new file has {owner_id=}; export it with no_root_squash")
+    try:
+        require_marker_majority(Path(path), [replica.name for replica in config.scheduler])
+    except OSError as error:
+        return Finding(key, "error", str(error))
     return Finding(key, "ok", f"{path} is writable")
 
 

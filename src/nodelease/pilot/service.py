@@ -167,7 +167,11 @@ class PilotService(PilotDriver):
     async def _recover_and_serve_queue(self) -> None:
         allocation = await self._wait_for_allocation()
         storage = await SiteStorage.open(
-            self._store_client, allocation.queue_id, self._incarnation, self._config.archive_directory
+            self._store_client,
+            allocation.queue_id,
+            self._incarnation,
+            self._config.archive_directory,
+            [replica.name for replica in self._config.scheduler],
         )
         log = QueueLog(storage, allocation.queue_id)
         queue = await retry_call(log.recover_queue)

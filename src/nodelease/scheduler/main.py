@@ -17,6 +17,7 @@ from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.leader_relay import LeaderRelay
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.routes import SchedulerRoutes
+from nodelease.scheduler.service.directory_marking import MarkerWriter
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.liveness.process import supervise_heartbeat_process
 from nodelease.scheduler.service.replica import Replica
@@ -74,6 +75,9 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
                 accept_connections(http_socket, http_context, http_server, pool, CLIENT_PRIORITY)
             )
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
+            scheduler_names = [each.name for each in config.scheduler]
+            for directory in filter(None, (config.output_directory, config.archive_directory)):
+                group.create_task(MarkerWriter(directory, settings.name, scheduler_names).run())
             group.create_task(health.run())
             group.create_task(metrics.run())
             await replica.run()

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from nodelease.files import replace_synced_file
+from nodelease.directory_markers import write_archive_file
 from nodelease.pilot.log.segments import KeyRange
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
@@ -26,22 +26,33 @@ class SiteStorage:
     """Writes wait out an outage of the store. Reads raise `UnavailableError`."""
 
     def __init__(
-        self, client: StoreClient, writer: FencedWriter, queue_id: str, archive_directory: str | None
+        self,
+        client: StoreClient,
+        writer: FencedWriter,
+        queue_id: str,
+        archive_directory: str | None,
+        scheduler_names: Sequence[str],
     ) -> None:
         self.term = writer.term
         self.has_archive = archive_directory is not None
         self._client, self._writer, self._queue_id = client, writer, queue_id
         self._archive_directory = Path(archive_directory or "")
+        self._scheduler_names = scheduler_names
         self._resumed_at_s = 0.0
 
     @classmethod
     async def open(
-        cls, client: StoreClient, queue_id: str, incarnation: int, archive_directory: str | None
+        cls,
+        client: StoreClient,
+        queue_id: str,
+        incarnation: int,
+        archive_directory: str | None,
+        scheduler_names: Sequence[str] = (),
     ) -> "SiteStorage":
-        """Fence every earlier incarnation."""
+        """Fence every earlier incarnation. The archive needs the markers of most `scheduler_names`."""
         key = f"queues/{queue_id}/writer"
         writer = await retry_call(lambda: acquire_writer(client, key, incarnation))
-        return cls(client, writer, queue_id, archive_directory)
+        return cls(client, writer, queue_id, archive_directory, scheduler_names)
 
     async def read_value(self, name: str) -> bytes | None:
         """Return a small value that is stored beside the log."""
@@ -67,7 +78,9 @@ class SiteStorage:
         await self._writer.commit(puts, delete_ranges=delete_ranges)
 
     async def write_file(self, name: str, data: bytes) -> None:
-        await asyncio.to_thread(replace_synced_file, self._archive_directory / name, data)
+        await asyncio.to_thread(
+            write_archive_file, self._archive_directory, name, data, self._scheduler_names
+        )
 
     async def read_file(self, name: str, extents: Sequence[tuple[int, int]]) -> list[bytes]:
         def read_extents() -> list[bytes]:

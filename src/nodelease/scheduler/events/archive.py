@@ -4,6 +4,7 @@ Without that directory, and while it cannot be written, a segment is a value in 
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import re
@@ -16,14 +17,14 @@ import msgspec
 from msgspec import Struct
 
 from nodelease.config import SiteConfig
-from nodelease.files import replace_synced_file, sync_path
+from nodelease.directory_markers import require_marker_majority, write_archive_file
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.resources import Event
 from nodelease.store.large_values import join_values, split_value
 
 SEGMENT_PREFIX = "history/segments/"
 SIZE_PREFIX = "history/segment-sizes/"  # The index of the stored segments, which a new leader reads.
-MAX_STORE_FRACTION = 0.25  # Of `store_quota_mb`. Above it, the oldest stored segments are deleted.
+MAX_STORE_FRACTION = 0.25  # Of `store_quota_mb`. Above it, each further stored segment logs an error.
 WRITE_TIMEOUT_S = 30.0
 
 _logger = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ def _get_segment_key(name: SegmentName) -> str:
 class EventArchive:
     def __init__(self, config: SiteConfig, store: KeyValueStore) -> None:
         self._directory = Path(config.archive_directory, "events") if config.archive_directory else None
+        self._scheduler_names = [replica.name for replica in config.scheduler]
         self._store = store
         self._max_stored_bytes = MAX_STORE_FRACTION * (config.store_quota_mb << 20)
         self._stored_sizes: dict[SegmentName, int] = {}
@@ -88,14 +90,12 @@ class EventArchive:
         self._stored_sizes[name] = len(data)
         for key, value in split_value(_get_segment_key(name), data).items():
             await self._store.put(key, value)
-        while sum(self._stored_sizes.values()) > self._max_stored_bytes:
-            oldest_name = min(self._stored_sizes)
+        if sum(self._stored_sizes.values()) > self._max_stored_bytes:
             _logger.error(
-                "deleting the events up to sequence=%d, because the stored events exceed %.0f%% of "
-                "store_quota_mb; set archive_directory to a writable directory",
-                *(oldest_name.last_sequence, 100 * MAX_STORE_FRACTION),
+                "the stored events exceed %.0f%% of store_quota_mb; set archive_directory to a writable "
+                "directory",
+                100 * MAX_STORE_FRACTION,
             )
-            await self._delete_stored_segment(oldest_name)
 
     async def move_stored_segments(self) -> None:
         """Move the segments from the store to `archive_directory`, as far as it can be written."""
@@ -108,26 +108,34 @@ class EventArchive:
                     return
             await self._delete_stored_segment(name)
 
-    async def list_segments(self, sealed_sequence: int) -> list[SegmentName]:
-        """Return the segments up to `sealed_sequence` in order.
+    async def list_segments(self, sealed_sequence: int) -> tuple[list[SegmentName], str]:
+        """Return the segments up to `sealed_sequence` in order, and why archived ones may be missing.
 
         A later term replaces what an earlier one wrote before a failover or after a restored backup.
         """
-        all_names = set(self._stored_sizes)
-        try:
-            if self._directory is not None:
-                all_names.update(_parse_names(await asyncio.to_thread(os.listdir, self._directory)))
-        except FileNotFoundError:
-            pass
-        except OSError as error:
-            raise NodeleaseError(f"cannot list the event archive: {error}") from None
+        all_names, error = set(self._stored_sizes), ""
+        if self._directory is not None:
+            file_names, error = await asyncio.to_thread(self._list_files, self._directory)
+            all_names.update(_parse_names(file_names))
         names: list[SegmentName] = []
         for name in sorted(all_names):
             if name.last_sequence <= sealed_sequence and not (names and name.term < names[-1].term):
                 while names and names[-1].last_sequence > name.after_sequence:
                     names.pop()
                 names.append(name)
-        return names
+        return names, error
+
+    def _list_files(self, directory: Path) -> tuple[list[str], str]:
+        file_names: list[str] = []
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                file_names = os.listdir(directory)
+            require_marker_majority(directory.parent, self._scheduler_names)
+            with contextlib.suppress(FileNotFoundError):  # The mount may just have returned.
+                file_names = file_names or os.listdir(directory)
+        except OSError as error:
+            return file_names, f"cannot list the event archive: {error}"
+        return file_names, ""
 
     async def read_segment(self, name: SegmentName) -> Segment:
         stored_data = await self._read_stored_segment(name) if name in self._stored_sizes else None
@@ -158,9 +166,9 @@ class EventArchive:
         """A hung file system raises TimeoutError, and blocks at most one thread."""
 
         def write_file() -> None:
-            directory.mkdir(mode=0o700, exist_ok=True)
-            sync_path(directory.parent)
-            replace_synced_file(directory / name.format(), data)
+            write_archive_file(
+                directory.parent, f"{directory.name}/{name.format()}", data, self._scheduler_names
+            )
 
         if self._file_write is not None and not self._file_write.done():
             raise TimeoutError("an earlier write has not returned")

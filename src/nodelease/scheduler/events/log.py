@@ -11,7 +11,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageReport
 from nodelease.protocol.resources import Event, Work
 from nodelease.scheduler.entities import Pilot
@@ -164,13 +164,19 @@ class EventLog:
         history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s, clock_id)
         sealed_sequence, get_correction, names = history.sequence, history.get_correction, []
         if is_needed is not None:
+            all_names, listing_error = await archive.list_segments(sealed_sequence)
+            next_sequence, end_time = sealed_sequence, history.time  # Of the segment that must come next.
             # From the newest, because a time can occur twice after an outage of unknown duration.
-            for name in reversed(await archive.list_segments(sealed_sequence)):
-                if not is_needed(
-                    name.last_sequence, name.end_time_ms / 1000 + get_correction(name.last_sequence)
-                ):
+            for name in reversed(all_names):
+                if listing_error and name.last_sequence != next_sequence:
+                    break
+                end_time = name.end_time_ms / 1000 + get_correction(name.last_sequence)
+                if not is_needed(name.last_sequence, end_time):
                     break
                 names.append(name)
+                next_sequence = name.after_sequence
+            if listing_error and next_sequence > 0 and is_needed(next_sequence, end_time):
+                raise NodeleaseError(listing_error)
             if names := names[::-1]:
                 checkpoint = (await archive.read_segment(names[0])).checkpoint
                 correction_s = get_correction(names[0].last_sequence)
