@@ -25,8 +25,11 @@ class SlowFileSystem:
         self._server = server
 
     def replace_directory(self, path):
-        """Make the empty directory `path` a link to this file system."""
-        path.rmdir()
+        """Make the directory `path` a link to this file system, which gets a copy of its content."""
+        for source in path.rglob("*"):  # Only the markers of the schedulers, which are empty files.
+            target = Path(self.mount_point, source.relative_to(path))
+            target.mkdir() if source.is_dir() else target.write_bytes(source.read_bytes())
+        path.rename(f"{path}.replaced")
         path.symlink_to(self.mount_point)
 
     def pause_server(self):

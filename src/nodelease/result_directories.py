@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from nodelease.files import sync_path
-from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.message import Command
 
 if TYPE_CHECKING:  # Every agent imports this module.
@@ -90,16 +90,16 @@ def publish_attempt(
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
-    Return False if it was published before, or if the task has removed its directory.
+    Return False if it was published before. Raise NotFoundError if `staging_directory` lacks the attempt.
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
     try:
         is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:
-        if isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory):
-            return False
-        raise NodeleaseError(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
+        is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory)
+        error_type = NotFoundError if is_missing else NodeleaseError
+        raise error_type(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)
     return is_new

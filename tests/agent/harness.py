@@ -190,7 +190,7 @@ async def open_site(agent_user=CURRENT_USER):
             scheduler = [{{name = "s1", address = "{address}", http_address = "127.0.0.1:3"}}]
             """
         )
-        (directory / "output").mkdir()
+        (directory / "output/.schedulers").mkdir(parents=True)
         site.work_directory.mkdir()
         site.work_directory.chmod(0o777)
         directory.chmod(0o755)

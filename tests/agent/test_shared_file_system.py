@@ -96,6 +96,22 @@ def test_owner_creates_the_output_directory_if_root_is_squashed():
     asyncio.run(run_task())
 
 
+def test_empty_mount_point_saves_neither_output_nor_a_result(tmp_path):
+    async def run_tasks():
+        async with open_site() as site:
+            await site.start_daemon("-c", AGENT_SCRIPT, site.directory, CURRENT_USER)
+            pilot = await site.grant_to_pilot(1)
+            (site.directory / "output/.schedulers").rmdir()
+            pilot.launch(1, "seq 10000")
+            assert "is not mounted" in (await pilot.receive_outcome(1)).output_error
+            assert not list((site.directory / "output").iterdir())
+            pilot.launch(2, "true", environment={STAGING_VARIABLE: str(tmp_path / "out/.attempts-p")})
+            outcome = await pilot.receive_outcome(2)
+            assert outcome.exit_code == 1 and b"cannot sync the result directory" in outcome.stderr.inline
+
+    asyncio.run(run_tasks())
+
+
 def test_publication_passes_a_cached_absence_of_the_directory(tmp_path, monkeypatch):
     (tmp_path / "results/.attempts-p/1.1").mkdir(parents=True)
     open_file, rename_file, opened_paths = os.open, Path.rename, set()

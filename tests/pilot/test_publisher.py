@@ -43,7 +43,7 @@ class InProcessPublisher:
         return handle_request(request)
 
 
-def append_success(queue, staging_directory):
+def append_success(queue, staging_directory, *, is_version_3=False):
     task_id, spec = (
         queue.next_id,
         TaskSpec(command=("true",), environment={STAGING_VARIABLE: staging_directory}),
@@ -52,7 +52,11 @@ def append_success(queue, staging_directory):
     append_tasks(queue, Submission(key=str(task_id), tasks=[spec]))
     queue.append(Admitted(task_id))
     queue.append(Placed(task_id, "node", 1))
-    queue.append(Ended(Outcome(AttemptId(task_id, 1), 1, "exited", 0, 1.0)))
+    record = Ended(Outcome(AttemptId(task_id, 1), 1, "exited", 0, 1.0))
+    if is_version_3:  # That log format has the success before its publication.
+        queue.replay([record])
+    else:
+        queue.append(record)
 
 
 def fail_listing(path):
@@ -63,7 +67,7 @@ def fail_listing(path):
 def recovered_pilot(tmp_path, monkeypatch):
     """Task 1 has succeeded and is still staged, and the new incarnation could not list its directory."""
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
-    append_success(queue, staging_directory)
+    append_success(queue, staging_directory, is_version_3=True)
     queue.take_records()
     publisher = Publisher(store, store, queue, InProcessPublisher())
     asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
@@ -86,7 +90,7 @@ def test_failed_listing_holds_dependents_of_earlier_successes_until_their_purge(
 
 def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_pilot, tmp_path):
     publisher, queue, _ = recovered_pilot
-    append_success(queue, str(tmp_path / "out/.attempts-p"))
+    append_success(queue, str(tmp_path / "out/.attempts-p"), is_version_3=True)
     names_at_commit = []
 
     async def wait_for_commit():
@@ -101,6 +105,7 @@ def test_failed_listing_is_retried_and_publishes_only_after_a_commit(recovered_p
 def test_purge_waits_for_the_commit_of_a_result_without_output_files(tmp_path):
     queue, batches = TaskQueue(), []
     append_success(queue, str(tmp_path / ".attempts-p"))
+    queue.append(Ended(queue.tasks[1].history[-1].outcome))
 
     async def commit_results(paths):
         batches.append(queue.take_records())
@@ -117,6 +122,7 @@ def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_pat
     async def publish_success(name):
         append_success(queue, str(tmp_path / name / ".attempts-p"))
         await publisher.write_batch(queue.take_records())
+        await publisher.publish_new_attempts()
 
     async def run():
         await publish_success("a")
@@ -128,8 +134,8 @@ def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_pat
                 await publish_success("a")
             for name in ("a", "b"):
                 await publish_success(name)
-            assert (list(queue.unpublished_attempts), os.path.isdir(tmp_path / "b/4")) == ([2, 3], True)
-            assert "has not answered" in queue.publication_error
+            assert (list(queue.staging_errors), os.path.isdir(tmp_path / "b/4")) == ([2, 3], True)
+            assert "has not answered" in queue.staging_errors[2]
         finally:
             hung_process.send_signal(signal.SIGCONT)
         await hung_process.wait()
@@ -138,7 +144,7 @@ def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_pat
 
     monkeypatch.setattr(publisher_process, "REPLY_TIMEOUT_S", 120)
     asyncio.run(run())
-    assert (queue.unpublished_attempts, sorted(os.listdir(tmp_path / "a"))[1:]) == ({}, ["1", "2", "3"])
+    assert (queue.staging_errors, sorted(os.listdir(tmp_path / "a"))[1:]) == ({}, ["1", "2", "3"])
 
 
 def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_path):

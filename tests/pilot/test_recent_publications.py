@@ -64,7 +64,9 @@ def test_dependent_gets_the_results_of_its_parents_that_its_own_node_has_written
     queue, store = TaskQueue(), MemoryStore()
     for _ in range(3):
         append_success(queue, str(tmp_path / ".attempts-p"))
-    asyncio.run(Publisher(store, store, queue, InProcessPublisher()).write_batch(queue.take_records()))
+    publisher = Publisher(store, store, queue, InProcessPublisher())
+    asyncio.run(publisher.write_batch(queue.take_records()))
+    asyncio.run(publisher.publish_new_attempts())
     append_tasks(queue, Submission(key="dependent", tasks=[TaskSpec(command=("true",), after=(2, 3))]))
     queue.append(Admitted(4))
 

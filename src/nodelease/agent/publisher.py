@@ -8,7 +8,7 @@ import sys
 import msgspec
 
 from nodelease.agent.account import Account
-from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import (
     list_staged_task_ids,
@@ -25,11 +25,15 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
             publish_attempt(staging_directory, task_id, attempt, original_id)
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
+            if isinstance(error, NotFoundError):
+                reply.missing_task_ids.add(task_id)
+            reply.rename_errors[task_id] = str(error)
             reply.errors.append(str(error))
     for staging_directory in {attempt[0] for attempt in request.attempts}:
         try:
             sync_publications(staging_directory)
         except NodeleaseError as error:
+            reply.settled_task_ids -= {each[1] for each in request.attempts if each[0] == staging_directory}
             reply.errors.append(str(error))
     for staging_directory in request.listed_directories:
         try:

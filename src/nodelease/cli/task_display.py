@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+import time
 from collections.abc import Iterable
 
 import typer
@@ -17,6 +18,9 @@ from nodelease.client.client import Client
 from nodelease.client.tasks import count_unfinished_tasks
 from nodelease.protocol.tasks import Receipt, Task, TaskDetail, TaskSummary
 from nodelease.result_directories import get_submitted_command
+
+PUBLICATION_TIMEOUT_S = 10.0  # For the pilot to confirm the renames that the client has made.
+PUBLICATION_POLL_INTERVAL_S = 0.2
 
 
 def _merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
@@ -77,7 +81,10 @@ def wait_and_report(
         summary = client.wait_for_tasks(pilot, id_ranges, timeout_s=timeout_s, on_progress=report_progress)
     if result_directory is not None:
         client.publish_results(pilot, result_directory)
-        summary.publication_error = None
+        deadline_s = time.monotonic() + PUBLICATION_TIMEOUT_S
+        while summary.publication_error and time.monotonic() < deadline_s:
+            time.sleep(PUBLICATION_POLL_INTERVAL_S)
+            summary = client.wait_for_tasks(pilot, id_ranges, timeout_s=timeout_s)
     print_result(summary, describe_summary(pilot, summary))
     if summary.counts.get("failed"):
         print_hint(

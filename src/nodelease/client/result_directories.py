@@ -29,7 +29,7 @@ def add_result_directory(
 async def publish_results(
     pilot: str, result_directory: PathLike, get_task: Callable[[int], Awaitable[TaskDetail]]
 ) -> list[int]:
-    """Publish each succeeded task that is still staged, and return the ids."""
+    """Publish each successful attempt that is still staged, and return the ids."""
     staging_directory = get_staging_directory(pilot, result_directory)
     published_ids = []
     for task_id in list_staged_task_ids(staging_directory):
@@ -38,7 +38,8 @@ async def publish_results(
         except NotFoundError:  # Left by a queue of another cluster.
             continue
         if (
-            task.state == "succeeded"
+            task.state in ("succeeded", "running")
+            and [(each.outcome, each.exit_code) for each in task.attempts[-1:]] == [("exited", 0)]
             and task.spec.environment.get(STAGING_VARIABLE) == staging_directory
             and publish_attempt(staging_directory, task_id, task.attempts[-1].attempt, task.original_id)
         ):

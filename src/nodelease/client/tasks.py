@@ -192,7 +192,8 @@ class TaskMethods(PilotMethods):
     ) -> TaskSummary:
         """Wait until no task is queued or running, or until the pilot has ended and left some queued.
 
-        With `task_ids`, as for `cancel_tasks`, only those tasks are awaited and counted.
+        With `task_ids`, as for `cancel_tasks`, only those tasks are awaited and counted. The wait also
+        ends, with a `publication_error`, if only tasks remain whose result directories cannot be published.
         """
         method, body = ("GET", None) if task_ids is None else ("POST", _select_tasks(task_ids))
 
@@ -202,6 +203,8 @@ class TaskMethods(PilotMethods):
             """Only a summary from after the pilot's end has all of its results."""
             nonlocal has_ended
             if count_unfinished_tasks(summary) == 0 or (has_ended and not summary.is_pilot_active):
+                return True
+            if count_unfinished_tasks(summary) == summary.unpublished_count:
                 return True
             has_ended = not summary.is_pilot_active and (await self.get_pilot(pilot)).state == "ended"
             return False

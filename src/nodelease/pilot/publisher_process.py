@@ -11,7 +11,7 @@ from nodelease.protocol.publication import PublicationReply, PublicationRequest
 
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
-REPLY_TIMEOUT_S = 5.0  # The queue's commits wait meanwhile, so it is below `COMMIT_TIMEOUT_S`.
+REPLY_TIMEOUT_S = 5.0  # Requests for other directories wait meanwhile.
 MAX_HUNG_PROCESS_COUNT = 4  # With this many, no request is sent until one of them has ended.
 
 

@@ -177,6 +177,6 @@ class PilotService(PilotDriver):
         queue = await retry_call(log.recover_queue)
         self.publisher = publisher = Publisher(log, storage, queue, PublisherProcess(allocation.user))
         await publisher.recover()
-        self._start_task(publisher.run_retries(self.wait_for_commit))
+        self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
         await self._serve_queue(queue, log, storage, publisher.write_batch)

@@ -108,11 +108,13 @@ class TaskService:
         return self._add_publication_error(summary, selection)
 
     def _add_publication_error(self, summary: TaskSummary, selection: TaskSelection) -> TaskSummary:
-        """Call it after the commit, which includes the renames of the results in `summary`."""
         queue = self._service.get_dispatcher().queue
         id_ranges = [(1, queue.next_id)] if selection.id_ranges is None else selection.id_ranges
         if queue.publication_error and queue.find_unpublished_task(id_ranges) is not None:
             summary.publication_error = queue.publication_error
+        for task_id in selections.filter_task_ids(queue, selection, queue.staging_errors):
+            summary.publication_error = queue.staging_errors[task_id]
+            summary.unpublished_count += 1
         return summary
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:

@@ -140,6 +140,10 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
     if status.placement is not None:
         task.attempt_count += 1
         task.node, task.start_time = status.placement[0], status.start_time
+    elif status.is_staged:
+        task.node, task.start_time = status.history[-1].node, status.start_time
+        error = queue.staging_errors.get(status.id)
+        task.reason = "its result directory is not published yet" + (f": {error}" if error else "")
     elif state == "cancelled":
         code = queue.states.get_code(status.id)
         if code == states.MAX_CODE:
@@ -196,7 +200,7 @@ async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
         )
     if task.state == "queued":
         explanation = explain_wait(dispatcher, status.entry, task_id)
-    elif task.state == "running":
+    elif task.state == "running" and not status.is_staged:
         explanation = f"{'being cancelled' if status.is_cancel_requested else 'running'} on {task.node}"
     elif task.state == "cancelled":
         explanation = task.reason or "cancelled by a user"

@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec.structs import replace
+
 from nodelease.protocol.message import Command, Message, Part
 
 RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended", "resources"]
@@ -112,6 +114,15 @@ class Outcome(Part, frozen=True):
     @property
     def output_error(self) -> str:
         return (self.stdout and self.stdout.error) or (self.stderr and self.stderr.error) or ""
+
+    def convert_to_failure(self, error: str) -> "Outcome":
+        """Return the outcome, with exit code 1, of a success whose result directory `error` has lost."""
+        stderr = self.stderr or Output()
+        if stderr.path:
+            stderr = replace(stderr, error=stderr.error or error)
+        else:
+            stderr = replace(stderr, inline=stderr.inline + f"nodelease: {error}\n".encode(errors="replace"))
+        return replace(self, exit_code=1, stderr=stderr)
 
 
 class Attached(Message):

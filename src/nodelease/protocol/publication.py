@@ -1,9 +1,18 @@
-"""Messages between a pilot and its publisher process. Each is one line of JSON."""
+"""Messages between a pilot and its publisher process. Each is one line of JSON.
+
+After an upgrade in place, a running pilot starts the new release's publisher, so new fields need defaults.
+"""
+
+from typing import NamedTuple
 
 from msgspec import Struct
 
-# (staging directory, task id, recorded attempt, `Task.original_id`)
-StagedAttempt = tuple[str, int, int, int | None]
+
+class StagedAttempt(NamedTuple):
+    staging_directory: str
+    task_id: int
+    attempt: int
+    original_id: int | None = None
 
 
 class PublicationRequest(Struct):
@@ -15,4 +24,6 @@ class PublicationRequest(Struct):
 class PublicationReply(Struct):
     staged_task_ids: dict[str, list[int]] = {}  # By listed directory.
     errors: list[str] = []
-    settled_task_ids: set[int] = set()  # Of `attempts`: published, or the task has removed its directory.
+    settled_task_ids: set[int] = set()  # Of `attempts`: published and synced.
+    rename_errors: dict[int, str] = {}  # By task id. They are in `errors` too.
+    missing_task_ids: set[int] = set()  # Of those: the staging directory exists, and lacks the attempt's.

@@ -140,3 +140,4 @@ class TaskSummary(Struct):
     publication_error: str | None = None  # In a wait, while an awaited result directory is not published.
     purged_count: int = 0  # Selected tasks whose result no longer exists. They are in none of `counts`.
     wait_reason: str | None = None  # Why the pilot's queued tasks do not run.
+    unpublished_count: int = 0  # In a wait: tasks that are `running` only because of a `publication_error`.

@@ -25,6 +25,7 @@ from nodelease.agent.containment.channel import Channel, encode_frame
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.forking import run_and_exit
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES, CopyJob, StagingDirectory
+from nodelease.directory_markers import require_marker_directory
 from nodelease.protocol.message import Message
 
 MAX_CHUNK_BYTES = 2**20
@@ -151,7 +152,7 @@ class _Copier:
 
         try:
             with _access_files_as(self._owner):
-                if os.path.isdir(path):  # The task may have removed it.
+                if stat.S_ISDIR(os.stat(path).st_mode):  # An absence is an error: a mount may have changed.
                     for _, _, names, descriptor in os.fwalk(path, onerror=raise_error):
                         for name in names:
                             _sync_regular_file(name, descriptor)
@@ -209,7 +210,13 @@ class _Copy:
         indices = self._staging.list_segment_indices(self._job)
         self._offset = indices[0] * SEGMENT_BYTES if indices else 0
         with self._record_error():
+            output_directory = Path(self._job.path).parents[2]
+            require_marker_directory(output_directory)
             self._open_target()
+            # The mount may have been lost, and may also have returned, since the first check.
+            require_marker_directory(output_directory)
+            with contextlib.suppress(PermissionError):  # Root may be squashed.
+                os.lstat(self._job.path)
             if is_append_only:
                 self._kept_bytes = self._get_size()
             elif indices[:1] == [0] and self._get_size():

@@ -19,7 +19,6 @@ from nodelease.protocol.attempts import Outcome, Output
 
 # The outcome of a killed attempt, and the exit code of a rank, wait at most this long for their output.
 COPY_TIMEOUT_S = 2.0
-SYNC_FAILURE_EXIT_CODE = 1
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -98,7 +97,7 @@ class OutputSaver:
                 _complete_output(output, closers) for output in (outcome.stdout, outcome.stderr)
             )
             saved = replace(outcome, stdout=stdout, stderr=stderr)
-            on_saved(_fail_outcome(saved, sync_error) if sync_error else saved)
+            on_saved(saved.convert_to_failure(sync_error) if sync_error else saved)
 
         self._start_task(await_copies())
 
@@ -170,12 +169,3 @@ def _complete_output(output: Output | None, closers: dict[str, asyncio.Task[Copi
     reply = closer.result() if closer.done() else CopierReply(PENDING_COPY_ERROR)
     error = output.error or reply.error
     return Output(path=output.path, error=error) if reply.has_file else Output(output.inline, error=error)
-
-
-def _fail_outcome(outcome: Outcome, error: str) -> Outcome:
-    stderr = outcome.stderr or Output()
-    if stderr.path:
-        stderr = replace(stderr, error=stderr.error or error)
-    else:
-        stderr = replace(stderr, inline=stderr.inline + f"nodelease: {error}\n".encode(errors="replace"))
-    return replace(outcome, exit_code=SYNC_FAILURE_EXIT_CODE, stderr=stderr)

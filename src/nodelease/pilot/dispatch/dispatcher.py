@@ -116,7 +116,8 @@ class Dispatcher:
     @property
     def is_settled(self) -> bool:
         queue = self.queue
-        return not (self.is_active or self.held_task_ids or queue.counts["running"] or queue.is_dirty)
+        running_count = queue.counts["running"] - len(queue.staging_errors)
+        return not (self.is_active or self.held_task_ids or running_count or queue.is_dirty)
 
     @property
     def has_pending_work(self) -> bool:

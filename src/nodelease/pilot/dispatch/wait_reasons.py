@@ -31,6 +31,9 @@ def explain_backlog(dispatcher: Dispatcher) -> str:
 
 def explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
     queue, spec = dispatcher.queue, entry.spec
+    for staged_id, error in queue.staging_errors.items():
+        if any(first <= staged_id <= last for first, last in entry.dependencies):
+            return _UNPUBLISHED_REASON + error
     for dependency, (first, last) in zip(spec.after, entry.dependencies, strict=True):
         if queue.states.find_id(range(first, last + 1), states.IS_UNFINISHED) is not None:
             return f"waiting for its dependency {dependency!r}"

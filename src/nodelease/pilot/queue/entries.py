@@ -119,6 +119,11 @@ class TaskStatus(Struct, eq=False, gc=False):
     start_time: float | None = None  # Unix time, while it runs.
     failed_at_s: float = -math.inf  # The local clock at its latest failure. It is not stored.
 
+    @property
+    def is_staged(self) -> bool:
+        """Whether the last attempt of `history` waits for the publication of its result directory."""
+        return self.phase == "running" and self.placement is None
+
     def get_rank(self) -> Rank:
         return (-self.entry.spec.priority, 0 if self.list_killed_durations() else 1, self.id)
 

@@ -11,7 +11,7 @@ from nodelease.pilot.queue.entries import IdRange
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.tasks import Submission
 
-LOG_FORMAT_VERSION = 3
+LOG_FORMAT_VERSION = 4
 
 
 class BaseRecord(Struct, array_like=True, frozen=True):
@@ -112,6 +112,12 @@ class Restored(BaseRecord, frozen=True, tag=12):
     generation_base: int
 
 
+class Staged(BaseRecord, frozen=True, tag=20):
+    """The attempt has exited with 0 and has left its node. Its `Ended` follows the publication."""
+
+    outcome: Outcome
+
+
 Record = (
     Submitted
     | Admitted
@@ -125,4 +131,5 @@ Record = (
     | Abandoned
     | Purged
     | Restored
+    | Staged
 )

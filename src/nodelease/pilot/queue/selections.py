@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.entries import IdRange
@@ -50,7 +50,7 @@ async def purge_tasks(
     """Purge the finished tasks of `selection`. The next snapshot deletes their pages.
 
     Output files go first, so that a repeat of an interrupted purge still finds those that remain.
-    `delete_outputs` waits for the commit of the results, which also publishes their directories.
+    `delete_outputs` waits for the commit of the results.
     """
     for record in _plan_purge(queue, selection):
         if record.id_ranges:
@@ -97,17 +97,25 @@ def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_
         state: sum(queue.states.count_ids(range(first, last + 1), mask) for first, last in id_ranges)
         for state, mask in _SUMMARY_MASKS.items()
     }
-    first_ids = [first for first, _ in id_ranges]
-
-    def is_selected(task_id: int) -> bool:
-        return (index := bisect_right(first_ids, task_id)) > 0 and task_id <= id_ranges[index - 1][1]
-
-    running_count = sum(t.phase == "running" and is_selected(t.id) for t in queue.unfinished_tasks.values())
+    running_ids = (task.id for task in queue.unfinished_tasks.values() if task.phase == "running")
+    running_count = len(filter_task_ids(queue, selection, running_ids))
     counts |= {"queued": counts["queued"] - running_count, "running": running_count}
-    summary = TaskSummary(counts, is_pilot_active, sum(map(is_selected, queue.incomplete_output_ids)))
+    summary = TaskSummary(
+        counts, is_pilot_active, len(filter_task_ids(queue, selection, queue.incomplete_output_ids))
+    )
     if selection.id_ranges is not None:
         summary.purged_count = sum(last - first + 1 for first, last in id_ranges) - sum(counts.values())
     return summary
+
+
+def filter_task_ids(queue: TaskQueue, selection: TaskSelection, task_ids: Iterable[int]) -> list[int]:
+    id_ranges = _merge_ranges(queue, selection)
+    first_ids = [first for first, _ in id_ranges]
+    return [
+        task_id
+        for task_id in task_ids
+        if (index := bisect_right(first_ids, task_id)) > 0 and task_id <= id_ranges[index - 1][1]
+    ]
 
 
 def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:

@@ -37,6 +37,7 @@ from nodelease.pilot.queue.records import (
     Restored,
     SessionClosed,
     SessionOpened,
+    Staged,
     StoredReceipt,
     Submitted,
     Withdrawn,
@@ -46,6 +47,7 @@ from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.publication import StagedAttempt
 from nodelease.protocol.tasks import TaskState
+from nodelease.result_directories import STAGING_VARIABLE
 
 JOB_SLICE_US = 3_000
 
@@ -77,7 +79,8 @@ class TaskQueue:
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
         self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
-        # By task id: the attempts whose rename has failed. `Publisher` derives it.
+        self.staging_errors: dict[int, str] = {}  # By id of a staged task: why its publication has failed.
+        # By task id: unpublished successes of log format versions 1 to 3. `Publisher` derives it.
         self.unpublished_attempts: dict[int, StagedAttempt] = {}
         # While a staging directory cannot be listed, any success below this id may be unpublished.
         self.unlisted_stop_id = 0
@@ -122,6 +125,9 @@ class TaskQueue:
         return self.committed_position < self._record_position
 
     def append(self, record: Record) -> None:
+        """The first `Ended` of a success with a result directory is appended as `Staged`."""
+        if type(record) is Ended and self._needs_publication(record.outcome):
+            record = Staged(record.outcome)
         had_no_jobs = not self.jobs
         self._append_record(record)
         if had_no_jobs and self.jobs:
@@ -199,6 +205,11 @@ class TaskQueue:
                 self._place_task(record)
             case Ended():
                 self._end_attempt(record)
+            case Staged():
+                task = self.tasks[record.outcome.attempt_id.task_id]
+                node = task.placement[0] if task.placement else ""
+                task.history += (AttemptRecord(node, record.outcome, task.start_time),)
+                task.placement = None
             case Withdrawn():
                 task = self.tasks[record.task_id]
                 task.attempt -= not record.may_have_started
@@ -331,10 +342,20 @@ class TaskQueue:
         group.waiting_count -= 1
         group.running_count += 1
 
+    def _needs_publication(self, outcome: Outcome) -> bool:
+        task = self.tasks[outcome.attempt_id.task_id]
+        return (
+            STAGING_VARIABLE in task.entry.spec.environment
+            and (outcome.kind, outcome.exit_code) == ("exited", 0)
+            and not task.is_staged
+        )
+
     def _end_attempt(self, record: Ended) -> None:
         outcome = record.outcome
         task = self.tasks[outcome.attempt_id.task_id]
         node = task.placement[0] if task.placement else ""
+        if task.is_staged:
+            node, task.history = task.history[-1].node, task.history[:-1]
         task.history += (AttemptRecord(node, outcome, task.start_time, record.has_outlasted_holder),)
         self._record_duration(task.entry, outcome)
         if outcome.kind != "exited":

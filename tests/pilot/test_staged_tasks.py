@@ -1,0 +1,85 @@
+"""A task with a result directory stays `running` until that directory is published and synced."""
+
+import asyncio
+import errno
+import os
+
+import msgspec
+import pytest
+
+from nodelease.pilot import views
+from nodelease.pilot.publisher import Publisher
+from nodelease.pilot.queue.records import Cancelled, Purged
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.publication import PublicationRequest
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success
+
+
+@pytest.fixture
+def staged_pilot(tmp_path):
+    queue, store = TaskQueue(), MemoryStore()
+    publisher = Publisher(store, store, queue, InProcessPublisher())
+    append_success(queue, str(tmp_path / "out/.attempts-p"))
+    asyncio.run(publisher.write_batch(records := queue.take_records()))
+    return publisher, queue, records
+
+
+def test_commit_precedes_the_publication_and_the_success_follows_it(staged_pilot, tmp_path):
+    publisher, queue, _ = staged_pilot
+    queue.append(Purged([(1, 1)]))
+    assert (queue.get_state(1), len(queue.finished_ids)) == ("running", 0)
+    assert not (tmp_path / "out/1").exists()
+    asyncio.run(publisher.publish_new_attempts())
+    [task] = asyncio.run(views.list_tasks(queue, 0, 1, "succeeded")).tasks
+    assert (task.node, task.attempt_count, (tmp_path / "out/1").exists()) == ("node", 1, True)
+
+
+def test_successor_without_the_mount_publishes_once_it_returns(staged_pilot, tmp_path):
+    (tmp_path / "out").rename(tmp_path / "shared")
+    queue, store = TaskQueue(), MemoryStore()
+    queue.replay(staged_pilot[2])
+    publisher = Publisher(store, store, queue, InProcessPublisher())
+    asyncio.run(publisher.recover())
+    asyncio.run(publisher.publish_new_attempts())
+    assert "cannot rename" in asyncio.run(views.list_tasks(queue, 0, 1, "running")).tasks[0].reason
+    (tmp_path / "shared").rename(tmp_path / "out")
+    asyncio.run(publisher.retry_publications(None))
+    assert (queue.get_state(1), (tmp_path / "out/1").exists()) == ("succeeded", True)
+
+
+def test_failed_sync_is_repeated_before_the_success(staged_pilot, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    publisher, queue, _ = staged_pilot
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_sync)
+        asyncio.run(publisher.publish_new_attempts())
+    assert queue.get_state(1) == "running" and "cannot sync" in queue.staging_errors[1]
+    asyncio.run(publisher.retry_publications(None))
+    assert (queue.get_state(1), queue.staging_errors) == ("succeeded", {})
+
+
+@pytest.mark.parametrize("expected_state", ["failed", "cancelled"])
+def test_missing_result_ends_at_its_timeout_or_by_a_cancel(
+    staged_pilot, tmp_path, monkeypatch, expected_state
+):
+    publisher, queue, _ = staged_pilot
+    (tmp_path / "out/.attempts-p/1.1").rmdir()
+    asyncio.run(publisher.publish_new_attempts())
+    assert queue.get_state(1) == "running"
+    if expected_state == "failed":
+        monkeypatch.setattr("nodelease.pilot.publisher.MISSING_TIMEOUT_S", 0)
+    else:
+        queue.append(Cancelled([(1, 1)]))
+    asyncio.run(publisher.retry_publications(None))
+    assert (queue.get_state(1), len(queue.tasks[1].history), queue.counts["running"]) == (
+        expected_state,
+        1,
+        0,
+    )
+
+
+def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():
+    request = msgspec.json.decode(b'{"attempts": [["/out", 1, 2]]}', type=PublicationRequest)
+    assert request.attempts == [("/out", 1, 2, None)]
