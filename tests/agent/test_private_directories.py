@@ -65,6 +65,17 @@ async def test_new_machine_entry_replaces_a_private_one_and_fails_its_running_wr
     assert (await pilot.receive_outcome(1)).exit_code == 74
 
 
+@pytest.mark.xfail(reason="the init cannot observe a failed lookup of an entry that no command names")
+@with_agent
+async def test_script_that_tolerates_a_hidden_input_does_not_succeed_without_it(site, path):
+    path.write_text("data")
+    (site.work_directory / "task.sh").write_text(f"cat {path} || true")
+    pilot = await site.grant_to_pilot(1)
+    pilot.launch(1, ("sh", "task.sh"))
+    outcome = await pilot.receive_outcome(1)
+    assert outcome.exit_code != 0 or (outcome.stdout and outcome.stdout.inline == b"data")
+
+
 @with_agent
 async def test_relative_argument_names_an_entry(site, path):
     pilot = await site.grant_to_pilot(1, user="nobody")
