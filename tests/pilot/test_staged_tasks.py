@@ -3,12 +3,14 @@
 import asyncio
 import errno
 import os
+import pwd
 
 import msgspec
 import pytest
 
 from nodelease.pilot import views
 from nodelease.pilot.publisher import Publisher
+from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.publication import PublicationRequest
@@ -78,6 +80,36 @@ def test_missing_result_ends_at_its_timeout_or_by_a_cancel(
         1,
         0,
     )
+
+
+def test_reply_after_the_timeout_counts(tmp_path, monkeypatch):
+    async def publish_slowly():
+        await publisher.write_batch(queue.take_records())
+        await publisher.publish_new_attempts()
+        assert "has not answered" in queue.staging_errors[1]
+        await asyncio.wait(asyncio.all_tasks() - {asyncio.current_task()})
+        await process._hung_processes[staging_directory].wait()
+        await publisher.retry_publications(None)
+
+    monkeypatch.setattr("nodelease.pilot.publisher_process.REPLY_TIMEOUT_S", 0)
+    queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / ".attempts-p")
+    process = PublisherProcess(pwd.getpwuid(os.getuid()).pw_name)
+    publisher = Publisher(store, store, queue, process)
+    append_success(queue, staging_directory)
+    asyncio.run(publish_slowly())
+    assert queue.get_state(1) == "succeeded"
+
+
+@pytest.mark.xfail(
+    reason="a successor does not know which results a node's kernel caches under their old names"
+)
+def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, tmp_path):
+    publisher, queue, records = staged_pilot
+    asyncio.run(publisher.publish_new_attempts())
+    successor_queue, store = TaskQueue(), publisher._storage
+    successor_queue.replay(records + queue.take_records())
+    asyncio.run(Publisher(store, store, successor_queue, InProcessPublisher()).recover())
+    assert successor_queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
 
 
 def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import os
 import sys
+from functools import partial
 
 import msgspec
 
-from nodelease.protocol.publication import PublicationReply, PublicationRequest
+from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
 
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
@@ -20,10 +21,31 @@ class PublisherProcess:
         self._user = user
         self._process: asyncio.subprocess.Process | None = None
         self._hung_processes: dict[str, asyncio.subprocess.Process] = {}  # By staging directory.
+        self._late_attempts: set[StagedAttempt] = set()  # Published by requests that had timed out.
         self._lock = asyncio.Lock()  # For one request and its reply.
 
     async def send_request(self, staging_directory: str, request: PublicationRequest) -> PublicationReply:
         """`request` names only `staging_directory`, for which no two requests run at once."""
+        if not (late_attempts := self._late_attempts.intersection(request.attempts)):
+            return await self._send_with_timeout(staging_directory, request)
+        self._late_attempts -= late_attempts
+        reply = PublicationReply()
+        if attempts := [attempt for attempt in request.attempts if attempt not in late_attempts]:
+            reply = await self._send_with_timeout(staging_directory, PublicationRequest(attempts))
+        reply.settled_task_ids |= {attempt.task_id for attempt in late_attempts}
+        return reply
+
+    def _record_late_reply(
+        self, request: PublicationRequest, exchange: asyncio.Task[PublicationReply]
+    ) -> None:
+        """Without it, a file system whose every sync exceeds `REPLY_TIMEOUT_S` would never confirm one."""
+        if not exchange.cancelled() and exchange.exception() is None:
+            task_ids = exchange.result().settled_task_ids
+            self._late_attempts.update(attempt for attempt in request.attempts if attempt.task_id in task_ids)
+
+    async def _send_with_timeout(
+        self, staging_directory: str, request: PublicationRequest
+    ) -> PublicationReply:
         for _ in range(MAX_TRY_COUNT):
             async with self._lock:
                 hung = self._hung_processes = {
@@ -34,9 +56,10 @@ class PublisherProcess:
                         staging_directory if staging_directory in hung else next(iter(hung))
                     )
                 try:
-                    async with asyncio.timeout(REPLY_TIMEOUT_S):
-                        return await self._exchange_lines(request)
+                    exchange = asyncio.create_task(_exchange_lines(await self._start_process(), request))
+                    return await asyncio.wait_for(asyncio.shield(exchange), REPLY_TIMEOUT_S)
                 except TimeoutError:
+                    exchange.add_done_callback(partial(self._record_late_reply, request))
                     if (process := self._take_process()) is not None:
                         hung[staging_directory] = process  # It completes the request if it can, and exits.
                     return _create_timeout_reply(staging_directory)
@@ -53,7 +76,7 @@ class PublisherProcess:
             process.stdin.close()
         return process
 
-    async def _exchange_lines(self, request: PublicationRequest) -> PublicationReply:
+    async def _start_process(self) -> asyncio.subprocess.Process:
         if self._process is None:  # The publisher exits when its input closes, as at our exit.
             self._process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-m", "nodelease.agent.publisher", self._user),
@@ -63,11 +86,17 @@ class PublisherProcess:
                 cwd="/",
                 limit=MAX_REPLY_BYTES,
             )
-        stdin, stdout = self._process.stdin, self._process.stdout
-        if stdin is None or stdout is None or stdin.is_closing():
-            raise BrokenPipeError("the publisher process has exited")
-        stdin.write(msgspec.json.encode(request) + b"\n")
-        return msgspec.json.decode(await stdout.readline(), type=PublicationReply)
+        return self._process
+
+
+async def _exchange_lines(
+    process: asyncio.subprocess.Process, request: PublicationRequest
+) -> PublicationReply:
+    stdin, stdout = process.stdin, process.stdout
+    if stdin is None or stdout is None or stdin.is_closing():
+        raise BrokenPipeError("the publisher process has exited")
+    stdin.write(msgspec.json.encode(request) + b"\n")
+    return msgspec.json.decode(await stdout.readline(), type=PublicationReply)
 
 
 def _create_timeout_reply(staging_directory: str) -> PublicationReply:
