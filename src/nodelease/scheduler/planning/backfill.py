@@ -143,9 +143,10 @@ class QueuePlanner:
         grace_s, due_time_s = demand.grace_s, self._ledger.owners[demand.id].record.due_time_s
         if due_time_s is not None:
             grace_s = min(grace_s, max(0.0, due_time_s - self._now_s))
-        fractions = (
-            GRACE_FRACTIONS if self.timelines.find_quotas_by_shifts(demand, self._now_s, self._now_s) else ()
-        )
+        timelines = self.timelines
+        may_shift = self._plan.head is None or timelines.has_shift_budget
+        find_quotas = timelines.find_quotas_by_shifts if may_shift else timelines.find_quotas
+        fractions = GRACE_FRACTIONS if find_quotas(demand, self._now_s, self._now_s) else ()
         return any(self._assign_nodes(demand, self._now_s, self._now_s + f * grace_s) for f in fractions)
 
     def _create_selector(

@@ -13,6 +13,9 @@ from nodelease.scheduler.planning.results import QueueHead
 from nodelease.scheduler.planning.selection import get_max_node_count
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
+# After this many steps, a plan backfills only the entries that fit without a shift. It bounds its duration.
+MAX_SHIFT_STEP_COUNT = 50_000
+
 
 def get_required_headroom(ledger: Ledger, demand: Demand) -> int:
     """An administrator's entry that is too large to leave the headroom exceeds it on purpose."""
@@ -71,6 +74,17 @@ class QueueTimelines:
             else None
         )
 
+    def _has_enough_firm_nodes(self, demand: Demand, start_time_s: float, kill_time_s: float) -> bool:
+        """Return False only if no shift can make room for `demand`, because none adds a free node."""
+        interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        need = self._count_firm_need(demand)
+        counts = self.urgent.iterate_total_counts(list(self.urgent.totals), *interval)
+        return not need or all(count >= need for count in counts)
+
+    @property
+    def has_shift_budget(self) -> bool:
+        return self.supply.shift_step_count + self.urgent.shift_step_count < MAX_SHIFT_STEP_COUNT
+
     def _make_room(self, pools: list[Pool]) -> bool:
         return self.supply.make_room(pools) | self.urgent.make_room(pools)
 
@@ -95,6 +109,8 @@ class QueueTimelines:
         self.keep_present_nodes(demand, start_time_s, kill_time_s, present_counts)
         if quotas := self.find_quotas(demand, start_time_s, kill_time_s, present_counts):
             return quotas
+        if not self._has_enough_firm_nodes(demand, start_time_s, kill_time_s):
+            return None
         pools = self.supply.list_pools(demand, start_time_s)
         is_restricted = demand.same_label is not None or demand.constraints != ANY_NODE
         for alternative in (
@@ -177,6 +193,8 @@ class QueueTimelines:
         gain_times_s = self.supply.list_gain_times(pools, now_s, limit_time_s)
         times_s = [now_s, *sorted(gain_times_s | self.urgent.list_gain_times(all_pools, now_s, limit_time_s))]
         for time_s in times_s[bisect_left(times_s, True, key=has_capacity) :]:
+            if not self._has_enough_firm_nodes(demand, time_s, time_s):
+                continue
             if quotas := self.find_quotas(
                 demand, time_s, time_s, with_lost=True, pools=pools
             ) or self._find_quotas_beside_reservations(demand, time_s, time_s, {}, pools):

@@ -22,6 +22,8 @@ class _Need(NamedTuple):
 
 
 class ShiftableTimeline(Timeline):
+    shift_step_count = 0  # The pairs of a booking and a pool that `make_room` may have examined.
+
     @functools.cached_property
     def _shifts(self) -> list[Callable[[], None]]:
         """What has been moved, as calls that reverse it."""
@@ -43,6 +45,7 @@ class ShiftableTimeline(Timeline):
             return count
 
         shift_count = self.shift_count
+        self.shift_step_count += (1 + len(self.bookings)) * len(self.totals)
         for pool in (pool for pool in pools if pool.health == "usable"):
             for pilot, held_count in self._divided_pilots.get(pool, ()):
                 allowance = self.allowances[pilot]

@@ -6,7 +6,7 @@ import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
@@ -197,12 +197,15 @@ class Timeline:
         pools, count = self.list_all_pools(with_lost=with_lost), sum(free_counts.values())
         if count >= limit or len(pools) == 1:
             return count
+        counts = list(self.iterate_total_counts(pools, start_time_s, end_time_s))
+        return min(counts) if len(counts) > 1 else count
+
+    def iterate_total_counts(
+        self, pools: list[Pool], start_time_s: float, end_time_s: float
+    ) -> Iterator[int]:
+        """Yield the free nodes of `pools` at the start of the interval, and of each booking inside it."""
         times_s = {b.start_time_s for b in self.bookings if start_time_s < b.start_time_s < end_time_s}
-        return (
-            min(sum(self.count_by_pool(pools, t, t).values()) for t in (start_time_s, *times_s))
-            if times_s
-            else count
-        )
+        return (sum(self.count_by_pool(pools, t, t).values()) for t in (start_time_s, *times_s))
 
     def list_gain_times(self, pools: list[Pool], first_time_s: float, last_time_s: float) -> set[float]:
         """Return the times after `first_time_s` at which `pools` can gain free nodes."""
