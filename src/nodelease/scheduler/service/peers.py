@@ -66,6 +66,10 @@ class Peers:
             ),
         }
 
+    @property
+    def agent_count(self) -> int:
+        return len(self._agent_hellos)
+
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
 

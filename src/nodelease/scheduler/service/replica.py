@@ -10,6 +10,7 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.service.agent_counts import answer_comparisons, resign_for_better_replica
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import PartitionedError
@@ -114,7 +115,11 @@ class Replica:
                         self.store_client, self.peers.create_standby(), group
                     )
                     tracking = group.create_task(self._clock.track_leader(self.store_client))
+                    answering = group.create_task(
+                        answer_comparisons(self.name, self.peers, self.store_client)
+                    )
                     leadership = await self.election.campaign()
+                    answering.cancel()
                     tracking.cancel()
                     await self._lead(leadership, follower)
             except* UnavailableError as errors:
@@ -144,6 +149,8 @@ class Replica:
             group.create_task(self.event_log.run(leader.codec.decode_values))
             group.create_task(delete_pilot_data(leader, self.store_client, self.config))
             group.create_task(apply_retention(leader, self.config))
+            if len(self.config.scheduler) > 1:
+                group.create_task(resign_for_better_replica(leader, self.peers, self.store_client))
             await leader.run(self.peers.deliver)
 
 
