@@ -1,0 +1,12 @@
+"""The README's known issues agree with the reproductions that are expected to fail."""
+
+import re
+
+from tests.documentation import ROOT
+from tests.reproductions.catalog import list_open_bugs, list_scripts
+
+
+def test_readme_lists_exactly_the_open_reproductions():
+    listed_names = re.findall(r"\(tests/reproductions/(\w+/\w+)\.py\)", (ROOT / "README.md").read_text())
+    assert sorted(listed_names) == sorted(list_open_bugs())
+    assert set(listed_names) <= set(list_scripts())
