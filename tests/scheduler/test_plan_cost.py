@@ -5,6 +5,7 @@ import gc
 import pstats
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
 from nodelease.scheduler import handoff_state, reconcile, terms_queue
@@ -13,6 +14,7 @@ from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import COMMAND, Cluster
 from tests.scheduler.test_backfill import GPU_LABELS, create_labelled_cluster
+from tests.scheduler.test_reservations import create_reservation
 
 
 def count_calls(function, *arguments):
@@ -173,3 +175,21 @@ def test_grants_with_long_node_lists_are_paced_and_not_repeated(monkeypatch):
     scheduler.extend_run(scheduler.get_run("job", job_id), 2000, cluster.now_s, is_admin=True)
     cluster.advance_time(0.1)
     assert [agent.grant.rank_command.node_list for agent in cluster.agents.values()] == [""] * 20
+
+
+@pytest.mark.parametrize("reserved_count", [17, 18])
+def test_same_label_jobs_that_wait_for_reservations_do_not_each_shift_them(reserved_count):
+    cluster = Cluster(20, urgent_headroom_nodes=2)
+    for index, (name, agent) in enumerate(cluster.agents.items()):
+        agent.description = replace(agent.description, labels={"rack": f"r{index // 2}"})
+        cluster.connect_agent(name)
+    for day in range(30):
+        create_reservation(cluster, reserved_count, (1 + 24 * day) * 3600, 8 * 3600, name=f"day{day}")
+
+    def add_jobs_and_count_calls():
+        for _ in range(5):
+            assert cluster.get_run(cluster.submit_job(2, 7200, same_label="rack")).state == "queued"
+        return count_calls(compute_plan, cluster.scheduler.ledger, Scope.ALL)
+
+    first_count = add_jobs_and_count_calls()
+    assert (add_jobs_and_count_calls() - first_count) / 5 < 2000

@@ -1,14 +1,14 @@
 """After one failed `local up`, the next one silently deletes the user's own `data` and `output` directories.
 
-Steps: `local up --state-dir project` fails because of a misspelt `--set`. The user then creates `project/data`
-and `project/output`, and repeats the command without the mistake. The control run lacks the failed command, and
-`local up` then refuses the directory and deletes nothing.
+Steps: `local up --state-dir project` fails because of a misspelt `--set`. The user then creates
+`project/data` and `project/output`, and repeats the command without the mistake. The control run lacks the
+failed command, and `local up` then refuses the directory and deletes nothing.
 
 Promise: LIM-13, default settings lose no data. CLI-8, only `--delete-data` deletes.
 
 Cause: the failed start removes its directories but leaves cluster.json with `is_initialized=False`
-(`LocalCluster.create`). With that file, `_plan_manifest` skips its check for foreign entries, and `_write_files`
-calls `delete_paths(state.entries)`.
+(`LocalCluster.create`). With that file, `_plan_manifest` skips its check for foreign entries, and
+`_write_files` calls `delete_paths(state.entries)`.
 """
 
 import sys

@@ -1,8 +1,8 @@
 """`events --node` and `node history` silently omit what has been archived, so a used node has no events.
 
 Steps: three jobs run on node0001, which is then drained. Other nodes cause more events than
-`history_event_count` (here 20; by default 10,000). Run `events --node node0001`, whose default is the newest 100,
-and `node history node0001`. The control run has the default `history_event_count`.
+`history_event_count` (here 20; by default 10,000). Run `events --node node0001`, whose default is the newest
+100, and `node history node0001`. The control run has the default `history_event_count`.
 
 Promise: DASH-1, `node history` names every owner and the event log never changes.
 
