@@ -183,6 +183,7 @@ def test_same_label_jobs_that_wait_for_reservations_do_not_each_shift_them(reser
     for index, (name, agent) in enumerate(cluster.agents.items()):
         agent.description = replace(agent.description, labels={"rack": f"r{index // 2}"})
         cluster.connect_agent(name)
+    cluster.advance_time(1)
     for day in range(30):
         create_reservation(cluster, reserved_count, (1 + 24 * day) * 3600, 8 * 3600, name=f"day{day}")
 
