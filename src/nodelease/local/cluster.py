@@ -110,7 +110,7 @@ class LocalCluster:
                 except BaseException:
                     cluster._kill_processes()
                     if not manifest.is_initialized:
-                        delete_paths(path for path in state.entries if path != state.log_directory)
+                        delete_paths(cluster._list_entries_without_logs())
                     raise
         except OSError as error:
             raise InvalidInputError(f"cannot start a local cluster in {state.path}: {error}") from None
@@ -184,14 +184,20 @@ class LocalCluster:
                     self._state.path.rmdir()
         return process_count
 
+    def _list_entries_without_logs(self) -> list[Path]:
+        return [path for path in self._state.entries if path != self._state.log_directory]
+
+    def _require_absent_entries(self, paths: Iterable[Path]) -> None:
+        if conflicts := [path.name for path in paths if os.path.lexists(path)]:
+            raise InvalidInputError(
+                f"state directory {self._state.path} is no local cluster, but contains {conflicts}; "
+                "choose an empty directory"
+            )
+
     def _plan_manifest(self, node_count: int | None, slots: int | None, replicas: int | None) -> Manifest:
         state = self._state
         if not state.manifest_path.exists():
-            if conflicts := [path.name for path in state.entries if os.path.lexists(path)]:
-                raise InvalidInputError(
-                    f"state directory {state.path} is no local cluster, but contains {conflicts}; "
-                    "choose an empty directory"
-                )
+            self._require_absent_entries(state.entries)
         elif (manifest := state.read_manifest()).is_initialized:
             stored = manifest.topology
             topology = Topology(
@@ -210,6 +216,8 @@ class LocalCluster:
                     replicas=topology.replicas,
                 )
             return replace(manifest, topology=topology)
+        elif not state.pid_directory.exists():  # The failed first start has deleted its own entries.
+            self._require_absent_entries(self._list_entries_without_logs())
         topology = create_topology(
             DEFAULT_NODE_COUNT if node_count is None else node_count,
             DEFAULT_SLOTS if slots is None else slots,
@@ -226,7 +234,8 @@ class LocalCluster:
         state, topology = self._state, manifest.topology
         if not manifest.is_initialized:
             state.write_manifest(manifest)
-            delete_paths(state.entries)
+            log_paths = [state.get_log_path(daemon.name) for daemon in topology.list_daemons()]
+            delete_paths([*self._list_entries_without_logs(), *log_paths])
         for directory in state.subdirectories:
             directory.mkdir(mode=0o700, exist_ok=True)
         if not manifest.is_initialized:
