@@ -1,8 +1,10 @@
 import json
 
+import msgspec
 import pytest
 
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store.backup import restore_backup
 from nodelease.store.election import Election
 from nodelease.store.writer import FencedError, acquire_writer
 
@@ -53,6 +55,32 @@ async def test_restore_from_a_data_directory_fences_earlier_writers(single_store
         with pytest.raises(FencedError):
             await writer.commit({"key": b"after"})
         assert await client.get("key") == b"before"
+
+
+async def test_restore_from_a_killed_member_includes_the_end_of_its_log(store):
+    survivor, other, stopped = store.names
+    store.kill_members(stopped)
+    expected = {f"key/{index}": b"value" for index in range(50)}
+    async with store.create_client() as client:
+        await client.get_entry(b"key", 60.0)  # Waits for a leader.
+        for key, value in expected.items():
+            await client.put(key, value)
+        store.kill_members(survivor, other)
+    store.save_disk(survivor)
+    assert restore_members(store, store.directory / f"{survivor}-saved") == {1}
+    await store.wait_for_members()
+    async with store.create_client() as client:
+        assert await client.get_prefix("key/") == expected
+
+
+async def test_a_new_member_does_not_reuse_a_generation(single_store, tmp_path):
+    backup_path, config = tmp_path / "store.db", single_store.config
+    single_store.run_command("backup", backup_path, "--config", single_store.config_path)
+    config = msgspec.structs.replace(config, output_directory=str(tmp_path))
+    (tmp_path / ".store-generations-v1").mkdir()
+    (tmp_path / ".store-generations-v1/replaced-member").write_text("4\n")
+    assert await restore_backup(config, "a", backup_path, tmp_path / "first") == 5
+    assert await restore_backup(config, "a", backup_path, tmp_path / "second") == 6
 
 
 def test_restore_rejects_bad_input(single_store, tmp_path):

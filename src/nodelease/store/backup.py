@@ -1,7 +1,9 @@
 """Backups, and restoring one as a new generation."""
 
+import asyncio
 import contextlib
 import hashlib
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -32,6 +34,7 @@ from nodelease.store.process import (
     run_child_etcd,
 )
 from nodelease.store.versions import read_etcd_version, record_data_version
+from nodelease.store.wal import commit_logged_entries, read_disk_state
 from nodelease.store.writer import GENERATION_KEY, decode_generation
 from nodelease.transport.endpoints import resolve_address
 
@@ -79,12 +82,7 @@ async def restore_backup(
     """
     member = find_member(config, name)
     version = read_etcd_version()
-    snapshot_path = source / "member/snap/db" if source.is_dir() else source
-    try:
-        with snapshot_path.open("rb") as file:
-            digest = hashlib.file_digest(file, "sha256").hexdigest()
-    except OSError as error:
-        raise InvalidInputError(f"cannot read source={source}: {error}") from None
+    digest = _compute_restore_digest(config, source)
     with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
         if (data_directory / "member").exists():
             raise InvalidInputError(
@@ -94,13 +92,16 @@ async def restore_backup(
         staging_urls = {name: get_peer_url(staging_member)}
         staging_directory, staged_path = Path(temporary, "staging"), Path(temporary, "staged.db")
         flags = create_membership_flags(staging_member, staging_directory, staging_urls)
-        _unpack_snapshot(snapshot_path, [*flags, f"--skip-hash-check={source.is_dir()}"])
-        with run_child_etcd(
-            create_etcd_command(config, staging_member, staging_directory, peer_urls=staging_urls)
-        ):
+        command = create_etcd_command(config, staging_member, staging_directory, peer_urls=staging_urls)
+        if read_disk_state(source).is_empty:
+            _unpack_snapshot(_get_database_path(source), [*flags, f"--skip-hash-check={source.is_dir()}"])
+        else:  # The latest writes are only in the log, which `snapshot restore` ignores.
+            _copy_member(source, staging_directory)
+            command.append("--force-new-cluster")
+        with run_child_etcd(command) as process:
             async with StoreClient(config, name, [staging_member]) as client:
-                source_generation = decode_generation(await client.get_entry(GENERATION_KEY, START_TIMEOUT_S))
-                generation = _select_generation(config, name, source_generation, generation)
+                source_generation = await _read_source_generation(client, process)
+                generation = _select_generation(config, name, digest, source_generation, generation)
                 await clear_space_alarms(client)
                 # Exactly one write, so that all members restore the same revision.
                 request = rpc.PutRequest(key=GENERATION_KEY, value=str(generation).encode())
@@ -112,8 +113,7 @@ async def restore_backup(
         restored_directory = Path(temporary, "restored")
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
-        with _write_atomically(_get_generation_path(config, name)) as record_file:
-            record_file.write(f"{generation}\n".encode())
+        _record_generation(config, name, digest, generation)
         for path in restored_directory.rglob("*"):
             sync_path(path)
         record_data_version(version, data_directory)
@@ -122,14 +122,66 @@ async def restore_backup(
     return generation
 
 
+def _get_database_path(source: Path) -> Path:
+    return source / "member/snap/db" if source.is_dir() else source
+
+
+def _compute_restore_digest(config: SiteConfig, source: Path) -> str:
+    """Return a digest of what the members of one restore share: the data and the members' names."""
+    try:
+        with _get_database_path(source).open("rb") as file:
+            digest = hashlib.file_digest(file, "sha256")
+        digest.update(repr((read_disk_state(source).position, sorted(get_peer_urls(config)))).encode())
+    except OSError as error:
+        raise InvalidInputError(f"cannot read source={source}: {error}") from None
+    return digest.hexdigest()
+
+
+def _copy_member(source: Path, staging_directory: Path) -> None:
+    try:
+        staging_directory.mkdir(0o700)
+        shutil.copytree(source / "member", staging_directory / "member", copy_function=shutil.copyfile)
+        commit_logged_entries(staging_directory)
+    except OSError as error:
+        raise InvalidInputError(f"cannot copy source={source}: {error}") from None
+
+
+async def _read_source_generation(client: StoreClient, process: subprocess.Popen[bytes]) -> int:
+    read = asyncio.create_task(client.get_entry(GENERATION_KEY, START_TIMEOUT_S))
+    while not read.done():
+        if (exit_code := process.poll()) is not None:
+            read.cancel()
+            raise InvalidInputError(f"etcd cannot open the source, and has ended with {exit_code=}")
+        await asyncio.wait([read], timeout=1.0)
+    return decode_generation(read.result())
+
+
 def _get_generation_path(config: SiteConfig, name: str) -> Path:
     """Return the record of the member's last restore, which outlives its disk."""
     return Path(config.output_directory, ".store-generations-v1", name)
 
 
-def _select_generation(config: SiteConfig, name: str, source_generation: int, generation: int | None) -> int:
-    record_path = _get_generation_path(config, name)
-    used_generation = max(source_generation, int(record_path.read_text()) if record_path.exists() else 0)
+def _record_generation(config: SiteConfig, name: str, digest: str, generation: int) -> None:
+    """The restore's own record is first, so a member that sees `generation` in use also finds `digest`."""
+    member_path = _get_generation_path(config, name)
+    for path in (member_path.with_name(f".{generation}-{digest}"), member_path):
+        with _write_atomically(path) as file:
+            file.write(f"{generation}\n".encode())
+
+
+def _select_generation(
+    config: SiteConfig, name: str, digest: str, source_generation: int, generation: int | None
+) -> int:
+    """Join the latest restore if it has `digest` and lacks member `name`. Otherwise begin the next one."""
+    directory = _get_generation_path(config, name).parent
+    try:
+        paths = list(directory.iterdir()) if directory.exists() else []
+        records = {path.name: int(path.read_text()) for path in paths if path.is_file()}
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot read the generations in {directory}: {error}") from None
+    latest = max(records.values(), default=0)
+    is_joining = records.get(name, 0) < latest and (directory / f".{latest}-{digest}").exists()
+    used_generation = max(source_generation, latest - is_joining)
     if generation is None:
         generation = used_generation + 1
     if not used_generation < generation <= MAX_GENERATION:

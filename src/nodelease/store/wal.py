@@ -1,4 +1,4 @@
-"""Reading the identity and the last log position of a stopped member from etcd's write-ahead log."""
+"""The write-ahead log of a stopped etcd member: its identity, its last position and its commit index."""
 
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,7 +10,7 @@ from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
 from google.protobuf.unknown_fields import UnknownFieldSet  # type: ignore[import-untyped]
 from msgspec import Struct
 
-_METADATA_RECORD, _ENTRY_RECORD, _SNAPSHOT_RECORD = 1, 2, 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 5
 _SECTOR_BYTES = 512
 
 
@@ -30,7 +30,7 @@ def read_disk_state(data_directory: Path) -> DiskState:
     metadata: dict[int, Any] = {}
     entry_position = snapshot_position = (0, 0)
     for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
-        for record_type, fields in _read_records(path):
+        for record_type, fields, _, _ in _read_records(path):
             if record_type == _METADATA_RECORD:
                 metadata = fields
             elif record_type == _ENTRY_RECORD:  # A later record replaces entries, so the last one counts.
@@ -42,8 +42,38 @@ def read_disk_state(data_directory: Path) -> DiskState:
     return DiskState(metadata.get(2, 0), metadata.get(1, 0), max(entry_position, snapshot_position))
 
 
-def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
-    """Yield the type and fields of each record, up to the preallocated zeros or a torn write."""
+def commit_logged_entries(data_directory: Path) -> None:
+    """Append a Raft `HardState` whose commit index is that of the last entry. Use it only on a copy.
+
+    A write is acknowledged once a majority has logged it, which is before their logs show it as committed.
+    """
+    term, index = read_disk_state(data_directory).position
+    paths, crc, offset = sorted(data_directory.glob("member/wal/*.wal")), 0, 0
+    for record in _read_records(paths[-1]):  # Each file repeats the latest `HardState`.
+        record_type, fields, crc, offset = record
+        if record_type == _STATE_RECORD:
+            term = max(term, fields.get(1, 0))
+    state = _encode_varints(0x08, term, 0x18, index)  # Each value follows its protobuf tag.
+    crc = google_crc32c.extend(crc, state)
+    frame = _encode_varints(0x08, _STATE_RECORD, 0x10, crc, 0x1A, len(state)) + state
+    padding = -len(frame) % 8
+    header = len(frame) | ((0x80 | padding) << 56 if padding else 0)
+    with paths[-1].open("r+b") as file:
+        file.seek(offset)
+        file.write(header.to_bytes(8, "little") + frame + bytes(padding))
+        file.truncate()
+
+
+def _encode_varints(*values: int) -> bytes:
+    encoded = bytearray()
+    for value in values:
+        *groups, last_group = (value >> shift & 0x7F for shift in range(0, value.bit_length() or 1, 7))
+        encoded.extend([*(group | 0x80 for group in groups), last_group])
+    return bytes(encoded)
+
+
+def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any], int, int]]:
+    """Yield each record's type, fields, CRC and end offset, up to the preallocated zeros or a torn write."""
     file_size = path.stat().st_size
     previous_crc = 0
     with path.open("rb") as file:
@@ -62,7 +92,7 @@ def _read_records(path: Path) -> Iterator[tuple[int, dict[int, Any]]]:
             if data and _has_empty_sector(frame, offset) and google_crc32c.extend(previous_crc, data) != crc:
                 return
             previous_crc = crc
-            yield record.get(1, 0), fields
+            yield record.get(1, 0), fields, crc, file.tell()
 
 
 def _has_empty_sector(frame: bytes, offset: int) -> bool:
