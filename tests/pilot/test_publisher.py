@@ -158,7 +158,7 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
     harness.submit(spec)
     harness.start_incarnation()
     exit_codes = []
-    for task_id in (1, 2):
+    for task_id in (1, harness.queue.next_id - 1):
         (tmp_path / str(task_id)).mkdir()
         task = TaskStatus(task_id, harness.queue.get_entry(task_id))
         command = create_launch(None, task, harness.queue, "node").command

@@ -4,6 +4,7 @@ from collections.abc import Hashable, Iterable
 
 from nodelease.agent.effects import DeleteOutcome, Effect, SendToPilot
 from nodelease.protocol.attempts import AttemptId, AttemptsEnded, ConfirmOutcomes, Outcome, OwnershipEnded
+from nodelease.protocol.identifiers import get_generation_base
 
 
 class OutcomeDelivery:
@@ -18,7 +19,7 @@ class OutcomeDelivery:
         self._unsaved: dict[tuple[int, AttemptId], tuple[str, Outcome, float]] = {}
         self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
         self._end_subscribers: dict[tuple[Hashable, int], None] = {}  # (peer, epoch) for `OwnershipEnded`.
-        for queue_id, outcome in spooled_outcomes:
+        for queue_id, outcome in sorted(spooled_outcomes, key=lambda each: each[1].epoch):
             self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
 
     @property
@@ -26,7 +27,10 @@ class OutcomeDelivery:
         return bool(self._outcomes or self._unsaved)
 
     def has_outcome(self, queue_id: str, epoch: int, attempt_id: AttemptId) -> bool:
-        return attempt_id in self._outcomes.get(queue_id, ()) or (epoch, attempt_id) in self._unsaved
+        """A restore repeats attempt ids, so an outcome from a generation before `epoch` does not count."""
+        outcome = self._outcomes.get(queue_id, {}).get(attempt_id)
+        is_saved = outcome is not None and outcome.epoch >= get_generation_base(epoch)
+        return is_saved or (epoch, attempt_id) in self._unsaved
 
     def get_unsaved_outcome(self, queue_id: str, attempt_id: AttemptId) -> Outcome | None:
         entries = self._unsaved.items()
@@ -56,10 +60,16 @@ class OutcomeDelivery:
         self._end_subscribers = {key: None for key in self._end_subscribers if key[0] != peer}
 
     def offer_outcomes(self, queue_id: str, outcomes: list[Outcome]) -> list[Effect]:
+        """Of two outcomes with one attempt id, only that of the later epoch stays in the spool."""
+        effects: list[Effect] = []
         for outcome in outcomes:
-            self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
+            known = self._outcomes.setdefault(queue_id, {}).get(outcome.attempt_id, outcome)
+            earlier, later = (outcome, known) if outcome.epoch < known.epoch else (known, outcome)
+            self._outcomes[queue_id][outcome.attempt_id] = later
+            if earlier.epoch != later.epoch:
+                effects.append(DeleteOutcome(earlier))
         peers = (peer for peer, session_queue_id in self._sessions if session_queue_id == queue_id)
-        return [SendToPilot(peer, AttemptsEnded(outcomes)) for peer in peers] if outcomes else []
+        return effects + [SendToPilot(peer, AttemptsEnded(outcomes)) for peer in peers] if outcomes else []
 
     def confirm_outcomes(self, confirmation: ConfirmOutcomes) -> list[Effect]:
         outcomes = self._outcomes.get(confirmation.queue_id, {})

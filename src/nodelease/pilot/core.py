@@ -3,18 +3,20 @@
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
-from nodelease.pilot.queue.records import Record, Restored
+from nodelease.pilot.queue.records import Record, Restored, Skipped
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.workers.advice import AdvisedWorkload
 from nodelease.pilot.workers.pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
-from nodelease.protocol.identifiers import get_generation_base
+from nodelease.protocol.identifiers import GENERATION_SHIFT, get_generation_base
 from nodelease.protocol.workers import WorkerPoolSpec
 
 TICK_INTERVAL_S = 0.1
 SESSION_TICK_INTERVAL_S = 0.25
 # Between two commits for which nothing waits. Outcomes stay in the nodes' spools meanwhile.
 COMMIT_INTERVAL_S = 0.1
+# More than a queue accepts between a backup and its restore. Those of all generations fit `KeyIndex`.
+SKIPPED_IDS_PER_GENERATION = 500_000_000
 
 
 class PilotCore:
@@ -42,7 +44,10 @@ class PilotCore:
         self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
     ) -> Dispatcher:
         if (generation_base := get_generation_base(self._incarnation)) > queue.generation_base:
+            previous_base = max(queue.generation_base, allocation.queue_generation_base)
             queue.append(Restored(generation_base))
+            if generation_count := (generation_base - previous_base) >> GENERATION_SHIFT:
+                queue.append(Skipped(generation_count * SKIPPED_IDS_PER_GENERATION))
         dispatcher = Dispatcher(
             queue,
             allocation,

@@ -125,8 +125,10 @@ class TaskService:
         return await self._service.workers.start_pool(spec)
 
     async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
-        finished_ids = self._service.get_dispatcher().queue.finished_ids
-        await self._service.wait_until(lambda: len(finished_ids) != cursor, timeout_s)
+        queue = self._service.get_dispatcher().queue
+        await self._service.wait_until(
+            lambda: queue.cursor_base + len(queue.finished_ids) != cursor, timeout_s
+        )
         async with self.read_queue() as dispatcher:
             return await views.list_results(dispatcher.queue, cursor)
 

@@ -48,6 +48,8 @@ async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState 
     tasks: list[Task] = []
     task_id = max(after, 0) + 1
     while task_id < queue.next_id and len(tasks) < limit:
+        if skipped_ids := queue.states.find_skipped_range(task_id):
+            task_id = skipped_ids.stop
         ids = range(task_id, min(task_id + SCAN_ID_COUNT, queue.next_id))
         if (found_id := queue.states.find_id(ids, _MASKS[state])) is not None:
             status = await find_status(queue, found_id)
@@ -60,14 +62,20 @@ async def list_tasks(queue: TaskQueue, after: int, limit: int, state: TaskState 
 
 async def list_results(queue: TaskQueue, cursor: int | None) -> ResultPage:
     """Return the tasks that finished after `cursor`. None is the present."""
+    last_cursor = queue.cursor_base + len(queue.finished_ids)
     if cursor is None:
-        cursor = len(queue.finished_ids)
-    elif cursor > len(queue.finished_ids):
-        raise NotFoundError(f"{cursor=} is beyond the last result, {len(queue.finished_ids)}")
-    start, items = await queue.finished_ids.read_items(cursor, MAX_RESULT_COUNT)
-    page, byte_count = ResultPage([], [], start), 0
-    if start > cursor:  # The ids of the skipped items are deleted too.
+        cursor = last_cursor
+    elif cursor > last_cursor:
+        raise NotFoundError(f"{cursor=} is beyond the last result, {last_cursor}")
+    elif 0 < cursor < queue.cursor_base:
+        raise NotFoundError(f"{cursor=} is from before the store was restored from a backup")
+    index = max(cursor - queue.cursor_base, 0)
+    start, items = await queue.finished_ids.read_items(index, MAX_RESULT_COUNT)
+    page, byte_count = ResultPage([], [], queue.cursor_base + start), 0
+    if start > index:  # The ids of the skipped items are deleted too.
         page.purged_id_ranges = _list_id_ranges(queue, (1, queue.next_id - 1), states.IS_PURGED)
+    if not cursor:  # Its reader may wait for tasks that a restore has lost.
+        page.purged_id_ranges += [(ids.start, ids[-1]) for ids in queue.states.skipped_ranges]
     for item in items:
         page.next_cursor += 1
         if not isinstance(item, int):
@@ -119,6 +127,7 @@ async def find_status(queue: TaskQueue, task_id: int) -> TaskStatus | None:
 async def load_status(queue: TaskQueue, task_id: int) -> TaskStatus:
     if not 1 <= task_id < queue.next_id:
         raise NotFoundError(f"{task_id=} does not exist; the highest task id is {queue.next_id - 1}")
+    queue.require_unskipped_id(task_id)
     if (status := await find_status(queue, task_id)) is None:
         raise NotFoundError(f"{task_id=} was purged")
     return status

@@ -89,6 +89,7 @@ class Scheduler:
             drains.set_fault_timer(ledger, node)
         for run in ledger.open_runs.values():
             transfers.set_transfer_timer(ledger, run)
+        nodes.end_restored_grants(ledger)
         self.record_greeting(now_s)
         ledger.replan_cause = "the leader has changed"
 

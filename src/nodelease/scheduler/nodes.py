@@ -272,6 +272,15 @@ def end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
         ledger.save(owner.record)
 
 
+def end_restored_grants(ledger: Ledger) -> None:
+    """End the grants of earlier generations. A backup lacks what has started under them since."""
+    if not ledger.generation_base:
+        return
+    for node in list(ledger.nodes.values()):
+        if isinstance(node.state, Granted) and node.state.epoch < ledger.generation_base:
+            end_ownership(ledger, node, "the store was restored")
+
+
 def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
     """Return the desired state of the node's agent, with every time on the agent's clock."""
     state, convert_time = node.state, node.clock.convert_time

@@ -121,6 +121,7 @@ class PilotRecord(StoredRecord):
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.
     has_final_counts: bool = False  # Its latest process has confirmed `task_counts` under a seal, and ended.
+    generation_base: int = 0  # Of the generation in which its queue was created.
 
     @property
     def key(self) -> str:
@@ -181,6 +182,7 @@ class RunRecord(StoredRecord):
     first_failure: RankFailure | None = None  # Since the latest start.
     restart_count: int = 0
     restart_time_s: float | None = None  # When it last became a demand again.
+    generation_base: int = 0  # At its submission. A restore repeats the values of `sequence`.
 
     @property
     def kind(self) -> OwnerKind:

@@ -263,13 +263,18 @@ class Dispatcher:
                 is_counted = task_id in queue.unlocated_task_ids
                 queue.append(Withdrawn(task_id, may_have_started=True, is_counted=is_counted))
             self.held_task_ids.clear()
-        if self.is_active:
+        if self.is_active and not self._may_unlogged_attempts_run():
             for session, task in self._free_slots.iterate_matches(now_s, self.clock_offset_s):
                 launch = create_launch(self._create_authority(session), task, queue, session.record.node)
                 self._effects.append(Send(session.record.node, launch))
                 self._place_attempt(session, task, now_s)
                 self.health.record_start(session.record.node, task, now_s)
             self.window.refill(self._slot_count)
+
+    def _may_unlogged_attempts_run(self) -> bool:
+        """After a restore, a node that is cut off runs attempts that the log lacks until its lease ends."""
+        expiry_active_s = MAX_TICK_GAP_S + self._leases.node_lease_s + self._leases.lease_margin_s
+        return self.queue.may_have_unlogged_attempts and self._active_s <= expiry_active_s
 
     def _list_sessions(self) -> list[Session]:
         return [session for sessions in self._sessions.values() for session in sessions.values()]
@@ -426,6 +431,10 @@ class Dispatcher:
             self.queue.append_barrier()
             attempt_ids = [outcome.attempt_id for outcome in outcomes]
             self._confirmations.append((self.queue.position, node, attempt_ids))
+        if any(outcome.epoch < self.queue.generation_base for outcome in outcomes):
+            # A restore repeats attempt ids, so the confirmation must precede the node's next `Launch`.
+            for session in sessions.values():
+                session.position = self.queue.position
 
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
         if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.

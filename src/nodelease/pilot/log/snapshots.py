@@ -49,6 +49,8 @@ class _State(Struct):
     start_times: dict[int, float] = {}  # Of the running tasks, by id.
     generation_base: int = 0
     restored_stop_id: int = 0
+    skipped_ranges: list[tuple[int, int]] = []  # Half-open.
+    may_have_unlogged_attempts: bool = False
 
 
 class _SavedList(Struct, array_like=True):
@@ -112,6 +114,9 @@ class SnapshotWriter:
             queue.generation_base,
             queue.restored_stop_id,
         )
+        self._states.skipped_ranges = list(queue.states.skipped_ranges)
+        state.skipped_ranges = [(ids.start, ids.stop) for ids in queue.states.skipped_ranges]
+        state.may_have_unlogged_attempts = queue.may_have_unlogged_attempts
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -212,6 +217,8 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.incomplete_output_ids = state.incomplete_output_ids
     queue.unlocated_task_ids = state.unlocated_task_ids
     queue.generation_base, queue.restored_stop_id = state.generation_base, state.restored_stop_id
+    queue.states.skipped_ranges = [range(*bounds) for bounds in state.skipped_ranges]
+    queue.may_have_unlogged_attempts = state.may_have_unlogged_attempts
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

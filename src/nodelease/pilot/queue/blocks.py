@@ -158,7 +158,7 @@ def group_blocks(blocks: Sequence[Block]) -> Iterator[list[Block]]:
         packed = block.packed
         size.add_entries(packed.entry_count, packed.byte_count, packed.priorities)
         size.context_sizes |= packed.context_sizes
-        if group and size.is_exceeded:
+        if group and (size.is_exceeded or group[-1].ids.stop != block.ids.start):
             yield group
             group, size = [], BlockSize(packed.entry_count, packed.byte_count, set(packed.priorities))
             size.context_sizes |= packed.context_sizes

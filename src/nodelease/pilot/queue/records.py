@@ -118,6 +118,12 @@ class Staged(BaseRecord, frozen=True, tag=20):
     outcome: Outcome
 
 
+class Skipped(BaseRecord, frozen=True, tag=27):
+    """The next `id_count` ids are never issued: tasks that a restore has lost may have had them."""
+
+    id_count: int
+
+
 Record = (
     Submitted
     | Admitted
@@ -131,5 +137,6 @@ Record = (
     | Abandoned
     | Purged
     | Restored
+    | Skipped
     | Staged
 )

@@ -130,9 +130,16 @@ def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
             raise InvalidInputError(f"id_ranges contains {first}-{last}, whose first id exceeds its last")
         if first > last_id or last < 1:
             raise NotFoundError(f"id_ranges contains {first}-{last}, but the highest task id is {last_id}")
+        if selection.id_ranges is not None:
+            queue.require_unskipped_id(first)
+            queue.require_unskipped_id(last)
         first, last = max(first, 1), min(last, last_id)
         if merged_ranges and first <= merged_ranges[-1][1] + 1:
             first, previous_last = merged_ranges.pop()
             last = max(last, previous_last)
         merged_ranges.append((first, last))
-    return merged_ranges
+    return [
+        (ids.start, ids[-1])
+        for first, last in merged_ranges
+        for ids in queue.states.list_unskipped_ranges(range(first, last + 1))
+    ]

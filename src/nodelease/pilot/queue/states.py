@@ -47,8 +47,19 @@ class StateColumn:
         self._packed = dict(packed or {})
         self._chunks: dict[int, bytearray] = {}  # Unpacked since the last `pack_chunks`.
         self._changed_indexes: set[int] = set()
+        self.skipped_ranges: list[range] = []  # Sorted. They have no chunks, and scans omit them.
+
+    def find_skipped_range(self, task_id: int) -> range | None:
+        return next((ids for ids in self.skipped_ranges if task_id in ids), None)
+
+    def list_unskipped_ranges(self, ids: range) -> list[range]:
+        starts = [ids.start, *(max(ids.start, skipped.stop) for skipped in self.skipped_ranges)]
+        stops = [*(min(ids.stop, skipped.start) for skipped in self.skipped_ranges), ids.stop]
+        return list(filter(None, map(range, starts, stops)))
 
     def get_code(self, task_id: int) -> int:
+        if self.skipped_ranges and self.find_skipped_range(task_id):
+            return PURGED_FAILURE
         chunk = self._chunks.get(task_id >> CHUNK_BITS) or self._read_chunk(task_id >> CHUNK_BITS)
         return chunk if isinstance(chunk, int) else chunk[task_id % CHUNK_SIZE]
 
@@ -116,7 +127,7 @@ class StateColumn:
         return dict(self._packed)
 
     def _iterate_parts(self, ids: range) -> Iterator[tuple[range, int | bytearray]]:
-        for part in _split_range(ids):
+        for part in (part for each in self.list_unskipped_ranges(ids) for part in _split_range(each)):
             index, offset = divmod(part.start, CHUNK_SIZE)
             chunk = self._chunks.get(index) or self._read_chunk(index)
             yield part, chunk if isinstance(chunk, int) else chunk[offset : offset + len(part)]

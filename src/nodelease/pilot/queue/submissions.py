@@ -121,7 +121,9 @@ class SubmissionPlan:
 
     async def _resolve_dependency(self, dependency: int | str, block_offset: int) -> StoredDependency:
         if isinstance(dependency, int):
-            if 1 <= dependency < self._queue.next_id:
+            if 1 <= dependency < self._queue.next_id and not self._queue.states.find_skipped_range(
+                dependency
+            ):
                 return (dependency, dependency, False)
             expected = "a task's id"
         elif (new := self._new_keys.get(dependency)) is not None:

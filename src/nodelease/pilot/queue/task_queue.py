@@ -37,6 +37,7 @@ from nodelease.pilot.queue.records import (
     Restored,
     SessionClosed,
     SessionOpened,
+    Skipped,
     Staged,
     StoredReceipt,
     Submitted,
@@ -44,7 +45,7 @@ from nodelease.pilot.queue.records import (
 )
 from nodelease.pilot.queue.results import ResultTable
 from nodelease.protocol.attempts import Outcome
-from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.publication import StagedAttempt
 from nodelease.protocol.tasks import TaskState
 from nodelease.result_directories import STAGING_VARIABLE
@@ -104,6 +105,8 @@ class TaskQueue:
         self.next_id = 1
         self.node_losses = NodeLosses()
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
+        # From a restore to the next admission: attempts that the log lacks may still be running.
+        self.may_have_unlogged_attempts = False
         self.killed_slot_s = 0.0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
@@ -118,6 +121,11 @@ class TaskQueue:
     @property
     def paged_lists(self) -> tuple[PagedList[Any], ...]:
         return (self.finished_ids, self.receipts, self.key_batches)
+
+    @property
+    def cursor_base(self) -> int:
+        """The cursor of the first of `finished_ids`. A restore repeats their indexes, but no cursor."""
+        return self.generation_base if self.states.skipped_ranges else 0
 
     @property
     def is_dirty(self) -> bool:
@@ -201,6 +209,7 @@ class TaskQueue:
         match record:
             case Admitted():
                 self._admit_task(record.task_id)
+                self.may_have_unlogged_attempts = False
             case Placed():
                 self._place_task(record)
             case Ended():
@@ -235,10 +244,18 @@ class TaskQueue:
                 self.unlocated_task_ids.update(record.unlocated_task_ids)
             case Restored():
                 self.generation_base, self.restored_stop_id = record.generation_base, self.next_id
+            case Skipped():
+                self.states.skipped_ranges.append(range(self.next_id, self.next_id + record.id_count))
+                self.next_id += record.id_count
+                self.may_have_unlogged_attempts = bool(self.counts["queued"] or self.counts["running"])
             case Submitted():
                 raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
             case _:
                 assert_never(record)
+
+    def require_unskipped_id(self, task_id: int) -> None:
+        if self.states.find_skipped_range(task_id):
+            raise NotFoundError(f"{task_id=} is not in the backup from which the store was restored")
 
     def get_state(self, task_id: int) -> TaskState | None:
         """Return None for a purged task."""

@@ -89,7 +89,7 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
 def get_output_path(ledger: Ledger, run: Run, index: int, restart: int | None = None) -> str:
     """Each restart has new files, because a lost node may still write. The default is the latest one."""
     restart = run.record.restart_count if restart is None else restart
-    directory_name = f"{run.owner.replace(':', '-')}-{run.record.sequence}"
+    directory_name = f"{run.owner.replace(':', '-')}-{run.record.generation_base + run.record.sequence}"
     file_name = f"{index}.restart{restart}.log" if restart else f"{index}.log"
     return f"{ledger.config.output_directory}/runs/{directory_name}/{file_name}"
 

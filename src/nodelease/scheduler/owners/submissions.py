@@ -114,7 +114,7 @@ def create_urgent_run(
 
 
 def add_run(ledger: Ledger, run: Run) -> None:
-    run.record.sequence = ledger.issue_sequence()
+    run.record.sequence, run.record.generation_base = ledger.issue_sequence(), ledger.generation_base
     ledger.runs[run.owner] = ledger.owners[run.owner] = ledger.open_runs[run.owner] = run
     ledger.mark_run(run)
     ledger.record_event("submitted", run.owner, detail=f"nodes={run.record.spec.nodes}")

@@ -1,0 +1,31 @@
+import itertools
+
+from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.scheduler.owners.runs import get_output_path
+from tests.scheduler.harness import Cluster
+
+
+def restore_ledger(cluster):
+    cluster._terms = itertools.count(1 << GENERATION_SHIFT | 1)
+    cluster.elect_leader()
+    cluster.advance_time(10)
+    return cluster.scheduler.ledger
+
+
+def test_restore_ends_every_grant_and_the_pilot_gets_new_ones():
+    cluster = Cluster(3)
+    cluster.start_pilot("tomo", 2)
+    cluster.submit_job(1, 600)
+    cluster.advance_time(1)
+    ledger = restore_ledger(cluster)
+    assert [run.record.rank_states for run in ledger.runs.values()] == [["lost"]]
+    assert [node.state.epoch >> GENERATION_SHIFT for node in ledger.pilots["tomo"].nodes.values()] == [1, 1]
+
+
+def test_run_after_a_restore_has_its_own_log_directory():
+    cluster = Cluster(1)
+    ledger = restore_ledger(cluster)
+    cluster.submit_job(1, 600)
+    [run] = ledger.runs.values()
+    directory_number = int(get_output_path(ledger, run, 0).removesuffix("/0.log").rpartition("-")[2])
+    assert directory_number >> GENERATION_SHIFT == 1
