@@ -163,3 +163,46 @@ def test_processes_of_other_kinds_of_accounts_and_of_a_shared_machine_are_left_a
             assert await run_over_ssh("nl-exempt", "true") == await run_over_ssh("nl-system", "true") == 0
 
     asyncio.run(run_test())
+
+
+def test_only_system_accounts_log_in_before_the_first_start_of_the_agent():
+    shutil.rmtree("/run/nodelease", ignore_errors=True)
+    assert asyncio.run(run_over_ssh("nl-other", "true")) != 0
+    assert asyncio.run(run_over_ssh("nl-system", "true")) == 0
+
+
+def test_process_of_an_unknown_account_keeps_the_node_from_being_clean_after_a_failed_lookup():
+    async def run_test():
+        async with open_node() as site:
+            site.process.kill()
+            site.process.wait()
+            with open("/run/nodelease/owner", "w") as file:
+                file.write("nl-unresolved")
+            await site.start_daemon(*site.arguments)
+            assert "user_id=51009" in (await site.scheduler.receive(NodeReport, state="faulty")).detail
+
+    with subprocess.Popen(["sleep", "600"], user=51009) as process:
+        try:
+            asyncio.run(run_test())
+        finally:
+            process.kill()
+
+
+@pytest.mark.xfail(reason="a login that PAM has permitted can change its user id after both sweeps")
+def test_slow_login_ends_with_the_grant():
+    async def run_test():
+        async with open_node() as site:
+            await site.grant_to_pilot(1, user="nl-owner")
+            session = asyncio.create_task(run_over_ssh("nl-owner", "true"))
+            await wait_until(lambda: os.path.exists("/run/permitted"))
+            await site.revoke(2)
+            assert await session != 0
+
+    shutil.copy("/etc/pam.d/sshd", "/run/sshd.pam")
+    with open("/etc/pam.d/sshd", "a") as file:
+        file.write("session optional pam_exec.so type=open_session /bin/touch /run/permitted\n")
+        file.write("session optional pam_exec.so type=open_session /bin/sleep 2\n")
+    try:
+        asyncio.run(run_test())
+    finally:
+        shutil.copy("/run/sshd.pam", "/etc/pam.d/sshd")

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import signal
 import subprocess
 from collections.abc import Callable, Sequence
 
+from nodelease.agent.containment.process_table import list_children, send_signal
 from nodelease.agent.effects import RunHooks
-from nodelease.agent.process_tags import set_daemon_tag
+from nodelease.agent.process_tags import read_tags, set_attempt_tag, set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
 from nodelease.config import BaseHook, Hook
 from nodelease.linux import bind_to_parent, create_memory_file, open_pidfd
@@ -23,6 +25,7 @@ _logger = logging.getLogger(__name__)
 class HookRunner:
     def __init__(self, hooks: Sequence[Hook], node_name: str, daemon_tag: int) -> None:
         self._hooks, self._node_name, self._daemon_tag = hooks, node_name, daemon_tag
+        self._attempt_tags = itertools.count(daemon_tag - 1, -1)  # Above those of tasks.
 
     async def run_hooks(self, request: RunHooks, on_result: Callable[[str | None], None]) -> None:
         """Run each hook in order until it succeeds. `on_result` gets each failure's cause, and then None."""
@@ -38,14 +41,16 @@ class HookRunner:
     async def run_hook(
         self, hook: BaseHook, variables: dict[str, str], on_failure: Callable[[str], None]
     ) -> bool:
-        """Return whether `hook` succeeded, once every process of its group has exited."""
+        """Return whether `hook` succeeded, once each of its processes has exited."""
         environment = os.environ | variables | {"NODELEASE_NODE": self._node_name}
         async with contextlib.AsyncExitStack() as stack:
             output = ""
             try:
                 output_descriptor = create_memory_file("hook-output")
                 stack.callback(os.close, output_descriptor)
-                process = self._start_process(hook, environment, output_descriptor)
+                attempt_tag = next(self._attempt_tags)
+                process = self._start_process(hook, environment, output_descriptor, attempt_tag)
+                stack.push_async_callback(_kill_orphans, (attempt_tag, self._daemon_tag))
                 # A failure is reported first, because a process in a hung file system outlives SIGKILL.
                 stack.push_async_callback(_kill_process_group, process)
                 cause = await _wait_for_failure(process.pid, hook.timeout_s)
@@ -61,12 +66,13 @@ class HookRunner:
         return False
 
     def _start_process(
-        self, hook: BaseHook, environment: dict[str, str], output_descriptor: int
+        self, hook: BaseHook, environment: dict[str, str], output_descriptor: int, attempt_tag: int
     ) -> subprocess.Popen[bytes]:
         agent_pid = os.getpid()
 
         def prepare_child() -> None:
             set_daemon_tag(self._daemon_tag)  # The agent's successor kills what remains of the hook.
+            set_attempt_tag(attempt_tag)
             bind_to_parent(agent_pid)
 
         # Popen blocks the agent until the exec, so a shell executes the program: its mount may hang.
@@ -97,6 +103,17 @@ async def _wait_for_failure(pid: int, timeout_s: float) -> str | None:
         return None
     cause = "exited with code" if result.si_code == os.CLD_EXITED else "was killed by signal"
     return f"{cause} {result.si_status}"
+
+
+async def _kill_orphans(tags: tuple[int, int]) -> None:
+    """Kill and reap the processes that left a hook's group. The agent adopts each generation in turn."""
+    delay_s = 0.001
+    while pids := [pid for pid in list_children(os.getpid()) if read_tags(pid) == tags]:
+        for pid in pids:
+            send_signal(pid, signal.SIGKILL)
+            os.waitpid(pid, os.WNOHANG)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, 0.1)
 
 
 async def _kill_process_group(process: subprocess.Popen[bytes]) -> None:

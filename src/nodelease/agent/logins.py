@@ -20,7 +20,7 @@ LOGIN_DIRECTORY = Path("/run/nodelease")  # Like the processes, it outlives the 
 SWEEP_TIMEOUT_S = 10.0
 # A login that PAM permitted just before the grant ended may become the user's process after the first sweep.
 SECOND_SWEEP_DELAY_S = 1.0
-_RESERVED_USER_IDS = range(61184, 65536)  # systemd's dynamic users, and nobody.
+_NOBODY_USER_ID = 65534  # A system account, although its id is above `min_user_id`.
 
 _logger = logging.getLogger(__name__)
 
@@ -31,6 +31,7 @@ class LoginGuard:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
         self._allowed_path, self._owner_path = LOGIN_DIRECTORY / "allowed-users", LOGIN_DIRECTORY / "owner"
+        self._owner_id_path = LOGIN_DIRECTORY / "owner-id"  # "USER_ID USER", once a lookup has succeeded.
         LOGIN_DIRECTORY.mkdir(mode=0o755, parents=True, exist_ok=True)
         self._allow_users()
         self._user = self._owner_path.read_text() if self._owner_path.exists() else ""  # The predecessor's.
@@ -79,6 +80,8 @@ class LoginGuard:
         user_id = None if self._lookup is None else await self._lookup
         if user_id is None and self._user:  # The first lookup may have failed for a moment.
             user_id = await self._find_user_id(self._user)
+            if user_id is None:
+                await asyncio.to_thread(self._require_known_accounts)
         if user_id is not None and self._is_ordinary_user(user_id):
             await _kill_user_processes(user_id)
             self._second_sweeps = {
@@ -86,9 +89,22 @@ class LoginGuard:
             }
             self._second_sweeps[self._user] = asyncio.create_task(_repeat_sweep(user_id))
         self._owner_path.unlink(missing_ok=True)
+        self._owner_id_path.unlink(missing_ok=True)
+
+    def _require_known_accounts(self) -> None:
+        """Raise OSError if a process may be the owner's. `pwd` reports an outage as a missing account."""
+        user_ids: set[int] = set()
+        for name in filter(str.isdecimal, os.listdir("/proc")):
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                user_ids.update(map(int, _read_status(int(name))[b"Uid"][:3]))
+        for user_id in filter(self._is_ordinary_user, user_ids):
+            with contextlib.suppress(KeyError):
+                if pwd.getpwuid(user_id).pw_name != self._user:
+                    continue
+            raise OSError(f"its lookup has failed, and the processes of {user_id=} may belong to it")
 
     def _is_ordinary_user(self, user_id: int) -> bool:
-        is_system_account = user_id < self._settings.min_user_id or user_id in _RESERVED_USER_IDS
+        is_system_account = user_id < self._settings.min_user_id or user_id == _NOBODY_USER_ID
         return not is_system_account and self._user not in self._settings.exempt_users
 
     def _allow_users(self, *users: str) -> None:
@@ -96,12 +112,21 @@ class LoginGuard:
             self._allowed_path, "".join(f"{user}\n" for user in (*self._settings.exempt_users, *users))
         )
 
-    @staticmethod
-    async def _find_user_id(user: str) -> int | None:
+    async def _find_user_id(self, user: str) -> int | None:
+        """The id is stored until the sweep has ended, so that a successor needs no directory service."""
+        with contextlib.suppress(FileNotFoundError):
+            stored_id, _, stored_user = self._owner_id_path.read_text().partition(" ")
+            if stored_user == user:
+                return int(stored_id)
         try:
-            return (await asyncio.to_thread(pwd.getpwnam, user)).pw_uid
+            user_id = (await asyncio.to_thread(pwd.getpwnam, user)).pw_uid
         except (KeyError, ValueError):
             return None
+        try:
+            _replace_file(self._owner_id_path, f"{user_id} {user}")
+        except OSError as error:
+            _logger.warning("cannot store the id of user=%r: %s", user, error)
+        return user_id
 
 
 def _replace_file(path: Path, text: str) -> None:

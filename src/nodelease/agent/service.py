@@ -40,6 +40,7 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence
+from nodelease.agent.former_owner import FormerOwnerFile
 from nodelease.agent.health import HealthMonitor
 from nodelease.agent.holder_exit import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, HolderExit, poll_until
 from nodelease.agent.hooks import HookRunner
@@ -111,6 +112,7 @@ class AgentService:
             lambda: self._handle_scheduler(Probe()),
         )
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
+        self._former_owner_file = FormerOwnerFile(self._spool.run_directory) if hooks else None
         self._logins = logins
         self._health = HealthMonitor(health_hooks, self._hook_runner, lambda: self._handle_scheduler(Probe()))
         self._health_task: asyncio.Task[None] | None = None
@@ -349,6 +351,9 @@ class AgentService:
                     self._deferral.end_within(delay_s)
                     self._containment = self._pool.take_containment(delay_s)
                     self._grant = effect
+                    if self._former_owner_file is not None:
+                        request = RunHooks(self._fence.latest_owner or "", effect.user)
+                        self._former_owner_file.save_request(request)
                     if effect.queue_id:
                         self._spool.open_file()  # The init opens the same file, even if it was deleted.
                     self._containment.send(effect)
@@ -388,7 +393,12 @@ class AgentService:
             self._timer = self._loop.call_later(delay_s, self._handle_timer)
 
     def _start_hooks(self, request: RunHooks) -> None:
+        if self._former_owner_file is not None and not request.former_owner:
+            request = self._former_owner_file.load_request()
+
         def apply_result(error: str | None) -> None:
+            if self._former_owner_file is not None and error is None:
+                self._former_owner_file.delete_request()
             self._apply_effects(self._fence.handle_hook_result(error, read_clock_s()))
 
         async def prepare_node() -> None:

@@ -228,7 +228,7 @@ def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
 def _apply_owned_report(ledger: Ledger, node: Node, grant: Granted, report: NodeReport) -> None:
     if grant.boot_id != node.boot_id:
         end_ownership(ledger, node, "the agent restarted")
-    elif report.state == "faulty":
+    elif report.state == "faulty" and report.epoch == grant.epoch:
         end_ownership(ledger, node, report.detail)
     elif report.epoch == grant.epoch:
         if node.sent_version is None and report.version == grant.version:
