@@ -32,6 +32,8 @@ SECCOMP_MODE_STRICT = 1
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
+_SYS_KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "ppc64": 271, "s390x": 280}
+_KEYCTL_JOIN_SESSION_KEYRING = 1
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV = 0x6
 _MS_NOEXEC = 0x8
@@ -89,6 +91,11 @@ def open_signalfd(signal_number: int) -> int:
 
 def create_memory_file(name: str) -> int:
     return _check_result("memfd_create", _libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def join_new_session_keyring() -> None:
+    """It affects the calling thread, and the threads and processes that it starts."""
+    call_kernel("keyctl", _SYS_KEYCTL[os.uname().machine], _KEYCTL_JOIN_SESSION_KEYRING, 0)
 
 
 def unshare_namespaces(flags: int) -> None:

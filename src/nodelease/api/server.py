@@ -93,7 +93,11 @@ async def create_runner(
     application.router.add_get(document_path, get_document, name=f"{PUBLIC_ROUTE_PREFIX}-openapi")
     application.add_routes(routes)
     runner = web.AppRunner(
-        application, access_log=None, shutdown_timeout=0.2, keepalive_timeout=IDLE_TIMEOUT_S
+        application,
+        access_log=None,
+        shutdown_timeout=0.2,
+        keepalive_timeout=IDLE_TIMEOUT_S,
+        auto_decompress=False,
     )
     await runner.setup()
     idle_connections.server = runner.server
@@ -141,6 +145,8 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
     if scheme.lower() != "bearer" or not secret.strip():
         raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
     request[PRINCIPAL] = await request.app[_AUTHENTICATOR].authenticate(secret.strip())
+    if (encoding := request.headers.get("Content-Encoding", "")).lower() not in ("", "identity"):
+        raise InvalidInputError(f"Content-Encoding={encoding!r} is not supported; send the body uncompressed")
     return await handler(request)
 
 

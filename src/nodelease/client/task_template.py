@@ -176,12 +176,43 @@ def _list_texts(template: TaskSpec) -> list[str]:
 
 def _list_scripts(command: Sequence[str]) -> list[str]:
     """Return the arguments that a shell or Python runs as code."""
-    scripts, is_interpreted = [], False
-    for previous, argument in itertools.pairwise(command):
-        is_interpreted |= _INTERPRETER.fullmatch(os.path.basename(previous)) is not None
-        if is_interpreted and re.fullmatch("-[a-z]*c", previous):
-            scripts.append(argument)
-    return scripts
+    scripts = []
+    for index, argument in enumerate(command):
+        if _INTERPRETER.fullmatch(name := os.path.basename(argument)):
+            find_script = _find_python_script if name.startswith("python") else _find_shell_script
+            scripts.append(find_script(iter(command[index + 1 :])))
+    return list(filter(None, scripts))
+
+
+def _find_shell_script(arguments: Iterator[str]) -> str:
+    """Return the first operand if the options before it include `c`."""
+    has_script = False
+    for argument in arguments:
+        if argument in ("-", "--"):
+            return next(arguments, "") if has_script else ""
+        if re.fullmatch("[-+][A-Za-z0-9]+", argument):
+            has_script |= "c" in argument
+            for _ in range(argument.lower().count("o")):  # As in `-o pipefail`.
+                next(arguments, "")
+        elif argument in ("--rcfile", "--init-file", "--emulate"):
+            next(arguments, "")
+        elif not re.fullmatch(r"--[\w-]+", argument):
+            return argument if has_script else ""
+    return ""
+
+
+def _find_python_script(arguments: Iterator[str]) -> str:
+    """Return the value of `-c`, unless a file or a module has ended the interpreter's options before it."""
+    for argument in arguments:
+        if match := re.fullmatch("-[^-cmWX]*([cmWX])(.*)", argument, re.DOTALL):
+            value = match[2] or next(arguments, "")
+            if match[1] in "cm":
+                return value if match[1] == "c" else ""
+        elif argument == "--check-hash-based-pycs":
+            next(arguments, "")
+        elif argument in ("-", "--") or not argument.startswith("-"):
+            break
+    return ""
 
 
 def _reject_script_placeholders(

@@ -117,6 +117,11 @@ class SiteDirectory:
         state = self._state
         is_rotating = len(state.trusted_pairs) == 2
         if stage == "trust":
+            if state.issuer_index:  # Its authorities have signed the bundles that were deleted since.
+                raise ConflictError(
+                    f"{stage=} cannot start a rotation while an earlier one is unfinished; complete that "
+                    "with the stage 'retire', and then run all three stages"
+                )
             if not is_rotating:
                 state.trusted_pairs.append(_AuthorityPair.create())
         elif stage == "issue":

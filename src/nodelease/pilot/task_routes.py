@@ -13,7 +13,6 @@ from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
 from nodelease.protocol.errors import ConflictError, UnavailableError
-from nodelease.protocol.resources import Role
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
     Receipt,
@@ -75,9 +74,8 @@ class TaskRoutes:
         ]
 
     def _create_route(self, method: str, suffix: str, function: Callable[..., Awaitable[object]]) -> Endpoint:
-        role: Role = "user" if method == "POST" else "viewer"
         path = "/v1/pilots/{name}/tasks" + suffix
-        return Endpoint(method, path, role, function, self._serve_request, MAX_TASK_BODY_BYTES)
+        return Endpoint(method, path, "user", function, self._serve_request, MAX_TASK_BODY_BYTES)
 
     async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:
         name = request.match_info["name"]

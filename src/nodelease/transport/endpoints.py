@@ -14,10 +14,12 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
 from nodelease.transport.connection import Connection, Handler, enable_keepalive
 from nodelease.transport.tls import Identity
-from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, HandshakePool, TlsLayer
+from nodelease.transport.tls_layer import HandshakePool, TlsLayer
 
 CONNECT_TIMEOUT_S = 3.0
 LISTEN_BACKLOG = 65535
+MAX_ACCEPT_COUNT = 32  # In one iteration of the event loop, for which asyncio uses its `backlog`.
+MAX_OPEN_HANDSHAKE_COUNT = 128  # Above it the oldest is closed, so that strangers use few descriptors.
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 2.0
 WARNING_DELAY_S = 10.0  # A peer that restarts is unreachable for less.
@@ -65,18 +67,35 @@ def resolve_address(address: str) -> tuple[socket.AddressFamily, str, int]:
 async def start_listener(
     address: str, context: ssl.SSLContext, select_handler: Callable[[Identity], Handler | None]
 ) -> asyncio.Server:
+    handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+
+    async def open_connection(tcp_socket: socket.socket) -> None:
+        try:
+            tcp_socket.setblocking(False)
+            await TlsLayer(context).open(tcp_socket, Connection(select_handler), None)
+        except OSError as error:
+            _logger.debug("a handshake failed: %r", error)
+
+    class HandshakeStarter(asyncio.Protocol):
+        def connection_made(self, transport: asyncio.BaseTransport) -> None:
+            task = asyncio.create_task(open_connection(transport.get_extra_info("socket").dup()))
+            transport.close()
+            handshakes[task] = None
+            task.add_done_callback(lambda _: handshakes.pop(task, None))
+            if len(handshakes) > MAX_OPEN_HANDSHAKE_COUNT:
+                del handshakes[oldest := next(iter(handshakes))]
+                oldest.cancel()
+
     try:
         with reserve_port(address) as (host, port):
-            return await asyncio.get_running_loop().create_server(
-                lambda: Connection(select_handler),
-                host,
-                port,
-                ssl=context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-                backlog=LISTEN_BACKLOG,
-            )
+            loop = asyncio.get_running_loop()
+            server = await loop.create_server(HandshakeStarter, host, port, backlog=MAX_ACCEPT_COUNT)
     except OSError as error:
         raise InvalidInputError(f"cannot listen on {address=}: {error}") from None
+    for listening_socket in server.sockets:
+        with listening_socket.dup() as duplicate:
+            duplicate.listen(LISTEN_BACKLOG)
+    return server
 
 
 async def maintain_connection(

@@ -1,6 +1,7 @@
 """What an init sets up beside its PID namespace, so that names are unique and nothing outlives a grant."""
 
 import contextlib
+import errno
 import logging
 import os
 from dataclasses import dataclass, field
@@ -34,6 +35,8 @@ def enter_namespaces(settings: NamespaceSettings, containment_id: str) -> Privat
     """Only an init may call it, before its first thread, which would stay in the former mount namespace."""
     directories = None
     linux.unshare_namespaces(linux.CLONE_NEWIPC)
+    if os.geteuid() == 0:  # Otherwise all owners are one account, whose keys its commands may need.
+        _replace_session_keyring()
     try:
         linux.enter_mount_namespace()
     except PermissionError as error:  # A container's AppArmor profile may forbid every mount.
@@ -50,6 +53,15 @@ def enter_namespaces(settings: NamespaceSettings, containment_id: str) -> Privat
             directories = PrivateDirectories(settings.storage, containment_id, paths, settings.shared_paths)
     _randomize_next_pid()
     return directories
+
+
+def _replace_session_keyring() -> None:
+    """A process can use every key of an inherited session keyring, whatever its user id."""
+    try:
+        linux.join_new_session_keyring()
+    except OSError as error:
+        if error.errno not in (errno.ENOSYS, errno.EPERM):  # Commands cannot use keyrings either.
+            raise
 
 
 def _enter_virtual_host(host: VirtualHost) -> None:

@@ -76,10 +76,13 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
             )
 
 
-def count_urgent_nodes(ledger: Ledger, user: str) -> int:
+def count_urgent_nodes(ledger: Ledger, user: str, *, with_restarts: bool = False) -> int:
+    """With `with_restarts`, a request that can still restart counts with the size that it would regain."""
     return sum(
         len(run.nodes)
-        if (run.ranks or run.stopping_ranks) and not run.record.needs_restart
+        if (run.ranks or run.stopping_ranks)
+        and not run.record.needs_restart
+        and not (with_restarts and run.record.restart_count < run.record.spec.restarts)
         else run.record.spec.nodes
         for run in ledger.open_runs.values()
         if run.record.urgent and run.record.user == user
@@ -96,15 +99,13 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
         quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
     if quota is None:
         return
-    first_time_s, last_time_s = ledger.now_s + spec.start_after_s, ledger.now_s + spec.deadline_s
+    start_time_s = ledger.now_s + spec.start_after_s  # The planner starts a request as early as it can.
     reserved_count = sum(
         record.spec.nodes
         for record in ledger.reservations.values()
-        if record.spec.user == principal.user
-        and record.start_time_s <= last_time_s
-        and first_time_s < record.end_time_s
+        if record.spec.user == principal.user and record.start_time_s <= start_time_s < record.end_time_s
     )
-    held_count = count_urgent_nodes(ledger, principal.user)
+    held_count = count_urgent_nodes(ledger, principal.user, with_restarts=True)
     if held_count + spec.nodes > max(quota, reserved_count):
         raise ForbiddenError(
             f"$nodes and the {held_count} nodes of open requests exceed "
