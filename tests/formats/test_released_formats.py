@@ -14,7 +14,9 @@ from nodelease import Client, ConflictError
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.configuration import create_cluster_certificates
 from nodelease.local.state_directory import StateDirectory
+from nodelease.pilot.core import SKIPPED_IDS_PER_GENERATION
 from nodelease.protocol.errors import ExpiredError
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from tests.formats.create_fixture import LOCATION, QUEUED_JOB_OPTIONS, SAMPLE_TASKS, TIMEOUT_S, read_state
 
 
@@ -70,6 +72,12 @@ def client(stored_directory, patch_daemons):
 def test_stored_cluster_resumes(stored_directory, client):
     expected = remove_times(json.loads((stored_directory / "expected.json").read_text()))
     actual = remove_times(json.loads(json.dumps(read_state(client))))
+    # The restore starts generation 1, which repeats no cursor and no task id.
+    expected["results"]["next_cursor"] += 1 << GENERATION_SHIFT
+    if "purged_id_ranges" in expected["results"]:
+        id_ranges = expected["results"]["purged_id_ranges"]
+        last_id = max([expected["tasks"][-1]["id"], *(last for _, last in id_ranges)])
+        id_ranges.append([last_id + 1, last_id + SKIPPED_IDS_PER_GENERATION])
     assert select_known_fields(actual, expected) == expected
 
     if "reservations" in expected:  # From release 0.4.0 on.
