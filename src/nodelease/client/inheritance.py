@@ -9,7 +9,8 @@ from pathlib import Path
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, pack_variables
 
-Export = str | Sequence[str]  # "ALL", "NONE", or names as a list or separated by commas.
+# "ALL", "NONE", names as a list or separated by commas, or an earlier result of `capture_inheritance`.
+Export = str | Sequence[str] | Inheritance
 
 # They describe the submitter's machine, session or run, so "ALL" omits them.
 _LOCAL_VARIABLE_PATTERN = re.compile(
@@ -26,6 +27,8 @@ _NAME_PATTERN = re.compile(r"[^=\s\0]+")
 
 
 def capture_inheritance(export: Export) -> Inheritance:
+    if isinstance(export, Inheritance):
+        return export
     # os.umask would change the value for a moment, in every thread.
     umask = Path("/proc/thread-self/status").read_bytes().partition(b"\nUmask:")[2].split()[0]
     return Inheritance(int(umask, 8), _pack_selection(tuple(os.environb.items()), _parse_export(export)))

@@ -5,14 +5,22 @@ and a repeated attempt appends again.
 """
 
 import contextlib
+import os
 import sys
 from typing import Any
 
 from nodelease.protocol.errors import InvalidInputError
 
+HASH_SEED = "6640"  # That of Dask's nanny. Workers that partition by `hash` must agree.
 _METHOD_KEY = "dataframe.shuffle.method"  # Bags read it too.
 # The length-prefixed names in a pickle of the task that creates the directory, for a bag and a dataframe.
 _DISK_SHUFFLE_NAMES = (b"\x0apartd.file", b"\x14maybe_buffered_partd")
+
+
+def get_hash_seed() -> str:
+    """Return the PYTHONHASHSEED for all workers: that of this process if it is a number."""
+    seed = os.environ.get("PYTHONHASHSEED", "")
+    return seed if seed.isdecimal() else HASH_SEED
 
 
 def select_task_shuffle() -> contextlib.ExitStack:

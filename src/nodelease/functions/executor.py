@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import os
 import sys
 import threading
@@ -22,9 +23,10 @@ from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.specs import PathLike, create_spec, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
-from nodelease.functions.dask_shuffles import select_task_shuffle
+from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, TaskResult, TaskSpec
 
 TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s", "name")
@@ -49,6 +51,7 @@ class _Call:
     future: Future[Any]
     spec: TaskSpec
     payload_path: Path | None
+    inheritance: Inheritance  # The caller's environment and umask at `submit`.
 
 
 class Executor(concurrent.futures.Executor):
@@ -76,6 +79,7 @@ class Executor(concurrent.futures.Executor):
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory)
         self._environment = add_module_path(environment)
+        self._environment.setdefault("PYTHONHASHSEED", get_hash_seed())
         self._export = export
         capture_inheritance(export)  # An invalid `export` raises here, and not in each future.
         self._client = Client(config_path)
@@ -122,11 +126,13 @@ class Executor(concurrent.futures.Executor):
     ) -> Future[ValueT]:
         """Like `submit`, with `task_options` that override those of the executor."""
         spec = self._create_spec(task_options) if task_options else self._default_spec
+        inheritance = capture_inheritance(self._export)
         request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_files.write_file)
         call = _Call(
             Future(),
             replace(spec, worker_request=request, name=spec.name or get_function_name(fn)),
             payload_path,
+            inheritance,
         )
         with self._condition:
             if self._error is None and not self._is_shut_down:
@@ -190,7 +196,9 @@ class Executor(concurrent.futures.Executor):
                     self._is_sender_finished = True
                     self._condition.notify_all()
                     return
-                call_count = min(len(self._unsent_calls), MAX_BATCH_CALLS)
+                # A submission has one inheritance, so the batch ends where that changes.
+                _, group = next(itertools.groupby(self._unsent_calls, lambda call: call.inheritance))
+                call_count = len(list(itertools.islice(group, MAX_BATCH_CALLS)))
                 calls = [self._unsent_calls.popleft() for _ in range(call_count)]
                 if self._is_cancel_requested:
                     for call in calls:
@@ -217,7 +225,7 @@ class Executor(concurrent.futures.Executor):
             key=os.urandom(16).hex(),
             working_directory=self._working_directory,
             environment=self._environment,
-            export=self._export,
+            export=calls[0].inheritance,
         )
         try:
             id_ranges = retry_while_unavailable(submit_tasks).id_ranges

@@ -10,6 +10,8 @@ from typing import Any
 import cloudpickle
 
 from nodelease.functions.dask_shuffles import refuse_disk_shuffle
+from nodelease.functions.dask_writes import pickle_call
+from nodelease.functions.result_unpickler import unpickle_result
 
 MAX_INLINE_CALL_BYTES = 16 * 2**10  # A larger call is a file, and the queue stores only its path.
 
@@ -30,7 +32,7 @@ class FailureValue(Exception):
 
 def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path]) -> tuple[bytes, Path | None]:
     """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
-    data: bytes = cloudpickle.dumps(call)
+    data = pickle_call(call)
     refuse_disk_shuffle(call[0], data)
     if len(data) <= MAX_INLINE_CALL_BYTES:
         return _INLINE_CALL + data, None
@@ -67,7 +69,7 @@ def has_value(result: bytes) -> bool:
 
 
 def decode_value(result: bytes) -> Any:
-    return pickle.loads(memoryview(result)[1:])
+    return unpickle_result(result, offset=1)
 
 
 def decode_exception(result: bytes) -> BaseException | None:
@@ -77,7 +79,7 @@ def decode_exception(result: bytes) -> BaseException | None:
     pickled_error, summary, traceback_text = decode_value(result)
     error: BaseException
     try:
-        error = pickle.loads(pickled_error)
+        error = unpickle_result(pickled_error)
     except Exception:
         error = RuntimeError(f"the function raised an exception that cannot be pickled: {summary}")
     error.__cause__ = RemoteTraceback(f"\n{traceback_text}")

@@ -16,6 +16,8 @@ import posix
 import socket
 import sys
 import threading
+import traceback
+from typing import Any
 
 from nodelease.functions.payloads import run_call
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
@@ -29,6 +31,7 @@ def serve_requests() -> None:
     os.dup2(null_descriptor, 0)
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
     worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
+    _track_import_variables(environment)
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
         if not message:
@@ -41,11 +44,15 @@ def serve_requests() -> None:
         _set_environment(environment | parse_variables(header))
         os.chdir(working_directory)
         result, exit_code = run_call(request)
+        has_threads = threading.active_count() > 1  # Only the exit of the process stops a daemon thread.
+        if has_threads and exit_code == 0:
+            # As at the interpreter's exit: drain the thread pools, and join the non-daemon threads.
+            threading._shutdown()  # type: ignore[attr-defined]
         _redirect_output(null_descriptor)
         if os.getpid() != worker_pid:  # The function forked, and this is the child.
             os._exit(exit_code)
         # The result and the answer follow each other at once, so that they wake the init only once.
-        must_exit = has_children() or sum(not thread.daemon for thread in threading.enumerate()) > 1
+        must_exit = has_threads or has_children()
         unwritten = memoryview(result)
         while unwritten:
             unwritten = unwritten[os.write(result_descriptor, unwritten) :]
@@ -67,6 +74,22 @@ def _redirect_output(descriptor: int) -> None:
             pass
     os.dup2(descriptor, 1)
     os.dup2(descriptor, 2)
+
+
+def _track_import_variables(environment: dict[bytes, bytes]) -> None:
+    """Apply to `environment` each change of a variable during an import, because the module persists."""
+
+    def record_change(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("os.putenv", "os.unsetenv") and any(
+            frame.f_code.co_filename == "<frozen importlib._bootstrap>"
+            for frame, _ in traceback.walk_stack(sys._getframe())
+        ):
+            if event == "os.unsetenv":
+                environment.pop(arguments[0], None)
+            elif arguments[0]:  # The event precedes the rejection of an empty name.
+                environment[arguments[0]] = arguments[1]
+
+    sys.addaudithook(record_change)
 
 
 def _set_environment(environment: dict[bytes, bytes]) -> None:

@@ -11,13 +11,13 @@ import distributed
 
 from nodelease import Allocation, Client, Work, Worker
 from nodelease.client.specs import PathLike
+from nodelease.functions.dask_shuffles import HASH_SEED
 from nodelease.functions.executor import add_module_path
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
 ALLOWED_WORKER_LOSSES = 20
 SCHEDULER_TIMEOUT_S = 30.0
-HASH_SEED = "6640"  # That of Dask's nanny. Workers that partition by `hash` must agree.
 
 
 class NodeleaseCluster(distributed.LocalCluster):

@@ -56,6 +56,11 @@ def _unprotect_outputs(job: Any) -> str:
 
 class Executor(RemoteExecutor):
     def __post_init__(self) -> None:
+        if self.workflow.remote_execution_settings.immediate_submit:
+            raise WorkflowError(
+                "nodelease: --immediate-submit is not supported, because a job would start before "
+                "its inputs are complete; remove the option"
+            )
         settings = self.workflow.executor_settings
         self._pilot: str = settings.pilot
         # The random argument keeps workers with modules of an earlier run from serving this one.

@@ -45,6 +45,8 @@ def fork_for_each_request() -> list[str]:
         if pid == 0:
             header, _, request = message.partition(b"\n")
             os.environb.update(parse_variables(header))
+            if numpy_random := sys.modules.get("numpy.random"):
+                numpy_random.seed()  # Unlike `random`, NumPy keeps its generator's state across a fork.
             return os.fsdecode(request).split("\0")
         exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         exit_code = 128 - exit_code if exit_code < 0 else exit_code

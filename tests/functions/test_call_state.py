@@ -1,0 +1,93 @@
+"""The state that a call shares with its caller and with later calls."""
+
+import enum
+import importlib
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from nodelease import Client, Executor
+
+TIMEOUT_S = 120
+
+
+@pytest.fixture
+def executor(start_default_cluster, tmp_path, monkeypatch):
+    start_default_cluster(1, 1)
+    with Client() as client:
+        client.start_pilot("functions", 1)
+        client.wait_for_pilot("functions", node_count=1, timeout_s=TIMEOUT_S)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    with Executor("functions") as executor:
+        yield executor
+
+
+def test_workers_have_one_hash_seed(executor):
+    first_hash = executor.submit(hash, "word").result(TIMEOUT_S)
+    assert executor.submit(os._exit, 3).exception(TIMEOUT_S)
+    assert executor.submit(hash, "word").result(TIMEOUT_S) == first_hash
+
+
+def test_result_does_not_change_classes_of_caller(executor):
+    class SampleError(Exception):
+        def raise_error(self):
+            raise self
+
+    class Color(enum.Enum):
+        RED = 1
+
+        def get_color(self):
+            return self
+
+    def create_instance():
+        return type("Remote", (), {"count": 7})()
+
+    methods = SampleError.raise_error, Color.get_color
+    assert type(executor.submit(SampleError).result(TIMEOUT_S)) is SampleError
+    assert type(executor.submit(SampleError().raise_error).exception(TIMEOUT_S)) is SampleError
+    assert executor.submit(Color.RED.get_color).result(TIMEOUT_S) is Color.RED
+    assert (SampleError.raise_error, Color.get_color) == methods
+    assert executor.submit(create_instance).result(TIMEOUT_S).count == 7
+
+
+def test_daemon_thread_ends_with_its_call(executor):
+    def start_thread():
+        threading.Thread(target=time.sleep, args=(1000,), daemon=True).start()
+
+    executor.submit(start_thread).result(TIMEOUT_S)
+    assert executor.submit(threading.active_count).result(TIMEOUT_S) == 1
+
+
+def test_success_waits_for_non_daemon_threads(executor, tmp_path):
+    def start_writer():
+        pool = ThreadPoolExecutor(1)
+        pool.submit(time.sleep, 0.5)
+        pool.submit(Path.touch, tmp_path / "written")
+
+    executor.submit(start_writer).result(TIMEOUT_S)
+    assert (tmp_path / "written").exists()
+
+
+def test_only_variables_set_by_import_persist(executor, tmp_path):
+    (tmp_path / "detector.py").write_text("import os\nos.environ['GAIN'] = '3'\n")
+
+    def read_variables(index):
+        sample = os.environ.setdefault("SAMPLE", str(index))
+        importlib.import_module("detector")
+        return sample, os.getenv("GAIN")
+
+    assert list(executor.map(read_variables, range(2), timeout=TIMEOUT_S)) == [("0", "3"), ("1", "3")]
+
+
+def test_call_has_environment_of_its_submit(executor, monkeypatch):
+    futures = []
+    with executor._condition:  # The sending thread sees the calls only after the last change.
+        for sample in "aaba":
+            monkeypatch.setenv("SAMPLE", sample)
+            futures.append(executor.submit(os.getenv, "SAMPLE"))
+    assert [future.result(TIMEOUT_S) for future in futures] == list("aaba")

@@ -1,0 +1,52 @@
+import concurrent.futures
+import pickle
+
+import dask.array
+import dask.dataframe
+import numpy
+import pandas
+import pytest
+from dask.dataframe.io.hdf import _pd_to_hdf
+from dask.dataframe.io.sql import _to_sql_chunk
+
+from nodelease import InvalidInputError, NodeleaseError
+from nodelease.functions.payloads import encode_call
+
+
+class PicklingExecutor(concurrent.futures.Executor):
+    """Runs in this process what an `Executor` would send to a worker."""
+
+    _max_workers = 1
+
+    def submit(self, function, /, *args, **kwargs):
+        request, _ = encode_call((function, args, kwargs), None)
+        function, args, kwargs = pickle.loads(request[1:])
+        future = concurrent.futures.Future()
+        future.set_result(function(*args, **kwargs))
+        return future
+
+
+def test_store_is_refused_only_for_its_own_lock():
+    array = dask.array.from_array(numpy.ones(4), chunks=2, lock=True) + 1
+    array.store(numpy.zeros(4), lock=False, scheduler=PicklingExecutor())
+    with pytest.raises(InvalidInputError, match="SerializableLock"):
+        array.store(numpy.zeros(4), scheduler=PicklingExecutor())
+
+
+def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch):
+    frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": range(4)}), npartitions=2)
+    options = {"index": False, "header": False, "compute_kwargs": {"scheduler": PicklingExecutor()}}
+    monkeypatch.setenv("NODELEASE_ATTEMPT", "1")
+    frame.to_csv(str(tmp_path / "all.csv"), single_file=True, **options)
+    assert (tmp_path / "all.csv").read_text().split() == list("0123")
+    monkeypatch.setenv("NODELEASE_ATTEMPT", "2")
+    frame.to_csv(str(tmp_path / "part-*.csv"), **options)
+    with pytest.raises(NodeleaseError, match="attempt=2"):
+        frame.to_csv(str(tmp_path / "all.csv"), single_file=True, **options)
+
+
+@pytest.mark.parametrize("writer", [_pd_to_hdf, _to_sql_chunk])
+def test_repeated_append_to_table_fails(writer, monkeypatch):
+    monkeypatch.setenv("NODELEASE_ATTEMPT", "2")
+    with pytest.raises(NodeleaseError, match="attempt=2"):
+        dask.delayed(writer)().compute(scheduler=PicklingExecutor())
