@@ -219,8 +219,8 @@ class _Copy:
                 os.lstat(self._job.path)
             if is_append_only:
                 self._kept_bytes = self._get_size()
-            elif indices[:1] == [0] and self._get_size():
-                os.ftruncate(self._get_descriptor(), 0)
+            elif indices[:1] == [0] and self._get_size() > self._get_first_segment_size():
+                os.ftruncate(self._get_descriptor(), 0)  # It is too long to be a copy of this stream.
             self._require_size(self._offset)
         max_interval_s = _MAX_RANK_POLL_INTERVAL_S if self._job.is_rank_log else _MAX_TASK_POLL_INTERVAL_S
         interval_s = 0.0
@@ -308,6 +308,12 @@ class _Copy:
 
     def _get_size(self) -> int:
         return 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+
+    def _get_first_segment_size(self) -> int:
+        if (descriptor := self._staging.open_segment(self._job, 0)) is None:
+            raise OSError("cannot open the first staged segment")
+        with open(descriptor, "rb", buffering=0) as segment:
+            return segment.seek(0, os.SEEK_END)
 
     def _require_size(self, min_size_bytes: int) -> None:
         if (size_bytes := self._get_size()) < min_size_bytes:

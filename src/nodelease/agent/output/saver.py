@@ -45,6 +45,7 @@ class OutputSaver:
         self._on_task_done = on_task_done
         self._copiers: dict[FileOwner | None, CopierHandle] = {}
         self._streams: dict[CopyJob, _Stream] = {}
+        self._unreported_closers: dict[CopyJob, asyncio.Task[CopierReply]] = {}  # Of unsaved outcomes.
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def follow_stream(self, job: CopyJob) -> None:
@@ -69,12 +70,17 @@ class OutputSaver:
                     self._close_stream(job, 0, is_abandoned=True)
 
     def read_stream(self, path: str, offset: int, on_data: Callable[[bytes], None]) -> bool:
-        """Return False, and do nothing, unless the stream whose copy has the suffix `path` is staged."""
+        """Return False, and do nothing, unless the stream with the suffix `path` is staged or unreported."""
 
         async def read_chunk(job: CopyJob) -> None:
             on_data((await self._get_copier(job.owner).send_request(ReadStream(job, offset))).data)
 
-        if (job := next((job for job in self._streams if job.path.endswith(path)), None)) is not None:
+        closers = self._unreported_closers.items()
+        jobs = [
+            *self._streams,
+            *(job for job, closer in closers if closer.done() and closer.result().has_file),
+        ]
+        if (job := next((job for job in jobs if job.path.endswith(path)), None)) is not None:
             self._start_task(read_chunk(job))
         return job is not None
 
@@ -83,6 +89,7 @@ class OutputSaver:
     ) -> None:
         """An attempt that has `exited` waits without a timeout, because its files are its result."""
         closers = {job.path: self._close_stream(job, size_bytes) for job, size_bytes in unsaved.copies}
+        self._unreported_closers |= {job: closers[job.path] for job, _ in unsaved.copies}
 
         async def await_copies() -> None:
             sync_error = ""
@@ -96,6 +103,8 @@ class OutputSaver:
             stdout, stderr = (
                 _complete_output(output, closers) for output in (outcome.stdout, outcome.stderr)
             )
+            for job, _ in unsaved.copies:
+                self._unreported_closers.pop(job, None)
             saved = replace(outcome, stdout=stdout, stderr=stderr)
             on_saved(saved.convert_to_failure(sync_error) if sync_error else saved)
 
