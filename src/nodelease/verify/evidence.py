@@ -12,6 +12,7 @@ The directory lives for one run and is read by the version that wrote it.
 import fcntl
 import os
 import platform
+import re
 import shutil
 import threading
 from collections.abc import Iterable, Mapping
@@ -39,6 +40,8 @@ VARIANT_WEIGHTS: Mapping[Variant, float] = {
     "leaves_daemon": 0.07,
     "fails": 0.02,
 }
+# SIGKILL can end an append at a page boundary. A cut record of a violation remains, and fails the decoding.
+_CUT_RECORD_PATTERN = re.compile(rb'^(?:\[(?!"[oc])[^\[\n]*)+(?=\[")', re.MULTILINE)
 _MEMORY_DIRECTORY = "/dev/shm"
 _MIN_FREE_BYTES = 2**30
 
@@ -153,7 +156,7 @@ class Evidence:
             data = records_file.read()
             data = data[: data.rfind(b"\n") + 1]
             self._offset += len(data)
-            for record in msgspec.json.Decoder(Record).decode_lines(data):
+            for record in msgspec.json.Decoder(Record).decode_lines(_CUT_RECORD_PATTERN.sub(b"", data)):
                 self.add_record(record)
 
     def add_record(self, record: Record) -> None:
