@@ -6,6 +6,7 @@ Its ids follow from the scan's name, so a trigger that fires twice, or is restar
 """
 
 import argparse
+import re
 import sys
 import time
 
@@ -14,11 +15,11 @@ from nodelease.protocol.resources import UrgentRequest
 
 
 def request_nodes(client: Client, options: argparse.Namespace) -> UrgentRequest:
-    refusal_count = 0
-    for try_number in range(1, options.tries + 1):
+    refusal_count = try_count = 0
+    while True:
         request = client.request_urgent(
             options.command,
-            id=f"{options.scan}.{refusal_count}" if refusal_count else options.scan,
+            id=f"{options.scan}.retry{refusal_count}" if refusal_count else options.scan,
             nodes=options.nodes,
             ranks_per_node=options.ranks_per_node,
             deadline_s=options.deadline,
@@ -28,13 +29,16 @@ def request_nodes(client: Client, options: argparse.Namespace) -> UrgentRequest:
             environment={"SCAN": options.scan},
         )
         if request.status == "granted":
-            break
-        print(f"{request.id} is {request.status}: {request.reason}", file=sys.stderr)
+            return request
         # A refusal is final, so the next try needs a new id. "unavailable" may hide a grant: the id stays.
         refusal_count += request.status == "refused"
-        if try_number < options.tries:
-            time.sleep(options.retry_delay)
-    return request
+        if request.status == "refused" and request.is_replay:  # The answer to an earlier call is no try.
+            continue
+        print(f"{request.id} is {request.status}: {request.reason}", file=sys.stderr)
+        try_count += 1
+        if try_count == options.tries:
+            return request
+        time.sleep(options.retry_delay)
 
 
 def main() -> int:
@@ -47,6 +51,8 @@ def main() -> int:
     parser.add_argument("--retry-delay", type=float, default=2.0, help="seconds")
     parser.add_argument("command", nargs="+", help="the program of each rank")
     options = parser.parse_args()
+    if re.search(r"\.retry\d+$", options.scan):
+        parser.error(f"scan={options.scan!r} ends like the id of another scan's retry; rename it")
     with Client() as client:
         request = request_nodes(client, options)
         if request.status != "granted":  # Known in time to use another facility.

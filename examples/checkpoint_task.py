@@ -26,7 +26,9 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])  # It is taken between two steps.
 
     # All attempts of a task share this name, and never run at once. All nodes must share the directory.
-    path = Path(f"checkpoint-{os.environ['NODELEASE_OWNER']}-{os.environ['NODELEASE_TASK_ID']}.json")
+    # Task ids repeat after `pilot delete`, so the name also has every input that the result depends on.
+    owner, task_id = os.environ["NODELEASE_OWNER"], os.environ["NODELEASE_TASK_ID"]
+    path = Path(f"checkpoint-{owner}-{task_id}-steps-{options.steps}.json")
     first_step, total = json.loads(path.read_text()) if path.exists() else (0, 0)
     print(f"attempt {os.environ['NODELEASE_ATTEMPT']} starts at step {first_step}", flush=True)
     for step in range(first_step, options.steps):
@@ -44,6 +46,7 @@ def main() -> None:
         if is_signalled:
             return  # An attempt that ends after the signal is queued again, whatever its exit code.
     print(f"total: {total}")
+    path.unlink(missing_ok=True)
 
 
 if __name__ == "__main__":

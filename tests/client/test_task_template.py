@@ -56,7 +56,7 @@ def test_lines_stay_text(tmp_path):
 
 
 def expand_row(tmp_path, *arguments, **fields):
-    (tmp_path / "scans.csv").write_text("scan;Energy (keV);2theta;T, K\nquartz;12,4;30;77\n")
+    (tmp_path / "scans.csv").write_text("scan;Energy (keV);2theta;T, K\nquartz;12.4;30;77\n")
     ((_, task),) = expand_rows(
         tmp_path / "scans.csv", TaskSpec(command=("fit", "{scan}", *arguments), **fields)
     )
@@ -66,10 +66,11 @@ def expand_row(tmp_path, *arguments, **fields):
 @pytest.mark.parametrize(
     ("argument", "expected_argument"),
     [
-        ("{Energy (keV)}/{ 2Theta }/{t, k}", "12,4/30/77"),
+        ("{Energy (keV)}/{ 2Theta }/{t, k}", "12.4/30/77"),
         ('{"scan": "{scan}", "options": {"n": 1}}', '{"scan": "quartz", "options": {"n": 1}}'),
         ("{print $1} x{2} {} ${HOME}", "{print $1} x{2} {} ${HOME}"),
         ("{{scan}} {{next}}", "{scan} {next}"),
+        ("x{{2}} {{print $1}} ${{HOME}} {{{.Id}}}", "x{2} {print $1} ${HOME} {{.Id}}"),
     ],
 )
 def test_any_column_is_replaced_and_other_braces_stay(tmp_path, argument, expected_argument):
@@ -84,11 +85,29 @@ def test_misspelled_placeholder_is_refused(tmp_path, argument):
         expand_row(tmp_path, argument)
 
 
-def test_decimal_comma_is_passed_with_a_warning(tmp_path, caplog):
-    expand_row(tmp_path, "{2theta}")
-    assert not caplog.text
-    expand_row(tmp_path, "{Energy (keV)}")
-    assert "line 2: the column 'energy (kev)' has '12,4'" in caplog.text
+def test_line_template_has_escapes(tmp_path):
+    (path := tmp_path / "scans.txt").write_text("{{a}}\n")
+    ((_, task),) = expand_lines(path, TaskSpec(command=("fit", "{}", "{{text}}", "{{.}}{}")))
+    assert task.command == ("fit", "{{a}}", "{text}", "{.}{{a}}")
+
+
+def expand_value(tmp_path, value):
+    (path := tmp_path / "scans.csv").write_text(f"value;unused\n{value};1,5\n")
+    ((_, task),) = expand_rows(path, TaskSpec(command=("fit", "{value}")))
+    return task.command[1]
+
+
+@pytest.mark.parametrize(
+    "value", ["12,4", "1,24E-03", "1.234,5", "1,234,567.8", "1\xa0234", "\u22123", "(1.5)", "12-", ",5"]
+)
+def test_localized_number_is_refused(tmp_path, value):
+    with pytest.raises(InvalidInputError, match=r"line 2: the column 'value' has .*misread"):
+        expand_value(tmp_path, value)
+
+
+@pytest.mark.parametrize("value", ["-1234.5", "1,2,3", "(111)", "a,1", "10.0.0.1"])
+def test_other_value_is_passed_as_typed(tmp_path, value):
+    assert expand_value(tmp_path, value) == value
 
 
 def test_name_environment_and_working_directory_have_placeholders(tmp_path):

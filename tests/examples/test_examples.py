@@ -31,7 +31,7 @@ def test_examples(start_cluster, tmp_path, monkeypatch):
     assert len((tmp_path / "runs").read_text().splitlines()) == 2
 
     trigger = run_example("beamline_trigger.py", "scan-2", "--nodes=4", "--retry-delay=0", "--", "true")
-    assert trigger.returncode == 3 and "scan-2.2 is refused" in trigger.stderr
+    assert trigger.returncode == 3 and "scan-2.retry2 is refused" in trigger.stderr
     trigger = run_example("beamline_trigger.py", "scan 3", "--", "true")
     assert trigger.returncode == 2 and trigger.stderr.startswith("id='scan 3' is not a valid name")
 

@@ -86,7 +86,7 @@ def test_call_leaves_no_state_and_shutdown_cancels(cluster, tmp_path):
     def change_state(_):
         previous_state = os.environ.get("CHANGED"), os.environ["PATH"], os.getcwd()
         os.environ["CHANGED"] = os.environ["PATH"] = "1"
-        del os.environ["PYTHONPATH"]  # Raises unless it was restored.
+        del os.environ["NODELEASE_NODE"]  # Raises unless it was restored.
         os.chdir("/")
         return previous_state
 

@@ -181,7 +181,7 @@ class Ownership:
         return StartProcess(RANK_ATTEMPT_ID, command, rank.start_by_s)
 
     def _add_variables(self, command: Command, variables: dict[str, str], attempt: RunningAttempt) -> Command:
-        environment = command.environment | variables
+        environment = {"PWD": command.working_directory} | command.environment | variables
         environment["NODELEASE_NODE"] = self._node_name
         environment["NODELEASE_OWNER"] = self.grant.owner
         environment["NODELEASE_EPOCH"] = str(self.grant.epoch)

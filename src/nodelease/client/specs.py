@@ -17,6 +17,11 @@ DurationLike = float | str  # Seconds, or text such as "2m".
 PathLike = str | os.PathLike[str]
 SpecT = TypeVar("SpecT", bound=msgspec.Struct)
 
+# One range if its commas separate thousands. Three-digit numbers alone, such as 100,200, are a list.
+_GROUPED_NUMBER = r"(\d+|[1-9]\d{0,2}(,\d{3})+)"
+_GROUPED_RANGE_PATTERN = re.compile(
+    rf"(?!\d{{3}}(,\d{{3}})+$){_GROUPED_NUMBER}( *- *{_GROUPED_NUMBER}(:\d+)?)?"
+)
 _RANGE_PATTERN = re.compile(r"\s*(\d{1,13})\s*(?:-\s*(\d{1,13})\s*(?::\s*(\d{1,13})\s*)?)?")
 
 
@@ -94,6 +99,11 @@ def parse_ranges(parameter: str, text: str) -> tuple[tuple[int, int, int], ...]:
         raise InvalidInputError(
             f"{parameter}={text!r} has a thousands separator, but a comma separates ranges; write 1000, "
             "not 1,000"
+        )
+    if "," in text and _GROUPED_RANGE_PATTERN.fullmatch(text.strip()):
+        raise InvalidInputError(
+            f"{parameter}={text!r} may have a thousands separator; write {text.replace(',', '')!r} for one "
+            f"number or range, or {text.replace(',', ', ')!r} for a list"
         )
     ranges = []
     for item in text.split(","):

@@ -15,6 +15,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import TaskSpec
 
 _LINE_PLACEHOLDER = re.compile(r"\{()\}")
+_ESCAPE = re.compile(r"\{(\{[^{}]+\})\}")
 _PARALLEL_PLACEHOLDER = re.compile(r"\{(\.|/|//|/\.|#)\}")  # Those of GNU parallel.
 _BRACES = re.compile(r"\{\{([^{}]+)\}\}|\{([^{}]+)\}")  # (escaped text, text)
 # Text in braces that is meant as a column, unlike JSON, an awk program or a regular expression's count.
@@ -23,19 +24,26 @@ _IDENTIFIER_LIKE = re.compile(r"[^\W\d][\w .-]*")
 _INTERPRETER = re.compile(r"(ba|da|k|z|t?c)?sh|python[\d.]*")
 _DELIMITERS = ",;\t"
 _DELIMITER_LINE = re.compile(r'"?sep=."?\s*')  # Excel's, above the header.
-# A number with a comma, a space between its digits, or a sign that `strtod` does not know.
-_LOCALIZED_NUMBER = re.compile(r"-?\d[\d.]*([,\xa0\u202f]\d[\d.]*)+|\u2212\d[\d.,]*|\(\d[\d.,]*\)|\d[\d.,]*-")
+_LOCALIZED_NUMBER = re.compile(
+    r"""
+    [-+]? (\d[\d.]*)? ,\d+ ([eE][-+]?\d+)? \s*%?        # A decimal comma.
+    | [-+]? \d{1,3} ([,\xa0\u202f]\d{3})+ ([.,]\d+)?    # Thousands separators.
+    | \u2212\d[\d.,]* ([eE][-+\u2212]?\d+)? | \(\d+[.,][\d.,]+\) | \d[\d.,]*-  # A sign unknown to strtod.
+    """,
+    re.VERBOSE,
+)
 
 
 def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
     """Yield each task with its line number. `{}` is a line without its surrounding whitespace."""
     _reject_script_placeholders(template.command, _LINE_PLACEHOLDER.findall, "{}")
     texts = _list_texts(template)
-    if match := next(filter(None, map(_PARALLEL_PLACEHOLDER.search, texts)), None):
-        raise InvalidInputError(f"{match[0]} in {match.string!r} is not a placeholder; only {{}} is replaced")
+    for text in texts:
+        if match := _PARALLEL_PLACEHOLDER.search(_ESCAPE.sub(" ", text)):
+            raise InvalidInputError(f"{match[0]} in {text!r} is not a placeholder; only {{}} is replaced")
     if not any("{}" in text for text in texts):
         raise InvalidInputError(f"command={list(template.command)} has no placeholder {{}}")
-    parts = {text: _LINE_PLACEHOLDER.split(text) for text in texts if "{}" in text}
+    parts = {text: _LINE_PLACEHOLDER.split(_ESCAPE.sub(r"\1", text)) for text in texts if "{" in text}
     for line_number, line in enumerate(iterate_lines(path), start=1):
         if value := line.strip():
             yield line_number, _fill_template(template, parts, {"": value})
@@ -62,31 +70,14 @@ def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskS
                 header = list(map(_normalize_name, values))
                 parts = _split_texts(template, values)
                 names = sorted({name for each in parts.values() for name in each[1::2]})
-                unwarned_names = list(names)
             elif any(values):
                 task_count += 1
-                fields = _parse_row(values, header, names)
-                for name in [name for name in unwarned_names if _LOCALIZED_NUMBER.fullmatch(fields[name])]:
-                    unwarned_names.remove(name)
-                    _warn_of_number(f"{path}, line {line_number}", name, fields[name])
-                yield line_number, _fill_template(template, parts, fields)
+                yield line_number, _fill_template(template, parts, _parse_row(values, header, names))
         except (csv.Error, ValueError) as error:
             raise InvalidInputError(f"{path}, line {line_number}: {error}") from None
         line_number = header_number + reader.line_num
     if not task_count:
         raise InvalidInputError(f"the task file {path} has no row below its header")
-
-
-def _warn_of_number(location: str, column: str, value: str) -> None:
-    import logging  # Costs 3 ms, which every command would pay.
-
-    logging.getLogger(__name__).warning(
-        "%s: the column %r has %r, which is passed as typed; most programs misread a number unless it is "
-        "written like -1234.5",
-        location,
-        column,
-        value,
-    )
 
 
 def _normalize_name(name: str) -> str:
@@ -127,10 +118,10 @@ def _split_text(text: str, columns: list[str], *, is_script: bool) -> list[str]:
         parts[-1] += text[position : match.start()]
         position, name = match.end(), _normalize_name(match[1] or match[2])
         is_variable = parts[-1].endswith("$") and (is_script or name not in header)
-        if is_variable or not _is_placeholder(name, header, is_script=is_script):
-            parts[-1] += match[0]
-        elif match[1] is not None:
+        if match[1] is not None:
             parts[-1] += match[0][1:-1]
+        elif is_variable or not _is_placeholder(name, header, is_script=is_script):
+            parts[-1] += match[0]
         elif parts[-1].endswith("$"):
             raise ValueError(f"{text!r} has a $ before the placeholder {match[0]}; no shell expands it")
         elif (count := header.count(name)) != 1:
@@ -165,6 +156,11 @@ def _parse_row(values: list[str], header: list[str], names: list[str]) -> dict[s
     for name in names:
         if not fields[name]:
             raise ValueError(f"the column {name!r} is empty in the row {values}")
+        if _LOCALIZED_NUMBER.fullmatch(fields[name]):
+            raise ValueError(
+                f"the column {name!r} has {fields[name]!r}, which most programs misread; write numbers like "
+                "-1234.5, or pass such text in a JSON task file"
+            )
     return fields
 
 

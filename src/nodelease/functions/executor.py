@@ -24,6 +24,7 @@ from nodelease.client.specs import PathLike, create_spec, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
 from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
+from nodelease.functions.module_path import add_module_path
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.inheritance import Inheritance
@@ -360,11 +361,6 @@ def get_function_name(function: Callable[..., Any]) -> str:
     while isinstance(function, partial) and not hasattr(function, "__name__"):
         function = function.func
     return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]
-
-
-def add_module_path(environment: Mapping[str, str] | None) -> dict[str, str]:
-    """Return an environment in which a worker imports the same modules as this process."""
-    return {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), **(environment or {})}
 
 
 def retry_while_unavailable(request: Callable[[], ValueT]) -> ValueT:

@@ -19,6 +19,7 @@ import threading
 import traceback
 from typing import Any
 
+from nodelease.functions.module_path import restore_python_path
 from nodelease.functions.payloads import run_call
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
@@ -30,6 +31,7 @@ def serve_requests() -> None:
     null_descriptor = os.open(os.devnull, os.O_RDWR)
     os.dup2(null_descriptor, 0)
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
+    restore_python_path()
     worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
     _track_import_variables(environment)
     while True:

@@ -12,7 +12,7 @@ import distributed
 from nodelease import Allocation, Client, Work, Worker
 from nodelease.client.specs import PathLike
 from nodelease.functions.dask_shuffles import HASH_SEED
-from nodelease.functions.executor import add_module_path
+from nodelease.functions.module_path import add_module_path
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.

@@ -10,6 +10,8 @@ import dask
 import distributed
 from distributed.worker_state_machine import RescheduleEvent
 
+from nodelease.functions.module_path import restore_python_path
+
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
 CONNECT_TIMEOUT_S = 60
@@ -65,4 +67,5 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
 
 
 if __name__ == "__main__":
+    restore_python_path()
     asyncio.run(serve_until_signal(sys.argv[1], int(sys.argv[2])))

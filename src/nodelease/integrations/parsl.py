@@ -19,7 +19,8 @@ from parsl.providers.base import ExecutionProvider
 
 from nodelease import Allocation, Client, Executor, NodeleaseError, UnavailableError, Work
 from nodelease.client.specs import PathLike
-from nodelease.functions.executor import TASK_OPTIONS, add_module_path, get_function_name
+from nodelease.functions.executor import TASK_OPTIONS, get_function_name
+from nodelease.functions.module_path import add_program_directories
 from nodelease.functions.payloads import FailureValue
 
 MAX_START_FAILURES = 3  # With no manager connected so far, the block then fails.
@@ -109,7 +110,7 @@ class NodeleaseProvider(ExecutionProvider):
         self._min_manager_count, self._max_manager_count = min_blocks, max_blocks
         self._initial_manager_count = max_blocks if init_blocks is None else init_blocks
         self._config_path = config_path
-        self._environment = add_module_path(environment)
+        self._environment = add_program_directories(environment)
         self._client = Client(config_path)
         self._allocations: dict[str, Allocation] = {}  # By Parsl's job id.
         self._executor: Any = None

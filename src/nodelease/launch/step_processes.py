@@ -149,7 +149,8 @@ class StepProcesses:
         """Return the process and the descriptors from which its streams are read, which `stack` closes."""
         request, command = self._request, self._command
         umask = command.inheritance.umask if command.inheritance else None
-        environment = self._account_environment | unpack_variables(command.inheritance) | command.environment
+        environment = self._account_environment | unpack_variables(command.inheritance)
+        environment |= {"PWD": command.working_directory} | command.environment
         environment |= create_rank_variables(
             self._context, request.step, local_rank, environment, is_launcher=request.is_remote_shell
         )
