@@ -203,3 +203,22 @@ def test_only_the_user_starts_steps(client, cluster, tmp_path, monkeypatch):
         == 255
     )
     assert client.run_step(access, ["test", "!", "-e", "forged"]).exit_code == 0
+
+
+def test_notice_with_an_uncommon_signal_reaches_a_step_and_spares_its_client(client):
+    rank_script = "trap 'echo saved; exit 0' XCPU; while :; do sleep 0.1 & wait; done"
+    argv = [NODELEASE, "exec", "--", "sh", "-c", f"ulimit -c 0; {rank_script}"]
+    options = {"signal_number": int(signal.SIGXCPU), "notice_s": TIMEOUT_S - 10}
+    request, output = run_request(client, argv, 2, is_once=True, **options)
+    assert (request.state, output.count("saved")) == ("succeeded", 2)
+
+
+def test_signal_ends_a_remote_shell_whose_command_it_has_ended(client):
+    script = """
+        "$NODELEASE_RSH" "$NODELEASE_NODE" 'sh -c "touch started; exec sleep 600"; echo continued' &
+        until [ -e started ]; do sleep 0.05; done
+        kill $!; wait $!; echo status $?
+    """
+    _, output = run_script(client, script)
+    assert "status 143" in output
+    assert "continued" not in output

@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from nodelease.launch.layout import Step, expand_node_list, select_cpus, select_share
+from nodelease.launch.line_buffer import MAX_LINE_BYTES, LineBuffer
 from nodelease.launch.world import World
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.launch import TREE_FANOUT, list_neighbor_indices, list_peer_indices
@@ -146,3 +147,28 @@ def test_ranks_share_gpus_and_whole_cores():
     assert [select_cpus(cores, rank, 2) for rank in range(2)] == [(0, 3), (1, 4, 2, 5)]
     assert [select_cpus(cores, rank, 6) for rank in range(6)] == [(0,), (3,), (1,), (4,), (2,), (5,)]
     assert select_cpus(cores, 0, 1) == ()
+
+
+@pytest.mark.parametrize("later_node_index", [0, 2])
+def test_only_the_rank_of_the_cause_gives_the_exit_code(later_node_index):
+    tree = Tree(3)
+    tree.worlds[later_node_index].handle_abort(0, 9, 0.0)
+    tree.worlds[2].handle_exit(1, 3, 0.0)
+    tree.deliver_messages()
+    tree.worlds[1].handle_exit(0, 7, 0.1)
+    tree.run_timers()
+    assert [world.get_cause_exit_code() for world in tree.worlds] == [0, 0, 3]
+
+
+@given(st.lists(st.binary(max_size=20) | st.just(b"\n")))
+def test_line_buffer_returns_every_byte_in_whole_lines(chunks):
+    buffer, data = LineBuffer(), b"".join(chunks)
+    parts = [*map(buffer.take_lines, chunks), buffer.take_last_line()]
+    assert all(part.endswith(b"\n") for part in parts if part)
+    assert b"".join(parts) == (data and data.removesuffix(b"\n") + b"\n")
+
+
+def test_line_buffer_splits_only_a_line_that_is_too_long():
+    buffer = LineBuffer()
+    assert buffer.take_lines(b"\n" * MAX_LINE_BYTES + b"x") == b"\n" * MAX_LINE_BYTES
+    assert buffer.take_lines(bytes(MAX_LINE_BYTES)) == b"x" + bytes(MAX_LINE_BYTES)

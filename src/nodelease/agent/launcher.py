@@ -25,7 +25,12 @@ from nodelease.agent.effects import StartProcess
 from nodelease.agent.ranks import RankGroup
 from nodelease.launch import control
 from nodelease.launch.control import AgentToServer, ConnectionKind, ContextFile, NewConnection
-from nodelease.launch.environment import SOCKET_VARIABLE, TOKEN_VARIABLE, create_run_variables
+from nodelease.launch.environment import (
+    OPEN_MPI_HOSTFILE_SUFFIX,
+    SOCKET_VARIABLE,
+    TOKEN_VARIABLE,
+    create_run_variables,
+)
 from nodelease.launch.layout import COMMAND_STEP_ID, RunContext, Step, expand_node_list, read_cores
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import split_address
@@ -33,6 +38,7 @@ from nodelease.protocol.node import Grant, NodeReport
 from nodelease.protocol.packed_lists import unpack_host_list
 
 MAX_HELD_CONNECTION_COUNT = 64  # For each listener. The others wait in the kernel's backlog.
+MAX_IDLE_PEER_COUNT = 32  # Of the held ones, without a tag so far. A further one displaces the oldest.
 MAX_QUEUED_PACKET_COUNT = 400
 HEADER_TIMEOUT_S = 5.0
 # At a time. A server sends two packets and one `StepsCounted` a second, but it runs as the user.
@@ -83,6 +89,7 @@ class Launcher:
         self._server: socket.socket | None = None
         self._packets: deque[tuple[AgentToServer, int | None]] = deque()  # For the server, with a descriptor.
         self._packets_sent = asyncio.Event()
+        self._idle_peer_timeouts: list[asyncio.Timeout] = []  # Oldest first.
         self._sent_exit_count = 0
         self._reported_state = (False, "")
 
@@ -125,7 +132,7 @@ class Launcher:
             self._read_cores() if step.ranks_per_node > 1 else [],
             variables["CUDA_VISIBLE_DEVICES"].split(",") if self._gpu_count else [],
         )
-        self._write_hostfile(step)
+        self._write_hostfiles(step, is_once=rank.is_once)
         self._group = group = RankGroup(context, grant.epoch)
         self._tags.append(control.derive_run_tag(secret))
         self._reported_state = (False, "")
@@ -170,22 +177,13 @@ class Launcher:
             report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
             report.step_count = group.step_count  # A change waits for the next heartbeat.
 
-    def _write_hostfile(self, step: Step) -> None:
-        """One line for each rank is the format that Hydra, Open MPI and Dask share."""
-        path = self._listeners.hostfile_path
-        names = expand_node_list(step.node_list)
-        if step.ranks_per_node > 1:
-            names = [name for name in names for _ in range(step.ranks_per_node)]
-        try:
-            # Without O_TRUNC, after which ext4 would write the file back at its close.
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW), "wb") as file:
-                os.fchmod(file.fileno(), 0o644)
-                file.write("\n".join([*names, ""]).encode())
-                file.truncate()
-        except OSError as error:
-            _logger.warning("cannot write %s: %s", path, error)
-            with contextlib.suppress(OSError):
-                os.unlink(path)  # It names the nodes of an earlier run.
+    def _write_hostfiles(self, step: Step, *, is_once: bool) -> None:
+        """Hydra and Dask read one line for each rank. Open MPI gives a name without `slots` all its cores."""
+        path, names = self._listeners.hostfile_path, expand_node_list(step.node_list)
+        _write_hostfile(path, "".join(f"{name}\n" * step.ranks_per_node for name in names))
+        if is_once:
+            text = "".join(f"{name} slots={step.ranks_per_node}\n" for name in names)
+            _write_hostfile(path + OPEN_MPI_HOSTFILE_SUFFIX, text)
 
     def _get_open_group(self) -> RankGroup | None:
         """Return the group if it may start further processes."""
@@ -224,10 +222,7 @@ class Launcher:
 
     async def _route_connection(self, kind: ConnectionKind, connection: socket.socket) -> None:
         with connection, contextlib.suppress(OSError):
-            async with asyncio.timeout(HEADER_TIMEOUT_S):
-                header = (
-                    b"" if kind == "pmi" else await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
-                )
+            header = b"" if kind == "pmi" else await self._receive_header(kind, connection)
             group = self._get_open_group()
             if kind == "peer" and (refusal := self._find_refusal(header)):
                 connection.send(refusal)
@@ -239,6 +234,23 @@ class Launcher:
                 while self._packets and kind != "local":  # The server itself needs a local connection.
                     self._packets_sent.clear()
                     await self._packets_sent.wait()
+
+    async def _receive_header(self, kind: ConnectionKind, connection: socket.socket) -> bytes:
+        """A peer that has sent nothing in time gets an empty header, whose refusal makes a client retry."""
+        if kind == "local":
+            async with asyncio.timeout(HEADER_TIMEOUT_S):
+                return await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
+        timeouts = self._idle_peer_timeouts
+        if len(waiting := [each for each in timeouts if not each.expired()]) >= MAX_IDLE_PEER_COUNT:
+            waiting[0].reschedule(self._loop.time())
+        timeouts.append(timeout := asyncio.timeout(HEADER_TIMEOUT_S))
+        try:
+            async with timeout:
+                return await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
+        except TimeoutError:
+            return b""
+        finally:
+            timeouts.remove(timeout)
 
     def _find_refusal(self, tag: bytes) -> bytes | None:
         """Return the answer to a peer that has sent `tag`, unless its run may start further processes."""
@@ -312,3 +324,16 @@ class Launcher:
         while self._packets:
             self._discard_packet()
         self._packets_sent.set()
+
+
+def _write_hostfile(path: str, text: str) -> None:
+    try:
+        # Without O_TRUNC, after which ext4 would write the file back at its close.
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW), "wb") as file:
+            os.fchmod(file.fileno(), 0o644)
+            file.write(text.encode())
+            file.truncate()
+    except OSError as error:
+        _logger.warning("cannot write %s: %s", path, error)
+        with contextlib.suppress(OSError):
+            os.unlink(path)  # It names the nodes of an earlier run.

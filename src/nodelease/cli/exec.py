@@ -97,9 +97,7 @@ def _execute_step(
     all_nodes: bool,
     has_terminal: bool,
 ) -> None:
-    import asyncio  # The other verbs of `urgent` and `job` start without these.
-
-    from nodelease.launch import foreground, step_client
+    from nodelease.launch import foreground, step_client  # The other verbs start without these.
 
     if node is not None and all_nodes:
         raise InvalidInputError(f"--node={node} and --all exclude each other; remove one")
@@ -108,9 +106,18 @@ def _execute_step(
     if has_terminal and (is_json_output() or len(node_indices) * ranks_per_node > 1):
         raise InvalidInputError("--pty is for one rank; remove --all, --ranks-per-node and --json")
     if is_json_output():
-        result = asyncio.run(step_client.capture_step(access, node_indices, ranks_per_node, command, b""))
-        outputs = {name: getattr(result, name).decode(errors="replace") for name in ("stdout", "stderr")}
-        print_result({"exit_code": result.exit_code, "failure": result.failure, **outputs}, "")
+        outputs = {1: bytearray(), 2: bytearray()}
+        result = foreground.run_in_foreground(
+            access,
+            node_indices,
+            ranks_per_node,
+            command,
+            write_output=lambda key, data: outputs[key].extend(data),
+        )
+        stdout, stderr = (output.decode(errors="replace") for output in outputs.values())
+        print_result(
+            {"exit_code": result.exit_code, "failure": result.failure, "stdout": stdout, "stderr": stderr}, ""
+        )
     else:
         result = foreground.run_in_foreground(
             access, node_indices, ranks_per_node, command, has_terminal=has_terminal

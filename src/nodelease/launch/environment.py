@@ -10,6 +10,7 @@ from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE
 MPI_VARIABLE = "NODELEASE_MPI"  # With the value "none", each MPI program is a world of its own.
 SOCKET_VARIABLE = "NODELEASE_LAUNCH_SOCKET"
 TOKEN_VARIABLE = "NODELEASE_SERVER_TOKEN"
+OPEN_MPI_HOSTFILE_SUFFIX = ".openmpi"
 MASTER_PORTS = range(20_000, 30_000)  # Below the kernel's ephemeral ports.
 
 _REMOTE_SHELL_PATH = os.path.join(os.path.dirname(__file__), "nodelease-rsh")
@@ -55,11 +56,11 @@ def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_on
             "I_MPI_HYDRA_HOST_FILE": hostfile_path,
             "I_MPI_HYDRA_BOOTSTRAP": "rsh",
             "I_MPI_HYDRA_BOOTSTRAP_EXEC": _REMOTE_SHELL_PATH,
-            "OMPI_MCA_orte_default_hostfile": hostfile_path,
+            "OMPI_MCA_orte_default_hostfile": hostfile_path + OPEN_MPI_HOSTFILE_SUFFIX,
             "OMPI_MCA_plm_rsh_agent": _REMOTE_SHELL_PATH,
             "OMPI_MCA_plm": "^slurm",
             "OMPI_MCA_ras": "^slurm",
-            "PRTE_MCA_prte_default_hostfile": hostfile_path,
+            "PRTE_MCA_prte_default_hostfile": hostfile_path + OPEN_MPI_HOSTFILE_SUFFIX,
             "PRTE_MCA_plm_ssh_agent": _REMOTE_SHELL_PATH,
             "PRTE_MCA_plm": "^slurm",
             "PRTE_MCA_ras": "^slurm",

@@ -8,6 +8,7 @@ import signal
 import termios
 import threading
 import tty
+from collections.abc import Callable
 from concurrent.futures import Future
 
 from nodelease.launch.messages import ResizeTerminal, SendSignal
@@ -15,7 +16,12 @@ from nodelease.launch.step_client import StepClient
 from nodelease.protocol.launch import RunAccess, StepResult
 from nodelease.protocol.message import Command
 
-_FORWARDED_SIGNALS = {signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
+# Those that would end this process, except the ones that report its own faults and failed writes.
+FORWARDED_SIGNALS = {
+    *(signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGABRT, signal.SIGTERM, signal.SIGUSR1),
+    *(signal.SIGUSR2, signal.SIGALRM, signal.SIGSTKFLT, signal.SIGXCPU, signal.SIGVTALRM, signal.SIGPROF),
+    *(signal.SIGIO, signal.SIGPWR, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1)),
+}
 _DEFAULT_TERMINAL_SIZE = (24, 80)
 _READ_BYTES = 2**16
 
@@ -32,12 +38,17 @@ def run_in_foreground(
     *,
     has_terminal: bool = False,
     is_remote_shell: bool = False,
+    write_output: Callable[[int, bytes], None] | None = None,
 ) -> StepResult:
-    """It leaves threads and blocked signals, so the process must exit afterwards."""
+    """It leaves threads and blocked signals, so the process must exit afterwards.
+
+    `write_output` is that of `StepClient`. By default the output goes to this process's streams.
+    """
 
     async def run_step() -> StepResult:
-        client = StepClient(access, node_indices, ranks_per_node, _write_output)
-        arguments = (client, asyncio.get_running_loop(), has_terminal)
+        client = StepClient(access, node_indices, ranks_per_node, write_output or _write_output)
+        is_inside_run = os.environ.get("NODELEASE_NODE") in access.nodes
+        arguments = (client, asyncio.get_running_loop(), has_terminal, is_inside_run)
         threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
         return await client.run(
             command,
@@ -47,7 +58,7 @@ def run_in_foreground(
         )
 
     signal.signal(signal.SIGPIPE, signal.SIG_IGN)
-    signal.pthread_sigmask(signal.SIG_BLOCK, _FORWARDED_SIGNALS | {signal.SIGWINCH})
+    signal.pthread_sigmask(signal.SIG_BLOCK, FORWARDED_SIGNALS | {signal.SIGWINCH})
     with contextlib.ExitStack() as stack:
         if has_terminal and os.isatty(0):
             stack.callback(termios.tcsetattr, 0, termios.TCSADRAIN, termios.tcgetattr(0))
@@ -92,18 +103,20 @@ async def _read_input() -> bytes:
     return await asyncio.wrap_future(future)
 
 
-def _forward_signals(client: StepClient, loop: asyncio.AbstractEventLoop, has_terminal: bool) -> None:
+def _forward_signals(
+    client: StepClient, loop: asyncio.AbstractEventLoop, has_terminal: bool, is_inside_run: bool
+) -> None:
     """A second SIGINT kills the step. One that arrives before the step has started ends this process."""
     interrupt_count = 0
     with contextlib.suppress(RuntimeError):  # The loop has closed.
-        while information := signal.sigwaitinfo(_FORWARDED_SIGNALS | {signal.SIGWINCH}):
+        while information := signal.sigwaitinfo(FORWARDED_SIGNALS | {signal.SIGWINCH}):
             number = information.si_signo
             if number == signal.SIGWINCH:
                 if has_terminal:
                     loop.call_soon_threadsafe(client.send_to_nodes, ResizeTerminal(_read_terminal_size()))
             elif not client.is_started:
                 os._exit(get_shell_exit_code(-number))
-            elif information.si_pid != 1:  # The init signals every process of the run, on every node.
+            elif not is_inside_run or information.si_pid != 1:  # The run's inits signal the ranks too.
                 interrupt_count += number == signal.SIGINT
                 number = signal.SIGKILL if interrupt_count > 1 else number
                 loop.call_soon_threadsafe(client.send_to_nodes, SendSignal(number))

@@ -7,6 +7,7 @@ module starts libpmix at the first such connection, and copies the bytes between
 import asyncio
 import contextlib
 import shutil
+import socket
 import tempfile
 from collections import Counter
 from collections.abc import Callable
@@ -59,12 +60,11 @@ class PmixServer:
                 self._register_step(service, namespace)
                 self._program_counts[namespace] = program
             self._connection_counts[namespace, program] += 1
-            library_reader, library_writer = await asyncio.open_connection("127.0.0.1", self._port)
+            library_reader, library_writer = await self._connect_library(greeting)
         except OSError as error:
             with service.update() as now_s:
                 world.fail_rank(local_rank, f"cannot start a PMIx server: {error}", now_s)
             return
-        library_writer.write(greeting)
         answer_task = asyncio.create_task(_copy_stream(library_reader, streams[1]))
         await _copy_stream(streams[0], library_writer)
         answer_task.cancel()
@@ -73,6 +73,16 @@ class PmixServer:
         with service.update() as now_s:
             if local_rank in world.active_ranks and world.join_counts[local_rank] == program:
                 world.handle_disconnect(local_rank, now_s)
+
+    async def _connect_library(self, greeting: bytes) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """Send `greeting` before any other task runs.
+
+        The library's thread blocks until it has the greeting, and `_register_step` waits for that thread.
+        """
+        with socket.create_connection(("127.0.0.1", self._port)) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sendall(greeting)
+            return await asyncio.open_connection(sock=connection.dup())
 
     def _register_step(self, service: WorldService, namespace: str) -> None:
         if self._library is None:

@@ -4,10 +4,16 @@ import asyncio
 import itertools
 import sys
 
-from nodelease.launch.foreground import get_shell_exit_code, run_in_foreground
+from nodelease.launch.foreground import FORWARDED_SIGNALS, get_shell_exit_code, run_in_foreground
 from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.message import Command
+
+# A notice goes to every process, and the end of the shell would kill a daemon that handles it. With this
+# trap, which its children do not inherit, a signal ends the shell only if it has ended the shell's command.
+_TRAP = "trap '_status=$?; [ $_status -le 128 ] || exit $_status' {}; ".format(
+    " ".join(map(str, sorted(FORWARDED_SIGNALS)))
+)
 
 
 def run_remote_shell(arguments: list[str]) -> int:
@@ -17,7 +23,7 @@ def run_remote_shell(arguments: list[str]) -> int:
             raise InvalidInputError(f"{arguments=} is not of the form NODE COMMAND...")
         access = asyncio.run(fetch_own_access())
         node_indices = select_node_indices(access, words[0], all_nodes=False)
-        command = Command(("/bin/sh", "-c", " ".join(words[1:])))
+        command = Command(("/bin/sh", "-c", _TRAP + " ".join(words[1:])))
         result = run_in_foreground(access, node_indices, 1, command, is_remote_shell=True)
     except NodeleaseError as error:
         print(f"nodelease-rsh: {error}", file=sys.stderr)

@@ -16,6 +16,7 @@ from nodelease.launch.channel import Channel, connect_channel
 from nodelease.launch.control import MAX_PACKET_BYTES
 from nodelease.launch.environment import SOCKET_VARIABLE
 from nodelease.launch.layout import Step
+from nodelease.launch.line_buffer import LineBuffer
 from nodelease.launch.messages import (
     Access,
     GetAccess,
@@ -34,7 +35,7 @@ from nodelease.protocol.message import Command
 from nodelease.protocol.resources import MAX_RANKS_PER_NODE
 
 LOST_NODE_EXIT_CODE = 255  # As ssh's.
-MAX_LINE_BYTES = 2**16  # A longer line may be interleaved with other ranks' output.
+_INPUT_CHUNK_BYTES = 2**16
 
 
 async def fetch_own_access() -> RunAccess:
@@ -95,7 +96,7 @@ async def capture_step(
     stream = io.BytesIO(input_data)
 
     async def read_input() -> bytes:
-        return stream.read(MAX_LINE_BYTES)
+        return stream.read(_INPUT_CHUNK_BYTES)
 
     client = StepClient(access, node_indices, ranks_per_node, lambda key, data: outputs[key].extend(data))
     result = await client.run(command, read_input=read_input)
@@ -192,22 +193,20 @@ class StepClient:
         self._channels[0].send(Input(b""))
 
     async def _follow_node(self, name: str, channel: Channel) -> None:
-        partial_lines: defaultdict[tuple[int, int], bytes] = defaultdict(bytes)  # By rank and descriptor.
+        buffers: defaultdict[tuple[int, int], LineBuffer] = defaultdict(LineBuffer)  # By rank and descriptor.
         has_one_rank = len(self._names) * self._ranks_per_node == 1
         while not isinstance(message := await channel.receive(), StepEnded | None):
             if isinstance(message, Output):
-                key = message.local_rank, message.descriptor
-                data = partial_lines[key] + message.data
-                end = len(data) if has_one_rank or len(data) > MAX_LINE_BYTES else data.rfind(b"\n") + 1
-                partial_lines[key] = data[end:]
-                self._write_output(message.descriptor, data[:end])
+                buffer = buffers[message.local_rank, message.descriptor]
+                data = message.data if has_one_rank else buffer.take_lines(message.data)
+                self._write_output(message.descriptor, data)
             elif isinstance(message, InputConsumed):
                 self._input_consumed.set()
             elif isinstance(message, StepFailed):
                 self._record_failure(message.cause, message.exit_code, ends_step=message.is_world)
         channel.close()  # The node goes back once its last step has ended.
-        for (_, descriptor), data in partial_lines.items():
-            self._write_output(descriptor, data)
+        for (_, descriptor), buffer in buffers.items():
+            self._write_output(descriptor, buffer.take_last_line())
         if message is None:
             cause = f"the connection to {name} has closed: the run has ended, or the node is lost"
             self._record_failure(cause, LOST_NODE_EXIT_CODE, ends_step=True)

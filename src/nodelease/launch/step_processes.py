@@ -101,8 +101,7 @@ class StepProcesses:
                 os.killpg(pid, signal_number)
 
     def _handle_world_failure(self, world: World) -> None:
-        exit_codes = (world.abort_code, *world.exit_codes.values())
-        self._channel.send(StepFailed(world.cause or "", next(filter(None, exit_codes), 0), is_world=True))
+        self._channel.send(StepFailed(world.cause or "", world.get_cause_exit_code(), is_world=True))
         self._signal_ranks(signal.SIGKILL)
 
     async def _run_rank(self, local_rank: int) -> None:

@@ -34,7 +34,8 @@ class World:
         self._callbacks: deque[Callable[[list[bytes]], None]] = deque()
         self._missing_nodes: dict[int, str] = {}  # Why the link to each of these neighbors has ended.
         self._disconnect_times_s: dict[int, float] = {}
-        self._aborted_ranks: set[int] = set()
+        self._abort_codes: dict[int, int] = {}  # By local rank.
+        self._failed_ranks: dict[str, int] = {}  # The local rank that each cause names.
         self._failure: Failure | None = None
         self._end_at_s = math.inf
 
@@ -47,6 +48,12 @@ class World:
         """Whether the local ranks have ended, and no other node needs this one."""
         is_settled = self._failure is None or self.cause is not None
         return is_settled and len(self.exit_codes) == self.step.ranks_per_node
+
+    def get_cause_exit_code(self) -> int:
+        """Return the code of the rank that `cause` names, or 0 if that rank is on another node."""
+        if (local_rank := self._failed_ranks.get(self.cause or "")) is None:
+            return 0
+        return self._abort_codes.get(local_rank, self.exit_codes.get(local_rank, 0))
 
     def get_timer(self) -> float:
         exit_times_s = (time_s + EXIT_STATUS_TIMEOUT_S for time_s in self._disconnect_times_s.values())
@@ -89,7 +96,7 @@ class World:
         if self.abort_code is None:
             self.abort_code = abort_code
         self.fail_rank(local_rank, f"MPI_Abort with code {abort_code}", now_s, FailureKind.ABORT)
-        self._aborted_ranks.add(local_rank)
+        self._abort_codes.setdefault(local_rank, abort_code)
 
     def handle_exit(self, local_rank: int, exit_code: int, now_s: float) -> None:
         self.exit_codes[local_rank] = exit_code
@@ -122,10 +129,12 @@ class World:
     def fail_rank(
         self, local_rank: int, reason: str, now_s: float, kind: FailureKind = FailureKind.CRASH
     ) -> None:
-        if local_rank in self._aborted_ranks:
+        if local_rank in self._abort_codes:
             return  # The end of a rank after MPI_Abort is no further cause.
         rank = describe_rank(self.step.get_rank(local_rank), self.node_names[self.step.node_index])
-        self._add_failure(Failure(kind, f"{rank}: {reason}"), now_s)
+        cause = f"{rank}: {reason}"
+        self._failed_ranks[cause] = local_rank
+        self._add_failure(Failure(kind, cause), now_s)
 
     def _add_parts(self, sender_index: int, parts: list[bytes], now_s: float) -> None:
         self._parts[sender_index].append(parts)

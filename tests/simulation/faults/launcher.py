@@ -78,7 +78,7 @@ class SimulatedLauncher(Launcher):
             )
             self._send_packets()
 
-    def _write_hostfile(self, step: object) -> None:
+    def _write_hostfiles(self, step: object, *, is_once: bool) -> None:
         pass
 
     def _send_packets(self) -> None:
