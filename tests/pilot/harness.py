@@ -144,6 +144,7 @@ class Harness:
         self.scheduler_inbox = []
         self.starts = []  # (time, node, attempt id)
         self.completions = Counter()
+        self.cancelled_active_ids = set()  # Of the tasks that were admitted and unfinished at a cancellation.
         self.counter = 0
         self.start_incarnation()
 
@@ -187,6 +188,11 @@ class Harness:
 
     def cancel(self, *id_ranges):
         for record in plan_cancellation(self.queue, TaskSelection(id_ranges=list(id_ranges) or None)):
+            self.cancelled_active_ids.update(
+                task_id
+                for task_id in self.queue.unfinished_tasks
+                if any(first <= task_id <= last for first, last in record.id_ranges)
+            )
             self.dispatcher.cancel_tasks(record)
         self.commit_now()
 

@@ -81,5 +81,10 @@ def test_every_task_gets_one_result(seed, can_lose_nodes, fault_rate):
         if task.state == "succeeded":
             assert harness.queue.tasks[task.id].count_outcomes("exited") == 1
             assert harness.completions[task.id] >= 1
-        if not can_lose_nodes:
+        if (
+            task.id in harness.cancelled_active_ids
+        ):  # Its attempt may have exited before the `Cancel` arrived.
+            assert task.state == "cancelled"
+            assert can_lose_nodes or harness.completions[task.id] <= 1
+        elif not can_lose_nodes:
             assert harness.completions[task.id] == (task.state == "succeeded")

@@ -67,6 +67,20 @@ def test_summaries_are_bounded_and_hidden_from_older_releases():
         cluster.scheduler.get_run("job", "j0", "alice")
 
 
+def test_retry_of_a_run_without_a_summary_starts_nothing(monkeypatch):
+    monkeypatch.setattr("nodelease.scheduler.owners.run_history.DIGESTS_PER_RECORD", 100, raising=False)
+    cluster = Cluster(1, history_record_count=2)
+    for index in range(400):
+        run_and_cancel(cluster, f"j{index}", "alice")
+        if index % 90 == 0:
+            cluster.elect_leader()
+    for index in range(398):
+        with pytest.raises(ExpiredError, match="use a new id"):
+            submit_job(cluster, f"j{index}", "alice")
+    assert submit_job(cluster, "j0", "bob").record.state != "cancelled"
+    assert submit_job(cluster, "j1", "alice", Command(("other",))).record.state == "queued"
+
+
 def test_ended_run_keeps_no_environment_and_still_recognizes_its_retry():
     cluster = Cluster(1)
     command = Command(("fit", "x" * 100_000), environment={"TOKEN": "hunter2"})

@@ -14,7 +14,7 @@ from msgspec import Meta
 from nodelease.api.authentication import require_role
 from nodelease.api.call_order import CallOrder
 from nodelease.protocol.errors import InvalidInputError, TooLargeError
-from nodelease.protocol.resources import Duration, Principal, Role
+from nodelease.protocol.resources import Duration, Principal, Role, Spec
 from nodelease.protocol.validation import create_validation_error
 
 MAX_BODY_BYTES = 8 * 2**20
@@ -22,6 +22,7 @@ MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, howev
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
 MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
 PRINCIPAL = web.RequestKey("principal", Principal)
+COMMON_QUERY_NAMES = frozenset(("wait", "call_id", "copy", "term", "relay_to"))  # Any endpoint accepts them.
 CALL_ORDER = web.AppKey("call_order", CallOrder)
 
 CallId = Annotated[str, Meta(max_length=64)]
@@ -69,6 +70,7 @@ class Endpoint(web.AbstractRouteDef):
         return await self._serve(self, request)
 
     async def call_function(self, request: web.Request, context: object = None) -> web.Response:
+        self._validate_query_names(request)
         arguments = {}
         for parameter in self.parameters:
             name = parameter.name
@@ -80,8 +82,23 @@ class Endpoint(web.AbstractRouteDef):
             arguments["wait"] = min(arguments["wait"], MAX_WAIT_S)
         if "body" in self.types:
             arguments["body"] = await read_body(request, self.decoded_body_type)
+        elif request.body_exists:
+            await read_body(request, Spec)  # Any field is unknown.
         async with _admit_copy(request):
             return create_response(await self.function(request if context is None else context, **arguments))
+
+    def _validate_query_names(self, request: web.Request) -> None:
+        """An ignored parameter would widen the call, as from one task to all of them."""
+        names = [parameter.name for parameter in self.parameters if parameter.name not in self.path_names]
+        for name in request.query:
+            if name in names and len(request.query.getall(name)) > 1:
+                raise InvalidInputError(f"the query parameter {name!r} is repeated")
+            if name not in names and name not in COMMON_QUERY_NAMES:
+                fields = [field.encode_name for field in msgspec.structs.fields(self.types.get("body", Spec))]
+                raise InvalidInputError(
+                    f"the query parameter {name[:64]!r} is unknown; {self.method} {self.path} has the query "
+                    f"parameters {names} and the body fields {fields}"
+                )
 
 
 def _admit_copy(request: web.Request) -> contextlib.AbstractAsyncContextManager[None]:

@@ -45,6 +45,12 @@ StagingDirectory = Annotated[
 ]
 
 
+def _get_call_id(request: web.Request) -> str:
+    """Return an id that the copies of one call share, or an empty string without `call_id`."""
+    call_id = request.query.get("call_id")
+    return f"{request.path.rpartition('/')[2]}/{call_id!a}" if call_id else ""
+
+
 class TaskRoutes:
     def __init__(self, service: PilotService, tasks: TaskService) -> None:
         self._service = service
@@ -130,17 +136,19 @@ class TaskRoutes:
         async with self._service.admit_submission():
             return await self._tasks.resubmit_tasks(body)
 
-    async def _cancel_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._tasks.cancel_tasks(body)
+    async def _cancel_tasks(self, request: web.Request, body: TaskSelection) -> TaskSummary:
+        return await self._tasks.cancel_tasks(body, _get_call_id(request))
 
-    async def _purge_tasks(self, _: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._tasks.purge_tasks(body)
+    async def _purge_tasks(self, request: web.Request, body: TaskSelection) -> TaskSummary:
+        return await self._tasks.purge_tasks(body, _get_call_id(request))
 
     async def _delete_stdout_files(self, _: web.Request, body: StdoutDeletion) -> TaskSummary:
         return await self._tasks.delete_stdout_files(body.task_ids)
 
-    async def _start_workers(self, _: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
-        return await self._tasks.start_workers(body)
+    async def _start_workers(self, request: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
+        return await self._tasks.change_workers(
+            _get_call_id(request), lambda: self._tasks.start_workers(body)
+        )
 
     async def _get_workers(
         self, _: web.Request, id: PoolId, incarnation: Index = 0, counter: Index = 0, wait: Wait = 0.0
@@ -151,9 +159,11 @@ class TaskRoutes:
         return self._service.workers.apply_report(body)
 
     async def _stop_workers(
-        self, _: web.Request, body: WorkerPoolSelection, wait: Wait = 0.0
+        self, request: web.Request, body: WorkerPoolSelection, wait: Wait = 0.0
     ) -> WorkerPoolReceipt:
-        return await self._service.workers.stop_pool(body.id, wait)
+        return await self._tasks.change_workers(
+            _get_call_id(request), lambda: self._service.workers.stop_pool(body.id, wait)
+        )
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
         async with self._tasks.read_queue() as dispatcher:

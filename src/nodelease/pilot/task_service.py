@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Literal
 
 from msgspec.structs import replace
@@ -14,16 +14,19 @@ from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.queue import resubmissions, selections, submissions
 from nodelease.pilot.queue.entries import Shape
 from nodelease.pilot.queue.node_sizes import find_oversized_task
+from nodelease.pilot.queue.records import CallLimited
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
 from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
 from nodelease.store.client import StoreClient
 
+PUBLICATION_WAIT_S = 0.5  # A cancellation waits this long for a rename before it is answered with 503.
 RECOVERY_WAIT_S = 1.0  # A call waits this long for a recovering pilot before it is answered with 503.
 
 
@@ -69,18 +72,34 @@ class TaskService:
             receipt = await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
         return replace(receipt, is_pilot_active=dispatcher.is_active)
 
-    async def cancel_tasks(self, selection: TaskSelection) -> TaskSummary:
+    async def cancel_tasks(self, selection: TaskSelection, call_id: str) -> TaskSummary:
         async with self.read_queue() as dispatcher:
+            selection = selections.limit_selection(dispatcher.queue, selection, call_id)
             for record in selections.plan_cancellation(dispatcher.queue, selection):
                 dispatcher.cancel_tasks(record)
                 await dispatcher.queue.source.yield_control()
+            await self._wait_for_staged_tasks(dispatcher.queue, selection)
             await dispatcher.queue.finish_jobs()  # The queue's background jobs cancel the dependents.
             return views.summarize_tasks(dispatcher)
 
-    async def purge_tasks(self, selection: TaskSelection) -> TaskSummary:
+    async def _wait_for_staged_tasks(self, queue: TaskQueue, selection: TaskSelection) -> None:
+        """A rename that has begun can still make a task succeed, which must not follow a cancellation."""
+        staged_ids = (task.id for task in queue.unfinished_tasks.values() if task.is_staged)
+        task_ids = set(selections.filter_task_ids(queue, selection, staged_ids))
+        if not await self._service.wait_until(
+            lambda: task_ids.isdisjoint(queue.unfinished_tasks), PUBLICATION_WAIT_S
+        ):
+            raise UnavailableError(
+                f"task {min(task_ids & queue.unfinished_tasks.keys())} has exited, and succeeds if the "
+                "rename of its result directory completes; the other tasks are cancelled"
+            )
+
+    async def purge_tasks(self, selection: TaskSelection, call_id: str) -> TaskSummary:
         """Return once a snapshot has deleted the tasks' pages."""
         async with self.read_queue() as dispatcher:
+            selection = selections.limit_selection(dispatcher.queue, selection, call_id)
             await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs)
+            self._complete_call(call_id)
             position = self._service.core.request_commit(dispatcher.queue)
         await self._service.wait_until(lambda: self._service.snapshot_position >= position)
         return await self.summarize_tasks()
@@ -116,6 +135,21 @@ class TaskService:
             summary.publication_error = queue.staging_errors[task_id]
             summary.unpublished_count += 1
         return summary
+
+    async def change_workers(
+        self, call_id: str, change: Callable[[], Awaitable[WorkerPoolReceipt]]
+    ) -> WorkerPoolReceipt:
+        """Call `change`, unless an earlier copy of the call has completed."""
+        async with self.read_queue() as dispatcher:
+            if call_id in dispatcher.queue.call_stop_ids:
+                return self._service.workers.create_receipt()
+            receipt = await change()
+            self._complete_call(call_id)
+            return receipt
+
+    def _complete_call(self, call_id: str) -> None:
+        if call_id:
+            self._service.get_dispatcher().queue.append(CallLimited(call_id, 0))
 
     async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}

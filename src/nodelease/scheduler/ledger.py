@@ -88,6 +88,7 @@ class Ledger:
         self.reservations: dict[str, ReservationRecord] = {}
         self.offer_outcomes: OrderedDict[str, OfferRecord] = OrderedDict()
         self.run_summary_records: deque[RunSummaryRecord] = deque()
+        self.run_digest_records: list[RunSummaryRecord] = []
         self.events: deque[EventRecord] = deque()
         self.max_event_count: float = config.policy.history_event_count  # An `EventLog` lifts this limit.
         # Indexes.
@@ -151,6 +152,8 @@ class Ledger:
                 case PilotRecord():
                     pilot = Pilot(record.spec.name, record)
                     self.pilots[pilot.name] = self.owners[pilot.owner] = pilot
+                case RunSummaryRecord() if record.digests:
+                    self.run_digest_records.append(record)
                 case RunSummaryRecord():
                     self.run_summary_records.append(record)
                     self.run_summaries.update(((s.owner, s.user), s) for s in record.summaries)

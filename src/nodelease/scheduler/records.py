@@ -27,6 +27,7 @@ RUN_SUMMARY_PREFIX = "ledger-summaries/"
 RESERVATION_PREFIX = "ledger-reservations/"
 LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
+CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must decode.
 FORMAT_VERSION = 1
 # An event of these kinds names nodes whose ownership has ended.
 OWNERSHIP_END_KINDS = frozenset(
@@ -214,6 +215,7 @@ class RunSummaryRecord(StoredRecord):
 
     sequence: int
     summaries: list[RunSummary]
+    digests: bytes = b""  # Concatenated, of runs whose summaries are deleted. `summaries` is then empty.
 
     @property
     def key(self) -> str:
@@ -276,8 +278,22 @@ class CheckpointRecord(StoredRecord):
         return CHECKPOINT_KEY
 
 
+class CallRecord(StoredRecord):
+    """The receipt of a client's call that has changed the ledger."""
+
+    digest: str
+    sequence: int  # Among the receipts.
+    result: bytes  # JSON. It is null if a retry is answered from the present state.
+    queue_id: str = ""  # Of the pilot that the call deletes.
+
+    @property
+    def key(self) -> str:
+        return CALL_PREFIX + self.digest
+
+
 Record = (
-    CheckpointRecord
+    CallRecord
+    | CheckpointRecord
     | CounterRecord
     | NodeRecord
     | PilotRecord

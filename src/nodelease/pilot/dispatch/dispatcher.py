@@ -439,6 +439,9 @@ class Dispatcher:
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
         if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.
             outcome = replace(outcome, saved_s=attempt.saved_s)
+        if attempt.task.is_cancel_requested and outcome.kind in ("exited", "timed_out"):
+            # It has ended before the `Cancel` reached its node, and the cancellation may be acknowledged.
+            outcome = replace(outcome, kind="cancelled", node_error="", is_directory_missing=False)
         if is_failure(outcome):
             attempt.task.failed_at_s = now_s
         is_unsaved = outcome.kind == "reclaimed" and not outcome.saved_s

@@ -51,6 +51,7 @@ class _State(Struct):
     restored_stop_id: int = 0
     skipped_ranges: list[tuple[int, int]] = []  # Half-open.
     may_have_unlogged_attempts: bool = False
+    call_stop_ids: list[tuple[str, int]] = []  # Oldest first.
 
 
 class _SavedList(Struct, array_like=True):
@@ -117,6 +118,7 @@ class SnapshotWriter:
         self._states.skipped_ranges = list(queue.states.skipped_ranges)
         state.skipped_ranges = [(ids.start, ids.stop) for ids in queue.states.skipped_ranges]
         state.may_have_unlogged_attempts = queue.may_have_unlogged_attempts
+        state.call_stop_ids = list(queue.call_stop_ids.items())
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -219,6 +221,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.generation_base, queue.restored_stop_id = state.generation_base, state.restored_stop_id
     queue.states.skipped_ranges = [range(*bounds) for bounds in state.skipped_ranges]
     queue.may_have_unlogged_attempts = state.may_have_unlogged_attempts
+    queue.call_stop_ids = dict(state.call_stop_ids)
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

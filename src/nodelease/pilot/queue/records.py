@@ -124,6 +124,13 @@ class Skipped(BaseRecord, frozen=True, tag=27):
     id_count: int
 
 
+class CallLimited(BaseRecord, frozen=True, tag=31):
+    """A retry of this call affects only the tasks below `stop_id`. With 0, it changes nothing."""
+
+    call_id: str
+    stop_id: int
+
+
 Record = (
     Submitted
     | Admitted
@@ -139,4 +146,5 @@ Record = (
     | Restored
     | Skipped
     | Staged
+    | CallLimited
 )

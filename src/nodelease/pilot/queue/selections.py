@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.entries import IdRange
-from nodelease.pilot.queue.records import Cancelled, Purged
+from nodelease.pilot.queue.records import CallLimited, Cancelled, Purged
 from nodelease.pilot.queue.results import BUCKET_SIZE, get_bucket_ids, list_output_paths
 from nodelease.pilot.queue.task_queue import FINISHED_MASKS, TaskQueue
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, RefusedError
@@ -17,6 +17,17 @@ CANCELLATION_BLOCK_COUNT = 8  # For one record.
 PURGE_ID_COUNT = 4 * states.CHUNK_SIZE  # For one record.
 
 _SUMMARY_MASKS: dict[TaskState, bytes] = {"queued": states.IS_UNFINISHED, **FINISHED_MASKS}
+
+
+def limit_selection(queue: TaskQueue, selection: TaskSelection, call_id: str) -> TaskSelection:
+    """Return the tasks of `selection` that existed when the first copy of the call was applied."""
+    id_ranges = _merge_ranges(queue, selection)
+    if call_id and call_id not in queue.call_stop_ids:
+        queue.append(CallLimited(call_id, queue.next_id))
+    stop_id = queue.call_stop_ids.get(call_id, queue.next_id)
+    return TaskSelection(
+        id_ranges=[(first, min(last, stop_id - 1)) for first, last in id_ranges if first < stop_id]
+    )
 
 
 def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancelled]:
@@ -53,10 +64,10 @@ async def purge_tasks(
     `delete_outputs` waits for the commit of the results.
     """
     for record in _plan_purge(queue, selection):
+        await queue.source.yield_control()
         if record.id_ranges:
             await delete_outputs(await list_output_files(queue, record.id_ranges))
             queue.append(record)
-        await queue.source.yield_control()
     queue.is_cleanup_requested = True
 
 
@@ -78,6 +89,10 @@ async def list_output_files(queue: TaskQueue, id_ranges: list[IdRange]) -> list[
 
 def create_finish_check(queue: TaskQueue, selection: TaskSelection) -> Callable[[], bool]:
     """Return a test of whether every task of `selection` has finished. It scans each id once in all."""
+    for first, last in selection.id_ranges or ():
+        if first <= last and (first < 1 or last >= queue.next_id):
+            task_id = first if first < 1 else max(first, queue.next_id)
+            raise NotFoundError(f"{task_id=} does not exist; the highest task id is {queue.next_id - 1}")
     remaining = [range(first, last + 1) for first, last in reversed(_merge_ranges(queue, selection))]
 
     def is_finished() -> bool:

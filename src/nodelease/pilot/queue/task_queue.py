@@ -29,6 +29,7 @@ from nodelease.pilot.queue.records import (
     Abandoned,
     Accepted,
     Admitted,
+    CallLimited,
     Cancelled,
     Ended,
     Placed,
@@ -51,6 +52,7 @@ from nodelease.protocol.tasks import TaskState
 from nodelease.result_directories import STAGING_VARIABLE
 
 JOB_SLICE_US = 3_000
+MAX_LIMITED_CALL_COUNT = 4096  # Each snapshot has all of them.
 
 FINISHED_MASKS: dict[TaskState, bytes] = {
     "succeeded": states.IS_SUCCEEDED,
@@ -103,6 +105,7 @@ class TaskQueue:
         self.array_durations: dict[range, DurationModel] = {}
         self.is_cleanup_requested = False  # The next snapshot deletes what purges have left unused.
         self.next_id = 1
+        self.call_stop_ids: dict[str, int] = {}  # Of the latest `CallLimited` records, by call id.
         self.node_losses = NodeLosses()
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
         # From a restore to the next admission: attempts that the log lacks may still be running.
@@ -248,6 +251,10 @@ class TaskQueue:
                 self.states.skipped_ranges.append(range(self.next_id, self.next_id + record.id_count))
                 self.next_id += record.id_count
                 self.may_have_unlogged_attempts = bool(self.counts["queued"] or self.counts["running"])
+            case CallLimited():
+                self.call_stop_ids[record.call_id] = record.stop_id
+                if len(self.call_stop_ids) > MAX_LIMITED_CALL_COUNT:
+                    del self.call_stop_ids[next(iter(self.call_stop_ids))]
             case Submitted():
                 raise NodeleaseError(f"the submission {record.submission.key!r} needs log format version 1")
             case _:

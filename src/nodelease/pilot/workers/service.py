@@ -60,7 +60,7 @@ class WorkerService:
             raise ConflictError("the pilot is not running, and lease_s=None ends the workers with it")
         pool.start(spec)
         await self._wait_until_stored()
-        return WorkerPoolReceipt(self._incarnation)
+        return self.create_receipt()
 
     async def stop_pool(self, pool_id: str, wait_s: float) -> WorkerPoolReceipt:
         """End the pool if it has not ended, and wait up to `wait_s` for its workers' processes to die."""
@@ -69,11 +69,14 @@ class WorkerService:
             pool.end("it was stopped")
         await self._wait_until_stored()
         await self._wait_until(lambda: pool.spec is not None or not pool.tasks, wait_s)
+        return self.create_receipt()
+
+    def create_receipt(self) -> WorkerPoolReceipt:
         return WorkerPoolReceipt(self._incarnation)
 
     def apply_report(self, report: WorkerPoolReport) -> WorkerPoolReceipt:
         self._get_workload().apply_report(report, read_clock_s())
-        return WorkerPoolReceipt(self._incarnation)
+        return self.create_receipt()
 
     async def wait_for_status(self, pool_id: str, version: Version, wait_s: float) -> WorkerPoolStatus:
         workload = self._get_workload()

@@ -10,6 +10,8 @@ from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.resources import Principal
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.records import CallRecord
+from nodelease.scheduler.service.call_receipts import compute_call_digest
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.views import LedgerView
@@ -47,6 +49,20 @@ class Call:
     @property
     def sees_all_users(self) -> bool:
         return self.principal.role in ("viewer", "admin")
+
+    def find_receipt(self) -> CallRecord | None:
+        """Return the receipt of an earlier copy of this call."""
+        return self.leader.call_receipts.records.get(self._compute_digest())
+
+    def save_receipt(self, result: object = None, queue_id: str = "") -> None:
+        """Call it with no `await` after the change, so that one commit has both."""
+        if self.request.query.get("call_id") and self.find_receipt() is None:
+            ledger = self.scheduler.ledger
+            self.leader.call_receipts.add_record(ledger, self._compute_digest(), result, queue_id)
+
+    def _compute_digest(self) -> str:
+        call_id = self.request.query.get("call_id", "")
+        return compute_call_digest(self.principal.user, self.request.path, call_id)
 
     def is_visible(self, user: str) -> bool:
         return self.sees_all_users or self.principal.user == user

@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -155,6 +156,8 @@ class SchedulerRoutes:
         # `CallOrder` does not know the copies that other leaders have answered, so a copy is for one term.
         if "call_id" in request.query and request.query.get("term") != str(call.scheduler.ledger.term):
             raise web.HTTPTemporaryRedirect(request.url.update_query(term=call.scheduler.ledger.term))
+        if "call_id" in request.query:
+            await call.leader.call_receipts.load_records(self._replica.store_client)
         if endpoint.function in (_submit_job, _submit_pilot):
             store_client = self._replica.store_client
             call.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
@@ -210,7 +213,9 @@ async def _list_nodes(call: Call, state: resources.NodeState | None = None) -> l
 async def _change_nodes(
     call: Call, selection: NodeSelection, change: Callable[[NodeSelection, float], list[Node]]
 ) -> list[resources.Node]:
-    """Commit a large selection in parts. A retry after a failover repeats them, which changes nothing."""
+    """Commit a large selection in parts. A retry before the last part's commit repeats them."""
+    if call.find_receipt():
+        return [node for name in dict.fromkeys(selection.nodes) if (node := call.view.find_node(name))]
     names = [node.name for node in find_nodes(call.scheduler.ledger, selection)]
     changed_nodes: list[resources.Node] = []
     for index in range(0, len(names), MAX_COMMIT_NODE_COUNT):
@@ -222,6 +227,7 @@ async def _change_nodes(
             if name in call.scheduler.ledger.nodes
         ]
         changed_nodes += map(call.view.build_node, change(replace(selection, nodes=part), call.now_s))
+    call.save_receipt()
     return changed_nodes
 
 
@@ -234,7 +240,11 @@ async def _resume_nodes(call: Call, body: NodeSelection) -> list[resources.Node]
 
 
 async def _remove_nodes(call: Call, body: NodeSelection) -> list[str]:
-    return call.scheduler.remove_nodes(body, call.now_s)
+    if receipt := call.find_receipt():
+        return msgspec.json.decode(receipt.result, type=list[str])
+    names = call.scheduler.remove_nodes(body, call.now_s)
+    call.save_receipt(names)
+    return names
 
 
 async def _sync_pool(call: Call, body: PoolReport, wait: Wait = 0.0) -> PoolState:
@@ -296,21 +306,30 @@ async def _get_pilot(call: Call) -> resources.Pilot:
 
 async def _resize_pilot(call: Call, body: PilotResize) -> resources.Pilot:
     pilot = call.get_pilot()
-    call.scheduler.resize_pilot(pilot, body, call.now_s, is_admin=call.principal.role == "admin")
+    if not call.find_receipt():
+        call.scheduler.resize_pilot(pilot, body, call.now_s, is_admin=call.principal.role == "admin")
+        call.save_receipt()
     return call.view.build_pilot(pilot)
 
 
 async def _stop_pilot(call: Call) -> resources.Pilot:
     pilot = call.get_pilot()
-    call.scheduler.stop_pilot(pilot, call.now_s)
+    if not call.find_receipt():
+        call.scheduler.stop_pilot(pilot, call.now_s)
+        call.save_receipt()
     return call.view.build_pilot(pilot)
 
 
 async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_WAIT_S) -> resources.Pilot:
     pilot = call.scheduler.ledger.pilots.get(call.request.match_info["name"])
-    if pilot is not None and pilot.record.is_deleted:  # A retry.
-        require_user(call.principal, pilot.record.user)
-    elif seal := call.scheduler.delete_pilot(pilot := call.get_pilot(), call.now_s, force=force):
+    if (receipt := call.find_receipt()) and (pilot is None or pilot.record.queue_id != receipt.queue_id):
+        return msgspec.json.decode(receipt.result, type=resources.Pilot)
+    if pilot is None or not pilot.record.is_deleted:
+        pilot = call.get_pilot()
+    require_user(call.principal, pilot.record.user)
+    seal = call.scheduler.delete_pilot(pilot, call.now_s, force=force)
+    call.save_receipt(call.view.build_pilot(pilot), pilot.record.queue_id)
+    if seal:
         wait_end_time_s = call.now_s + wait
         await call.leader.wait_until(pilot.owner, lambda: pilot.seal is not seal, wait)
         if not pilot.record.is_deleted:
@@ -454,9 +473,12 @@ async def _cancel_job(call: Call) -> resources.Job:
 async def _extend_urgent(
     call: Call, body: Extension, wait: Wait = EXTENSION_WAIT_S
 ) -> resources.UrgentRequest:
-    call.scheduler.extend_run(
-        run := call.get_run(), body.walltime_s, call.now_s, is_admin=call.principal.role == "admin"
-    )
+    run, is_admin = call.get_run(), call.principal.role == "admin"
+    if call.find_receipt():  # Another call may have raised the walltime further, within its own limit.
+        call.scheduler.extend_run(run, run.record.spec.walltime_s, call.now_s, is_admin=True)
+    else:
+        call.scheduler.extend_run(run, body.walltime_s, call.now_s, is_admin=is_admin)
+        call.save_receipt()
     await call.leader.wait_for_commit()
     await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
     validate_extension(run)

@@ -1,7 +1,7 @@
 """Finding a run by its id, and how long an ended run is kept.
 
 The newest `history_record_count` ended runs keep their record. Older ones keep a summary, so that a lookup
-still tells their outcome and a late retry does not start their command again.
+still tells their outcome. Of the oldest only a digest remains, so that no retry starts their command again.
 """
 
 import hashlib
@@ -19,6 +19,8 @@ from nodelease.scheduler.records import RunRecord, RunSummary, RunSummaryRecord
 MAX_ENDED_ARGV_LENGTH = 4096  # In characters. Every new leader loads all ended runs.
 SUMMARIES_PER_RECORD = 50
 SUMMARIES_PER_KEPT_RUN = 25
+RUN_DIGEST_BYTES = 10  # A false match among 100 million runs has a probability of 1e-15.
+DIGESTS_PER_RECORD = 5000
 
 
 def compute_content_digest(record: RunRecord) -> bytes:
@@ -67,7 +69,20 @@ def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
     summary = ledger.run_summaries.get((format_owner(record.kind, record.spec.id), record.user))
     if existing is None and summary is not None and summary.content_digest == record.content_digest:
         raise ExpiredError(f"{_describe_summary(ledger, summary)}; use a new id to run it again")
+    if existing is None and ledger.run_digest_records:
+        owner = format_owner(record.kind, record.spec.id)
+        digest = _compute_run_digest(owner, record.user, record.content_digest)
+        if any(digest in each.digests for each in ledger.run_digest_records):
+            raise ExpiredError(
+                f"{owner} of user {record.user!r} ended before the latest {len(ledger.run_summaries)} "
+                "requests and jobs; use a new id to run it again"
+            )
     return existing
+
+
+def _compute_run_digest(owner: str, user: str, content_digest: bytes) -> bytes:
+    content = msgspec.msgpack.encode((owner, user, content_digest))
+    return hashlib.blake2b(content, digest_size=RUN_DIGEST_BYTES).digest()
 
 
 def _get_content_digest(record: RunRecord) -> bytes:
@@ -111,6 +126,14 @@ def _get_summary_record_limit(ledger: Ledger) -> int:
     return ledger.policy.history_record_count * SUMMARIES_PER_KEPT_RUN // SUMMARIES_PER_RECORD + 2
 
 
+def _add_digests(ledger: Ledger, summaries: list[RunSummary]) -> None:
+    records = ledger.run_digest_records
+    if not records or len(records[-1].digests) >= DIGESTS_PER_RECORD * RUN_DIGEST_BYTES:
+        records.append(RunSummaryRecord(ledger.issue_sequence(), []))
+    records[-1].digests += b"".join(_compute_run_digest(s.owner, s.user, s.content_digest) for s in summaries)
+    ledger.save(records[-1])
+
+
 def _add_summary(ledger: Ledger, record: RunRecord) -> None:
     records = ledger.run_summary_records
     if not records or len(records[-1].summaries) >= SUMMARIES_PER_RECORD:
@@ -122,6 +145,7 @@ def _add_summary(ledger: Ledger, record: RunRecord) -> None:
     ledger.save(records[-1])
     if len(records) > _get_summary_record_limit(ledger):
         ledger.delete(oldest := records.popleft())
+        _add_digests(ledger, oldest.summaries)
         for expired in oldest.summaries:
             if ledger.run_summaries.get((expired.owner, expired.user)) is expired:
                 del ledger.run_summaries[expired.owner, expired.user]

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from nodelease.scheduler.records import CHECKPOINT_KEY, LEDGER_PREFIX
+from nodelease.scheduler.records import CALL_PREFIX, CHECKPOINT_KEY, LEDGER_PREFIX
 
 BATCH_PREFIX = f"{LEDGER_PREFIX}batches/"
 BATCH_BYTES = 128 * 2**10  # A batch ends with the entry that exceeds it. A commit moves about as much.
@@ -78,8 +78,8 @@ class BatchLog:
             return self._unpack_batches(puts, deleted_keys)
         changes: Changes = dict.fromkeys(deleted_keys)
         changes |= puts
-        # The event log reads its checkpoint from the store by this key, so no batch may hide it.
-        own_keys = [key for key in changes if key.startswith(CHECKPOINT_KEY)]
+        # The checkpoint and the receipts of calls are read by their keys, so no batch may hide them.
+        own_keys = [key for key in changes if key.startswith((CHECKPOINT_KEY, CALL_PREFIX))]
         own_changes = {key: changes.pop(key) for key in own_keys}
         deletes = [key for key in changes if key in self._unbatched_keys]
         deletes += [key for key, value in own_changes.items() if value is None]

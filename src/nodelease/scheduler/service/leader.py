@@ -15,6 +15,7 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.records import EventRecord
+from nodelease.scheduler.service.call_receipts import CallReceipts
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
@@ -37,6 +38,7 @@ class Leader(LeaderDriver):
         self._waiters: dict[str | None, set[asyncio.Future[None]]] = {}  # By topic; None for a commit.
         self._resumption_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By topic.
         self._command_quotas: dict[OwnerKind, CommandQuota] = {}
+        self.call_receipts = CallReceipts(self.codec)
         self.urgent_intake = UrgentIntake(self._count_urgent_demands, self.wait_for_commit)
 
     def _count_urgent_demands(self) -> int:
