@@ -21,6 +21,8 @@ CLONE_NEWIPC = 0x08000000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWPID = 0x20000000
 P_PIDFD = 3
+STAT_FLAGS = 6  # An index into the result of `read_process_stat`.
+PF_FORKNOEXEC = 0x40
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
 PR_SET_KEEPCAPS = 8
@@ -73,6 +75,21 @@ def _check_result(call_name: str, result: int) -> int:
 
 def call_kernel(call_name: str, *arguments: int) -> int:
     return _check_result(call_name, _libc.syscall(*map(ctypes.c_long, arguments)))
+
+
+def read_proc_file(path: str) -> bytes:
+    """Return the content of /proc/`path`, or no bytes if its process has gone."""
+    with contextlib.suppress(OSError), open(f"/proc/{path}", "rb", buffering=0) as file:
+        return file.readall()
+    return b""
+
+
+def read_process_stat(path: str) -> list[bytes]:
+    return read_proc_file(f"{path}/stat").rpartition(b")")[2].split()
+
+
+def get_status_field(status: bytes, name: bytes) -> list[bytes]:
+    return status.partition(b"\n%b:" % name)[2].partition(b"\n")[0].split()
 
 
 def open_pidfd(pid: int) -> int:

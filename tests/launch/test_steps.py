@@ -222,3 +222,15 @@ def test_signal_ends_a_remote_shell_whose_command_it_has_ended(client):
     _, output = run_script(client, script)
     assert "status 143" in output
     assert "continued" not in output
+
+
+def test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed(client):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
+    script = "sleep 600 <&0 & exec > >(sleep 0.3; tr a-z A-Z); sleep 600 & echo result"
+    process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
+    assert (process.returncode, process.stdout, process.stderr) == (0, b"RESULT\n", b"")
+
+
+def test_last_lines_of_ranks_that_share_a_log_stay_apart(client):
+    _, output = run_request(client, ["printf", "12"], 1, ranks_per_node=2)
+    assert output == "12\n12\n"

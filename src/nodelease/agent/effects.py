@@ -68,6 +68,7 @@ class StartProcess(Message):
     cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
     run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
+    is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
 
 
 class KillAttempt(Message):

@@ -53,6 +53,7 @@ class RankGroup:
             rank_command = replace(command, environment=command.environment | variables)
             start = StartProcess(AttemptId(0, local_rank), rank_command, start_by_s)
             start.cpu_indices = select_cpus(context.cores, local_rank, self._rank_count)
+            start.is_log_shared = self._rank_count > 1
             self.commands.append(start)
 
     def start_server(self, variables: dict[str, str]) -> None:

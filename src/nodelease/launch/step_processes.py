@@ -28,8 +28,10 @@ from nodelease.launch.messages import (
     StepEnded,
     StepFailed,
 )
+from nodelease.launch.output_filters import FILTER_POLL_INTERVAL_S, FilterWait, list_group_orphans
 from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
+from nodelease.output_files import format_loss_notice
 from nodelease.protocol.inheritance import unpack_variables
 
 EXEC_FAILURE_EXIT_CODE = 127
@@ -47,7 +49,8 @@ class StepProcesses:
         self._context, self._request, self._channel = context, request, channel
         command = context.command if request.is_remote_shell else request.command
         self._command = replace(command, argv=request.command.argv)
-        self._pids: set[int] = set()  # Of the unreaped ranks, each of which leads a process group.
+        self._pids: set[int] = set()  # The process groups of the ranks.
+        self._input_pipe = ""  # As /proc names it.
         self._input_descriptor: int | None = None
         self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
 
@@ -119,8 +122,7 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
-            with contextlib.suppress(OSError):
-                os.killpg(process.pid, signal.SIGKILL)
+            filter_error = await self._end_process_group(process.pid, exit_code := process.wait())
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -128,11 +130,26 @@ class StepProcesses:
             for stream, reader in readers.items():
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
-            request = DirectoryRequest(self._command, exit_code := process.wait(), preparation.conflict_count)
+            if filter_error:
+                self._channel.send(Output(local_rank, 2, format_loss_notice(filter_error)))
+            request = DirectoryRequest(self._command, exit_code, preparation.conflict_count)
             if exit_code >= 0 and (cause := _call_init(request).error):
                 self._channel.send(Output(local_rank, 2, f"nodelease: {cause}\n".encode()))
                 exit_code = exit_code or LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
+
+    async def _end_process_group(self, group_id: int, exit_code: int) -> str:
+        """Kill what a reaped rank has left once its filters have ended. Return why output may be missing."""
+        wait = FilterWait(is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
+        with contextlib.suppress(OSError):
+            while True:
+                os.killpg(group_id, 0)  # It raises once the group is empty.
+                wait.check_orphans(list_group_orphans(group_id))
+                if wait.is_ended:
+                    break
+                await asyncio.sleep(FILTER_POLL_INTERVAL_S)
+            os.killpg(group_id, signal.SIGKILL)
+        return wait.error
 
     def _handle_exit(self, local_rank: int, exit_code: int) -> None:
         world = self.service.world
@@ -194,6 +211,7 @@ class StepProcesses:
         elif self._request.has_input and local_rank == 0:
             child_ends[0], self._input_descriptor = os.pipe()
             child_stack.callback(os.close, child_ends[0])
+            self._input_pipe = os.readlink(f"/proc/self/fd/{child_ends[0]}")
             os.set_blocking(self._input_descriptor, False)
         return readers, child_ends
 

@@ -10,6 +10,7 @@ from nodelease.agent.containment.spawner import Spawn
 from nodelease.agent.containment.workers import Worker
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.output.staging import UnsavedFiles
+from nodelease.launch.output_filters import FilterWait
 from nodelease.protocol.attempts import Outcome, OutcomeKind
 from nodelease.result_directories import get_attempt_directory
 
@@ -27,6 +28,7 @@ class Attempt(Struct, eq=False):
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
     awaited_pidfds: set[int] = field(default_factory=set)  # Of processes that may still write a checkpoint.
+    filter_wait: FilterWait | None = None  # Set by the main process's own exit.
     signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process before its end.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
@@ -38,6 +40,10 @@ class Attempt(Struct, eq=False):
     saved_s: float = 0.0
     is_directory_missing: bool = False
     conflict_count: int = 0  # That of `PrivateDirectories` at the start.
+
+    @property
+    def is_awaiting_filters(self) -> bool:
+        return self.filter_wait is not None and not self.filter_wait.is_ended
 
     def get_kind(self) -> OutcomeKind:
         # SIGKILL reaches the main process first, so any other exit code means that it had already ended.

@@ -3,6 +3,7 @@
 The loop touches only /proc and the run directory. spawner.py and ../output/ do what can block.
 """
 
+import math
 import os
 import select
 import signal
@@ -41,6 +42,7 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.output.staging import StagingDirectory
+from nodelease.launch.output_filters import FILTER_POLL_INTERVAL_S
 from nodelease.protocol.attempts import OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
@@ -135,6 +137,10 @@ class _Init:
         is_batching = self._batch_end_s is not None
         if supervisor.ending:
             supervisor.finish_attempts(may_postpone=is_batching)
+            if any(attempt.is_awaiting_filters for attempt in supervisor.ending):
+                timeout_ms = min(
+                    1000 * FILTER_POLL_INTERVAL_S, math.inf if timeout_ms is None else timeout_ms
+                )
         if self._has_final_notice and not supervisor.attempts and not supervisor.is_closed:
             self._close("reclaimed")
         if channel.is_at_end or (supervisor.is_closed and not supervisor.attempts):

@@ -1,13 +1,11 @@
 """Where the output that the init reads from a command's pipes goes: memory, then a local staged file."""
 
-import os
 from collections.abc import Callable
 
 from nodelease.agent.output.staging import StagedFile
 from nodelease.protocol.attempts import Output
 
 MAX_INLINE_BYTES = 4096
-_PIPE_READ_BYTES = 2**16
 
 
 class OutputCapture:
@@ -38,16 +36,6 @@ class OutputCapture:
             self.file.append(data)
         except OSError as error:
             self.error = f"cannot write to the node's run_directory or /dev/shm: {error.strerror}"
-
-    def copy_from_pipe(self, descriptor: int) -> bool:
-        """Copy one read from a non-blocking pipe, and return whether it had data."""
-        try:
-            data = os.read(descriptor, _PIPE_READ_BYTES)
-        except BlockingIOError:
-            return False
-        if data:
-            self.append(data)
-        return bool(data)
 
     def is_backlogged(self) -> bool:
         return self.file is not None and not self.error and self.file.is_backlogged()

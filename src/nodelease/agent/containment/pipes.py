@@ -17,9 +17,11 @@ from nodelease.agent.output.staging import (
     create_job_name,
     format_task_output_path,
 )
+from nodelease.launch.line_buffer import LineBuffer
 from nodelease.protocol.attempts import AttemptId
 
 BACKLOG_POLL_INTERVAL_S = 0.005
+_PIPE_READ_BYTES = 2**16
 
 
 class OutputPipes:
@@ -29,6 +31,7 @@ class OutputPipes:
         self.owner: FileOwner | None = None
         self.captures: dict[int, OutputCapture] = {}  # By the reader of a pipe.
         self.paused_readers: set[int] = set()  # Their captures wait for the copier.
+        self._line_buffers: dict[int, LineBuffer] = {}  # By reader, for the ranks that share a log.
         self._output_directory = output_directory
         self._channel = channel
         self._poller = poller
@@ -57,7 +60,7 @@ class OutputPipes:
 
     def copy_from_pipe(self, reader: int) -> None:
         capture = self.captures[reader]
-        capture.copy_from_pipe(reader)
+        self._copy_chunk(reader)
         if capture.is_backlogged():
             self.paused_readers.add(reader)
             self._poller.modify(reader, 0)
@@ -71,14 +74,22 @@ class OutputPipes:
     def drain_pipes(self, attempt: Attempt) -> UnsavedFiles | None:
         """Every process of `attempt` must be dead or killed."""
         for reader, _ in attempt.pipes:
-            while self.captures[reader].copy_from_pipe(reader):
+            while self._copy_chunk(reader):
                 pass
+            if reader in self._line_buffers:
+                self._rank_log.append(self._line_buffers[reader].take_last_line())
+        filter_error = "" if attempt.filter_wait is None else attempt.filter_wait.error
         if self._grant.queue_id:
+            # The standard output of a worker's request is its result.
+            is_request = attempt.start.command.worker_request is not None
+            for stream, capture in attempt.captures.items() if filter_error else ():
+                if stream == "stderr" or not is_request:
+                    capture.error = capture.error or filter_error
             return attempt.list_unsaved_files(self.owner)
         # Also after the run's own notice, or a kill because its world has failed.
         has_exited = attempt.get_kind() == "exited" or attempt.kill_kind in (None, "cancelled")
         self._rank_log.append(b"", requires_file=has_exited)  # A missing log would count as a lost one.
-        self._report_rank_error()
+        self._report_rank_error(filter_error)
         if not has_exited or (file := self._rank_log.file) is None:
             return None
         return UnsavedFiles([(file.job, file.size_bytes)], "", self.owner)
@@ -87,6 +98,7 @@ class OutputPipes:
         for reader, writer in attempt.pipes:
             del self.captures[reader]
             self.paused_readers.discard(reader)
+            self._line_buffers.pop(reader, None)
             self._poller.unregister(reader)
             os.close(reader)
             os.close(writer)
@@ -103,9 +115,21 @@ class OutputPipes:
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
         self.captures[reader] = capture
+        if attempt.start.is_log_shared:
+            self._line_buffers[reader] = LineBuffer()
         attempt.pipes.append((reader, writer))
         self._poller.register(reader, select.POLLIN)
         return writer
+
+    def _copy_chunk(self, reader: int) -> bool:
+        """Copy one read, and return whether it had data."""
+        try:
+            data = os.read(reader, _PIPE_READ_BYTES)
+        except BlockingIOError:
+            return False
+        line_buffer = self._line_buffers.get(reader)
+        self.captures[reader].append(data if line_buffer is None else line_buffer.take_lines(data))
+        return bool(data)
 
     def _stage_task_file(self, attempt_id: AttemptId, stream: str) -> StagedFile:
         suffix = format_task_output_path(self._grant.queue_id, attempt_id, stream)
@@ -119,7 +143,7 @@ class OutputPipes:
         self._channel.enqueue(OutputStaged(file.job))
         return file
 
-    def _report_rank_error(self) -> None:
-        if self._rank_log.error and not self._is_rank_error_sent:
+    def _report_rank_error(self, filter_error: str = "") -> None:
+        if (error := self._rank_log.error or filter_error) and not self._is_rank_error_sent:
             self._is_rank_error_sent = True
-            self._channel.enqueue(RankOutputFailed(self._rank_log.error))
+            self._channel.enqueue(RankOutputFailed(error))

@@ -9,10 +9,10 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from nodelease.agent.process_tags import read_attempt_tag
+from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_proc_file, read_process_stat
 
 _READ_BYTES = 2**14
-_PF_FORKNOEXEC = 0x40
-_STAT_FLAGS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 6, 20, 49  # Indices among the fields after the name.
+_STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 20, 49  # Indices among the fields after the name.
 
 
 def send_signal(pid: int, signal_number: int) -> None:
@@ -20,13 +20,6 @@ def send_signal(pid: int, signal_number: int) -> None:
         os.kill(pid, signal_number)
     except OSError:
         pass
-
-
-def read_proc_file(path: str) -> bytes:
-    """Return the content of /proc/`path`, or no bytes if its process has gone."""
-    with contextlib.suppress(OSError), open(f"/proc/{path}", "rb", buffering=0) as file:
-        return file.readall()
-    return b""
 
 
 def list_thread_ids(proc_pid: int) -> list[str]:
@@ -59,8 +52,8 @@ def has_ended(proc_pid: int) -> bool:
 
 def has_executed(proc_pid: int) -> bool:
     """Return whether the process has completed an execve since its fork."""
-    fields = _read_stat(str(proc_pid))
-    return bool(fields) and not int(fields[_STAT_FLAGS]) & _PF_FORKNOEXEC
+    fields = read_process_stat(str(proc_pid))
+    return bool(fields) and not int(fields[STAT_FLAGS]) & PF_FORKNOEXEC
 
 
 def read_exit_code(proc_pid: int) -> int | None:
@@ -71,24 +64,16 @@ def read_exit_code(proc_pid: int) -> int | None:
         return None
     if not has_ended(proc_pid):
         return None
-    threads = [_read_stat(f"{proc_pid}/task/{thread_id}") for thread_id in list_thread_ids(proc_pid)]
+    threads = [read_process_stat(f"{proc_pid}/task/{thread_id}") for thread_id in list_thread_ids(proc_pid)]
     if not threads or not all(fields and fields[_STAT_VIRTUAL_SIZE] == b"0" for fields in threads):
         return None
     return os.waitstatus_to_exitcode(max(int(fields[_STAT_EXIT_CODE]) for fields in threads))
 
 
-def _read_stat(path: str) -> list[bytes]:
-    return read_proc_file(f"{path}/stat").rpartition(b")")[2].split()
-
-
-def _get_status_field(status: bytes, name: bytes) -> list[bytes]:
-    return status.partition(b"\n%b:" % name)[2].partition(b"\n")[0].split()
-
-
 def is_signal_handled(proc_pid: int, signal_number: int) -> bool:
     """Return whether the process catches or blocks the signal."""
     status = read_proc_file(f"{proc_pid}/status")
-    masks = (mask for name in (b"SigCgt", b"SigBlk") for mask in _get_status_field(status, name))
+    masks = (mask for name in (b"SigCgt", b"SigBlk") for mask in get_status_field(status, name))
     return any(int(mask, 16) >> (signal_number - 1) & 1 for mask in masks)
 
 
@@ -107,7 +92,7 @@ class ProcessTable:
         self._thread_descriptors = {threading.get_ident(): self._children_descriptors[0]}
         self._own_proc_pid = int(os.readlink("/proc/self"))
         self._is_proc_private = self._own_proc_pid == 1
-        self._depth = len(_get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
+        self._depth = len(get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
 
     def add_current_thread(self) -> None:
         """A thread must call it before it starts a process. It may raise OSError."""
@@ -168,7 +153,7 @@ class ProcessTable:
             except ProcessLookupError:
                 return None
         status = read_proc_file(f"{proc_pid}/status")
-        pids, group_ids = _get_status_field(status, b"NSpid"), _get_status_field(status, b"NSpgid")
+        pids, group_ids = get_status_field(status, b"NSpid"), get_status_field(status, b"NSpgid")
         if len(pids) <= self._depth or not int(pids[self._depth]):
             return None
         return Process(int(pids[self._depth]), proc_pid, int(group_ids[self._depth]))

@@ -17,6 +17,7 @@ from nodelease.agent.containment.process_table import ProcessTable, has_executed
 from nodelease.agent.containment.workers import Worker, WorkerCache
 from nodelease.agent.process_tags import read_attempt_tag
 from nodelease.agent.spool import Spool
+from nodelease.launch.output_filters import FilterWait
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
@@ -121,6 +122,8 @@ class Supervisor:
         attempt.start_by_s = None
         for pidfd in list(attempt.awaited_pidfds):
             self.close_pidfd(pidfd)
+        if attempt.filter_wait is not None:
+            attempt.filter_wait.end_wait()
         if attempt.pid in self.running:
             attempt.kill_kind = attempt.kill_kind or kind
             send_signal(attempt.pid, signal.SIGKILL)
@@ -159,7 +162,10 @@ class Supervisor:
                 attempt.kill_reason = self._cgroups.describe_oom_kill(attempt.tag, attempt.start.limits)
                 if attempt.kill_reason:
                     self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
-            if not attempt.awaited_pidfds and not self.is_closed:
+            if not attempt.kill_kind and attempt.start.run_command is None:
+                is_rank = attempt.start.limits is None
+                attempt.filter_wait = FilterWait(is_failed_rank=is_rank and attempt.exit_code != 0)
+            elif not attempt.awaited_pidfds and not self.is_closed:
                 send_signal(-pid, signal.SIGKILL)  # Its process group.
             self.end_main_process(attempt)
 
@@ -175,6 +181,9 @@ class Supervisor:
         if not ended or (may_postpone and self.running and ended[0].get_kind() != "exited"):
             return
         if orphans := self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers}):
+            ended = [attempt for attempt in ended if not self._await_filters(attempt, orphans)]
+            if not ended:
+                return
             ended_tags = {attempt.tag for attempt in ended}
             spared_tags = {attempt.tag for attempt in self.attempts.values()} - ended_tags
             orphan_tags = self._kill_orphans(orphans, spared_tags)
@@ -195,6 +204,16 @@ class Supervisor:
         for pid, attempt in self.running.items():
             attempt.exit_code, attempt.duration_s = exit_codes[pid], read_clock_s() - attempt.started_at_s
         self.outcomes.spool_outcomes([each for each in self.attempts.values() if not each.is_starting])
+
+    def _await_filters(self, attempt: Attempt, orphans: list[tuple[int, int]]) -> bool:
+        """Return whether `attempt`, which has no main process any more, still waits for its filters."""
+        if attempt.filter_wait is None or attempt.filter_wait.is_ended:
+            return False
+        own_orphans = [orphan for orphan in orphans if read_attempt_tag(orphan[1]) == attempt.tag]
+        attempt.filter_wait.check_orphans(own_orphans)
+        if attempt.filter_wait.is_ended and own_orphans:
+            send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
+        return not attempt.filter_wait.is_ended
 
     def _kill_orphans(self, orphans: list[tuple[int, int]], spared_tags: set[int]) -> set[int | None]:
         """Kill each adopted process that has none of `spared_tags`, and return their attempt tags.

@@ -14,8 +14,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from nodelease.agent.containment.process_table import read_proc_file
 from nodelease.agent.teardown.kernel import collapse_range
+from nodelease.linux import read_proc_file
 
 HUGE_PAGE_BYTES = 2**21
 

@@ -6,7 +6,7 @@ import os
 from collections.abc import Container, Mapping
 from dataclasses import dataclass
 
-from nodelease.agent.containment.process_table import read_proc_file
+from nodelease.linux import read_proc_file
 
 MIN_PROCESS_BYTES = 2**26  # A smaller process exits within about 10 ms.
 # On average, the machine's memory is copied at most once in this time, which takes under 1% of its cores.

@@ -1,0 +1,63 @@
+"""Processes that still hold a command's output when its main process exits."""
+
+import asyncio
+
+from nodelease.launch.output_filters import KILLED_FILTER_ERROR
+from nodelease.protocol.attempts import AttemptId, Cancel, Output
+from tests.agent.harness import open_patched_site
+from tests.agent.test_containment import DAEMON, LOCK, WAIT_FOR, is_alive, with_agent
+
+SHORT_TIMEOUT_SCRIPT = """
+import nodelease.launch.output_filters
+nodelease.launch.output_filters.FILTER_TIMEOUT_S = 0.2
+"""
+# The filter creates `eof` once the main process has exited.
+ENDLESS_FILTER_SCRIPT = LOCK.format("filter") + "exec > >(cat; touch eof; exec sleep 600); echo result"
+
+
+@with_agent
+async def test_nested_filters_finish_although_a_daemon_holds_their_pipe(site):
+    pilot = await site.grant_to_pilot(1)
+    filters = "exec > >(exec tee >(sleep 0.3; tr a-z A-Z >&2)); sleep 600 & "
+    script = filters + DAEMON.format("daemon") + WAIT_FOR.format("daemon") + "echo result; exit 3"
+    pilot.launch(1, ("bash", "-c", script))
+    outcome = await pilot.receive_outcome(1)
+    assert (outcome.exit_code, outcome.stdout, outcome.stderr) == (
+        3,
+        Output(b"result\n"),
+        Output(b"RESULT\n"),
+    )
+    assert not is_alive(site, "daemon")
+
+
+def test_filter_that_outlasts_the_timeout_is_killed_and_reported():
+    async def run_task():
+        async with open_patched_site(SHORT_TIMEOUT_SCRIPT) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("bash", "-c", ENDLESS_FILTER_SCRIPT))
+            outcome = await pilot.receive_outcome(1)
+            assert (outcome.kind, outcome.exit_code, outcome.output_error) == (
+                "exited",
+                0,
+                KILLED_FILTER_ERROR,
+            )
+            assert not is_alive(site, "filter")
+
+    asyncio.run(run_task())
+
+
+@with_agent
+async def test_cancel_and_revoke_do_not_wait_for_a_filter(site):
+    pilot = await site.grant_to_pilot(1)
+    for task_id in (1, 2):
+        pilot.launch(task_id, ("bash", "-c", ENDLESS_FILTER_SCRIPT))
+        await site.wait_for_files("eof")
+        (site.work_directory / "eof").unlink()
+        await asyncio.sleep(0.5)  # For the init to reap the main process.
+        if task_id == 1:
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
+        else:
+            await site.revoke(2)
+        outcome = await asyncio.wait_for(pilot.receive_outcome(task_id), 8)
+        assert (outcome.kind, outcome.stdout) == ("exited", Output(b"result\n", error=KILLED_FILTER_ERROR))
+        assert not is_alive(site, "filter")
