@@ -2,14 +2,17 @@
 
 import asyncio
 import json
+import os
+import re
 
 import pytest
 from aetcd import rpc
 
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.store import maintenance
 from nodelease.store.backup import create_backup
 from nodelease.store.status import HASH_ERROR
-from nodelease.store.writer import acquire_writer
+from nodelease.store.writer import GENERATION_KEY, acquire_writer
 from tests.store.harness import WAIT_TIMEOUT_S, wait_until
 
 COMMAND, CHANGED_COMMAND = b"rm -r /data/run-17", b"rm -r /data/run-18"
@@ -76,3 +79,83 @@ async def test_corrupt_member_is_removed_and_copies_the_store_again(store, monke
     async with store.create_client("a") as client:
         assert await client.get_prefix("ledger/") == VALUES
     assert len(list((store.directory / "a").glob("replaced-*"))) == 1
+
+
+async def flush_database(store, name):
+    async with store.create_client(name) as client:
+        await client.get_entry(b"any")
+        await client.call("maintenance", "Hash", rpc.HashRequest())  # It commits the pending batch.
+
+
+async def corrupt_running_member(store, name, key="ledger/job", changed_value=CHANGED_COMMAND):
+    """etcd maps its database into memory, so it serves the changed bytes once its read buffer is replaced."""
+    await flush_database(store, name)
+    async with store.create_client(name) as client:
+        pattern = re.escape(await client.get(key))
+        with (store.directory / name / "member/snap/db").open("r+b") as file:
+            for match in re.finditer(pattern, file.read()):
+                os.pwrite(file.fileno(), changed_value, match.start())
+
+        async def is_served():
+            await client.put("other", b"")
+            return await client.get(key) == changed_value
+
+        await wait_until(is_served)
+
+
+async def commit_values(store, values, incarnation):
+    async with store.create_client() as client:
+        await (await acquire_writer(client, "guard", incarnation)).commit(values)
+
+
+@pytest.mark.parametrize("is_raft_leader", [False, True], ids=["corrupt_follower", "corrupt_leader"])
+async def test_starting_member_makes_the_healthy_one_lead(store, is_raft_leader):
+    await commit_values(store, VALUES, 1)
+    await flush_database(store, "c")
+    store.kill_members("c")
+    leader = await store.wait_for_members("a", "b")
+    follower = "a" if leader == "b" else "b"
+    corrupt_name, healthy_name = (leader, follower) if is_raft_leader else (follower, leader)
+    await corrupt_running_member(store, corrupt_name)
+    store.start_members("c")
+    assert await store.wait_for_members() == healthy_name
+    assert f"agrees with {healthy_name}" in store.read_log("c")
+
+
+async def test_empty_member_copies_neither_of_two_differing_databases(store):
+    await commit_values(store, VALUES, 1)
+    store.kill_members("c")
+    store.erase_disk("c")
+    await store.wait_for_members("a", "b")
+    await corrupt_running_member(store, "a")
+    store.start_members("c")
+    await store.wait_for_log("c", "does not show which is corrupt")
+    assert "ledger/job" in store.read_log("c")
+    assert not (store.directory / "c/member").exists()
+
+
+async def test_undecided_member_starts_once_the_corrupt_one_is_emptied(store):
+    store.kill_members("c")
+    leader = await store.wait_for_members("a", "b")
+    async with store.create_client(leader) as client:  # After a new term, c may be sent a snapshot.
+        entries = (await client.call("cluster", "MemberList", rpc.MemberListRequest())).members
+        [target_id] = [entry.ID for entry in entries if entry.name not in (leader, "c")]
+        await client.channels[0].maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=target_id))
+    await commit_values(store, VALUES, 1)
+    await corrupt_running_member(store, "a")
+    store.start_members("c")
+    await store.wait_for_log("c", "does not show which is corrupt")
+    store.kill_members("a")
+    store.erase_disk("a")
+    store.start_members("a")
+    await store.wait_for_members()
+    for name in store.names:
+        async with store.create_client(name) as client:
+            assert await client.get("ledger/job") == COMMAND
+
+
+async def test_term_has_the_generation_of_the_majority(store):
+    await commit_values(store, {GENERATION_KEY.decode(): b"00000017"}, 1)
+    await corrupt_running_member(store, "a", GENERATION_KEY.decode(), b"00000016")
+    async with store.create_client("a", "b", "c") as client:
+        assert (await acquire_writer(client, "guard", 2)).term >> GENERATION_SHIFT == 17

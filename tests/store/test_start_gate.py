@@ -7,7 +7,7 @@ import pytest
 from aetcd import rpc
 
 from nodelease.store.gate import find_refusal_reason
-from nodelease.store.member import START_DELAY_S
+from nodelease.store.member import LEARNER_MARKER_PATH, START_DELAY_S
 from nodelease.store.wal import DiskState, read_disk_state
 from nodelease.store.writer import acquire_writer
 from tests.store.harness import wait_until
@@ -169,6 +169,24 @@ async def test_failure_of_a_second_member_just_after_a_rejoin_leaves_a_quorum(st
     await store.wait_for_members("a", "b")
     await write_keys(store, 10, 20)
     assert await count_keys(store) == 20
+
+
+async def test_power_loss_during_a_copy_leaves_a_quorum(store):
+    await write_keys(store, 0, 10)
+    store.kill_members("c")  # At equal positions, its name ranks as the most recent.
+    store.erase_disk("c")
+    store.start_members("c")
+
+    async def has_learner_log():
+        return not read_disk_state(store.directory / "c").is_empty
+
+    await wait_until(has_learner_log)
+    assert (store.directory / "c" / LEARNER_MARKER_PATH).exists()
+    store.kill_members(*store.names)
+    assert store.run_command("recover", "--data-dir", store.directory / "c").returncode == 2
+    store.start_members(*store.names)
+    await assert_key_count(store, 10)
+    assert not (store.directory / "c" / LEARNER_MARKER_PATH).exists()
 
 
 async def test_member_is_replaced_on_another_address(store):

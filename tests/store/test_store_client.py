@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import multiprocessing
 
 import grpc
@@ -194,6 +195,35 @@ async def test_election_recovers_a_store_that_is_full_of_history(single_store):
         leadership = await Election(client, "first", 1.0).campaign()
         await leadership.writer.commit({"key": b"small"})
         assert await client.get("key") == b"small"
+
+
+async def test_space_alarm_defragments_no_member_while_one_lags(store):
+    async with store.create_client() as client:
+        alarm = rpc.AlarmRequest(action=rpc.AlarmRequest.ACTIVATE, memberID=1, alarm=rpc.NOSPACE)
+        await client.call("maintenance", "Alarm", alarm)
+        defragmented_names, get_status = [], client.channels[2].get_status
+
+        async def get_lagging_status():
+            status = await get_status(60)
+            status.raftAppliedIndex += 2 * maintenance.MAX_DEFRAGMENT_LAG_ENTRIES
+            return status
+
+        async def record_name(name, *_, **__):
+            defragmented_names.append(name)
+
+        for channel in client.channels:
+            channel.maintenance.Defragment = functools.partial(record_name, channel.member.name)
+            channel.get_status = functools.partial(channel.get_status, 60)
+        client.channels[2].get_status = get_lagging_status
+        with pytest.raises(UnavailableError, match="lags"):
+            await clear_space_alarms(client)
+        assert defragmented_names == []
+        client.channels[2].get_status = get_status
+        store.kill_members("c")
+        await store.wait_for_members("a", "b")
+        await clear_space_alarms(client)
+        assert defragmented_names == ["a", "b"]
+        await client.put("key", b"value")
 
 
 def test_missing_etcd_names_the_variable(monkeypatch, tmp_path):

@@ -28,6 +28,7 @@ from nodelease.protocol.allocation import (
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, MAX_LAUNCH_USAGE_FRACTION
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
 from nodelease.transport.leader_link import LeaderLink
@@ -73,6 +74,7 @@ class PilotService(PilotDriver):
             async with self._task_group:
                 self._start_task(self._leader.run(self._config.scheduler, self._context))
                 self._start_task(self._recover_and_serve_queue())
+                self._start_task(self._monitor_store_usage())
                 while not self.core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self.core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
@@ -163,6 +165,17 @@ class PilotService(PilotDriver):
             super()._handle_agent_message(node, message)
         elif (answer := self._output_requests.get(message.request_id)) is not None and not answer.done():
             answer.set_result(message.data)
+
+    async def _monitor_store_usage(self) -> None:
+        """Leave the rest of the store to the running tasks' results, to purges and to the ledger."""
+        while True:
+            await self.wait_until(lambda: bool(self.core.dispatcher and self.core.dispatcher.is_active))
+            dispatcher = self.get_dispatcher()
+            if dispatcher.queue.counts["queued"] or dispatcher.queue.counts["running"]:
+                with contextlib.suppress(UnavailableError):
+                    usage_fraction = await self._store_client.get_usage_fraction(LAUNCH_USAGE_INTERVAL_S)
+                    dispatcher.window.is_store_full = usage_fraction > MAX_LAUNCH_USAGE_FRACTION
+            await asyncio.sleep(LAUNCH_USAGE_INTERVAL_S)
 
     async def _recover_and_serve_queue(self) -> None:
         allocation = await self._wait_for_allocation()

@@ -1,9 +1,11 @@
-"""The limit on submissions when the store fills."""
+"""The limits on submissions and launches when the store fills."""
 
 from nodelease.protocol.errors import RefusedError
 
 # The rest of the store's quota is left to results and to handoffs.
 MAX_STORE_USAGE_FRACTION = 0.6
+MAX_LAUNCH_USAGE_FRACTION = 0.9  # Above it no task starts, because each one adds its result to the store.
+LAUNCH_USAGE_INTERVAL_S = 0.5
 MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest between two readings.
 
 

@@ -151,7 +151,7 @@ class StoreClient:
             entries: list[Any] = []
             confirmations: list[asyncio.Task[bool]] = []
             try:
-                async for request, page in self._iterate_pages(start, end):
+                async for request, page in self.iterate_pages(start, end):
                     entries += page.kvs
                     revision = request.revision or page.header.revision
                     if len(self.channels) > 1:
@@ -184,7 +184,10 @@ class StoreClient:
             indexes.remove(index)
         return False
 
-    async def _iterate_pages(self, start: bytes, end: bytes) -> AsyncIterator[tuple[Any, Any]]:
+    async def iterate_pages(
+        self, start: bytes, end: bytes, *, is_one_revision: bool = True
+    ) -> AsyncIterator[tuple[Any, Any]]:
+        """Yield each request with one member's unconfirmed response."""
         request = rpc.RangeRequest(key=start, range_end=end, limit=32)
         while True:
             page = await self.call("kv", "Range", request, hedge_delay_s=HEDGE_DELAY_S * (2 if end else 1))
@@ -196,7 +199,7 @@ class StoreClient:
                 key=page.kvs[-1].key + b"\0",
                 range_end=end,
                 limit=max(1, min(fitting_key_count, 8 * request.limit, MAX_PAGE_KEY_COUNT)),
-                revision=request.revision or page.header.revision,
+                revision=(request.revision or page.header.revision) if is_one_revision else 0,
             )
 
     async def put(self, key: str, value: bytes) -> None:

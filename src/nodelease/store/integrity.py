@@ -4,13 +4,16 @@ etcd has no checksum on its database. Its own check raises an alarm that stops t
 """
 
 import logging
+import mmap
 from collections import Counter
+from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
-from nodelease.store.client import CALL_TIMEOUT_S, MemberChannel, StoreClient
+from nodelease.store.client import CALL_TIMEOUT_S, MemberChannel, StoreClient, get_prefix_range
 
 HASH_TIMEOUT_S = 60.0
 
@@ -23,10 +26,19 @@ async def list_differing_members(client: StoreClient, revision: int | None = Non
     The default is the latest revision, for which each member reads its whole database and meanwhile applies
     no write. From 3.5 on, the hash at the revision of a compaction is already computed.
     """
-    statuses = {channel: await channel.get_status() for channel in client.channels}
+    hashes = await _fetch_hashes(client.channels, revision)
+    counts = Counter(hashes.values())
+    if len(counts) < 2:
+        return []
+    return [channel for channel, value in hashes.items() if 2 * counts[value] <= len(client.channels)]
+
+
+async def _fetch_hashes(channels: Sequence[MemberChannel], revision: int | None) -> dict[MemberChannel, int]:
+    """Return the largest group of comparable hashes: those of one minor release and one compaction."""
+    statuses = {channel: await channel.get_status() for channel in channels}
     voters = {channel: status for channel, status in statuses.items() if status and not status.isLearner}
     if len(voters) < 2:
-        return []
+        return {}
     request = rpc.HashKVRequest(
         revision=revision or min(status.header.revision for status in voters.values())
     )
@@ -39,11 +51,47 @@ async def list_differing_members(client: StoreClient, revision: int | None = Non
             continue
         minor_version = status.version.rpartition(".")[0]
         groups.setdefault((minor_version, response.compact_revision), {})[channel] = response.hash
-    hashes = max(groups.values(), key=len, default={})
-    counts = Counter(hashes.values())
-    if len(counts) < 2:
-        return []
-    return [channel for channel, value in hashes.items() if 2 * counts[value] <= len(client.channels)]
+    return max(groups.values(), key=len, default={})
+
+
+async def fetch_differing_entries(client: StoreClient, other: MemberChannel) -> dict[str, list[Any]]:
+    """Compare the only member of `client` with `other`, and return {} if their current keys are equal.
+
+    Otherwise return, by member name, the entries of the first differing page that only this member has.
+    """
+    (channel,) = client.channels
+    hashes = await _fetch_hashes([channel, other], None)
+    if len(hashes) == 2 and hashes[channel] == hashes[other]:
+        return {}
+    # A compaction would interrupt a long read of one revision.
+    async for request, page in client.iterate_pages(*get_prefix_range(""), is_one_revision=False):
+        copy_request = rpc.RangeRequest(revision=page.header.revision)
+        copy_request.MergeFrom(request)
+        copy = await other.kv.Range(copy_request, timeout=CALL_TIMEOUT_S)
+        if (copy.more, copy.kvs) != (page.more, page.kvs):
+            return {
+                channel.member.name: [entry for entry in page.kvs if entry not in copy.kvs],
+                other.member.name: [entry for entry in copy.kvs if entry not in page.kvs],
+            }
+    return {}
+
+
+def find_healthy_member(differing_entries: Mapping[str, list[Any]], database_path: Path) -> str | None:
+    """Return the one of two members whose version of a write is also in a third member's database file.
+
+    etcd stores each entry as its serialized message. Only entries with the same `mod_revision` count,
+    because a member that has lost a write agrees with an older database too.
+    """
+    if not database_path.exists() or not database_path.stat().st_size:
+        return None
+    revisions = set.intersection(*({e.mod_revision for e in each} for each in differing_entries.values()))
+    with database_path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database:
+        names = [
+            name
+            for name, entries in differing_entries.items()
+            if any(e.mod_revision in revisions and database.find(e.SerializeToString()) >= 0 for e in entries)
+        ]
+    return names[0] if len(names) == 1 else None
 
 
 async def remove_corrupt_member(client: StoreClient, revision: int | None = None) -> None:

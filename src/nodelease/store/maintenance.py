@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 from collections import deque
+from typing import Any
 
 import grpc
 from aetcd import rpc
@@ -73,17 +74,26 @@ async def shrink_one_member(client: StoreClient) -> None:
 
     etcd reuses free pages, so a steady load never needs this.
     """
-    statuses = await asyncio.gather(*(channel.get_status() for channel in client.channels))
-    if len(statuses) < 3 or None in statuses:
+    statuses = await _fetch_connected_statuses(client)
+    if len(statuses) < max(3, len(client.channels)) or _has_lagging_member(statuses):
         return
-    applied_indexes = [status.raftAppliedIndex for status in statuses if status is not None]
-    if max(applied_indexes) - min(applied_indexes) > MAX_DEFRAGMENT_LAG_ENTRIES:
-        return
-    for channel, status in zip(client.channels, statuses, strict=True):
-        if status is not None and _is_mostly_free(status.dbSize, status.dbSizeInUse):
+    for channel, status in statuses.items():
+        if _is_mostly_free(status.dbSize, status.dbSizeInUse):
             _logger.info("defragmenting %s", channel.member.name)
             await _defragment_member(channel)
             return
+
+
+async def _fetch_connected_statuses(client: StoreClient) -> dict[MemberChannel, Any]:
+    """Return the status of each member that responds and has a Raft leader."""
+    statuses = await asyncio.gather(*(channel.get_status() for channel in client.channels))
+    pairs = zip(client.channels, statuses, strict=True)
+    return {channel: status for channel, status in pairs if status is not None and status.leader}
+
+
+def _has_lagging_member(statuses: dict[MemberChannel, Any]) -> bool:
+    indexes = [status.raftAppliedIndex for status in statuses.values()]
+    return bool(indexes) and max(indexes) - min(indexes) > MAX_DEFRAGMENT_LAG_ENTRIES
 
 
 def _is_mostly_free(byte_count: int, used_byte_count: int) -> bool:
@@ -110,7 +120,12 @@ async def clear_space_alarms(client: StoreClient) -> None:
     status = await client.call("maintenance", "Status", rpc.StatusRequest())  # An alarm has no revision.
     await compact_history(client, status.header.revision, is_physical=True)
     for channel in client.channels:  # One at a time, because a member serves nothing meanwhile.
-        if await channel.get_status() is not None:
+        statuses = await _fetch_connected_statuses(client)
+        if _has_lagging_member(statuses):
+            raise UnavailableError(
+                f"a member lags by more than {MAX_DEFRAGMENT_LAG_ENTRIES} entries, so none is defragmented"
+            )
+        if channel in statuses:
             await _defragment_member(channel)
     for alarm in alarms:
         request = rpc.AlarmRequest(

@@ -13,10 +13,13 @@ from aetcd import rpc
 
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.daemon import run_daemon
+from nodelease.files import sync_path
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
+from nodelease.store.integrity import fetch_differing_entries, find_healthy_member
 from nodelease.store.lost_renames import redo_lost_rename
 from nodelease.store.peer_states import fetch_peer_states, publish_disk_state
 from nodelease.store.process import (
@@ -42,6 +45,9 @@ POLL_INTERVAL_S = 0.2
 START_DELAY_S = 3 * POLL_INTERVAL_S
 CALL_TIMEOUT_S = 3.0
 OVERRIDE_FILE_NAME = "gate-override"
+LEARNER_MARKER_PATH = "member/learner"  # Exists until the copy has a vote.
+COMPARISON_INTERVAL_S = 60.0  # A member applies no write while it computes its hash.
+MAX_REPLAYED_ENTRIES = 2500  # Half of the entries that a running etcd keeps for a member that lags.
 
 _logger = logging.getLogger(__name__)
 
@@ -63,13 +69,18 @@ def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cl
 
 def override_gate(data_directory: Path) -> DiskState:
     """Record the operator's statement that the data is current. It holds for one start at this position."""
-    disk = read_disk_state(data_directory)
+    disk = _read_voter_state(data_directory)
     if disk.is_empty:
         raise InvalidInputError(
             f"data_directory={data_directory} contains no store data; use `nodelease store restore`"
         )
     (data_directory / OVERRIDE_FILE_NAME).write_text(repr(disk.position))
     return disk
+
+
+def _read_voter_state(data_directory: Path) -> DiskState:
+    """A learner's copy counts as empty: it cannot be part of a quorum, however recent its log is."""
+    return DiskState() if (data_directory / LEARNER_MARKER_PATH).exists() else read_disk_state(data_directory)
 
 
 class StartGate:
@@ -83,11 +94,12 @@ class StartGate:
         self._credentials = find_credentials(config, member.name)
         self._version = read_etcd_version()
         self._last_refusal_reason = ""
+        self._next_comparison_s = 0.0
 
     async def wait_for_command(self) -> list[str]:
         """Return etcd's command line once it is safe to run."""
         peers = [member for member in self._config.store if member != self._member]
-        disk = read_disk_state(self._data_directory)
+        disk = _read_voter_state(self._data_directory)
         if not disk.is_empty:
             check_data_version(self._version, self._data_directory)
             redo_lost_rename(self._data_directory)
@@ -110,8 +122,10 @@ class StartGate:
                     return self._create_command()
                 except grpc.RpcError as error:
                     self._log_refusal_reason(f"the other members rejected a request: {error.details()}")
-                    await asyncio.sleep(POLL_INTERVAL_S)
-                disk = read_disk_state(self._data_directory)
+                except UnavailableError as error:
+                    self._log_refusal_reason(str(error))
+                await asyncio.sleep(POLL_INTERVAL_S)
+                disk = _read_voter_state(self._data_directory)
 
     def _create_command(self, **options: Any) -> list[str]:
         record_data_version(self._version, self._data_directory)
@@ -142,7 +156,11 @@ class StartGate:
             reason = find_refusal_reason(self._member.name, disk, states)
             is_overridden = self._consume_override(disk)
             if leader := await self._commit_through_peers(client, states):
-                return leader
+                if read_clock_s() >= self._next_comparison_s:
+                    return leader
+                await asyncio.sleep(CALL_TIMEOUT_S)
+                continue
+            self._next_comparison_s = 0.0
             if reason is None or is_overridden:
                 _logger.info("starting without a quorum, at log position %s", disk.position)
                 await asyncio.sleep(START_DELAY_S)
@@ -188,11 +206,21 @@ class StartGate:
                 f"data_directory={self._data_directory} is from another cluster, backup or generation "
                 "than the running members; move it away to join them with an empty directory"
             )
-        if entry is not None and disk.member_id == entry.ID and not entry.isLearner:
-            await _transfer_leadership(client, leader)
-            return
+        is_voter = entry is not None and disk.member_id == entry.ID and not entry.isLearner
         if entry is None:
             entry = await self._find_retired_entry(response.members, disk)
+        if follower := await _find_follower(client, leader, response.members):
+            healthy = await self._compare_databases(leader, follower, disk if is_voter else None)
+            # A leader assumes that a follower keeps what it acknowledged, and a follower with an old disk
+            # panics at that leader's first heartbeat. A new leader probes each follower's log instead.
+            if is_voter or healthy is follower:
+                await _transfer_leadership(leader, follower)
+                leader, follower = follower, leader
+            if healthy is follower:
+                await _transfer_leadership(leader, follower)
+                leader = follower
+        if is_voter:
+            return
         if entry is not None:
             await leader.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=entry.ID), timeout=CALL_TIMEOUT_S)
         # This process has held the lock of the directory since the copy began, so the copy cannot be old.
@@ -200,6 +228,34 @@ class StartGate:
         await self._join_as_learner(client, leader)
         for path in sorted(self._data_directory.glob("replaced-*"))[:-1]:  # Each has the size of the store.
             shutil.rmtree(path)
+
+    async def _compare_databases(
+        self, leader: MemberChannel, follower: MemberChannel, voter_disk: DiskState | None
+    ) -> MemberChannel | None:
+        """Return the member that must lead because the other is corrupt, or None if either may.
+
+        A leader can replace this member's database with its own, and two copies outvote a healthy member.
+        """
+        async with StoreClient(self._config, self._member.name, [leader.member]) as leader_client:
+            entries = await fetch_differing_entries(leader_client, follower)
+        if not entries:
+            return None
+        reason = f"the databases of {leader.member.name} and {follower.member.name} differ"
+        database_path = self._data_directory / "member/snap/db"
+        if name := await asyncio.to_thread(find_healthy_member, entries, database_path):
+            _logger.error("%s, and this member's database agrees with %s", reason, name)
+            return leader if name == leader.member.name else follower
+        status = await leader.maintenance.Status(rpc.StatusRequest(), timeout=CALL_TIMEOUT_S)
+        if voter_disk is not None:
+            term, index = voter_disk.position
+            if status.raftTerm == term and status.raftIndex - index < MAX_REPLAYED_ENTRIES:
+                return None  # It replays the Raft log, which has checksums, and then decides the majority.
+        self._next_comparison_s = read_clock_s() + COMPARISON_INTERVAL_S
+        keys = sorted({entry.key for each in entries.values() for entry in each})[:3]
+        raise UnavailableError(
+            f"{reason} in {keys=}, and this member's data does not show which is corrupt; "
+            "empty the data directory of the corrupt one and start it, or restore a backup"
+        )
 
     def _find_own_entry(self, entries: Any) -> Any | None:
         return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)
@@ -230,9 +286,13 @@ class StartGate:
         """Copy the data as a non-voting member with a new id, and get a vote once it has caught up."""
         request = rpc.MemberAddRequest(peerURLs=[get_peer_url(self._member)], isLearner=True)
         response = await leader.cluster.MemberAdd(request, timeout=CALL_TIMEOUT_S)
-        if (old_directory := self._data_directory / "member").exists():
+        marker_path = self._data_directory / LEARNER_MARKER_PATH
+        if (old_directory := marker_path.parent).exists():
             new_path = old_directory.rename(self._data_directory / f"replaced-{time.time_ns()}")
             _logger.warning("moved the data of a former membership to %s", new_path)
+        marker_path.parent.mkdir(0o700)
+        marker_path.touch()
+        sync_path(marker_path.parent)
         names = {url: name for name, url in get_peer_urls(self._config).items()}
         peer_urls = {
             names.get(entry.peerURLs[0], entry.name): entry.peerURLs[0] for entry in response.members
@@ -243,15 +303,26 @@ class StartGate:
             async with StoreClient(self._config, self._member.name, [self._member]) as own_client:
                 while process.poll() is None:
                     await asyncio.sleep(POLL_INTERVAL_S)
-                    if (status := await own_client.channels[0].get_status()) is None:
-                        continue
-                    if not status.isLearner:
+                    status = await own_client.channels[0].get_status()
+                    if status is not None and not status.isLearner:
+                        marker_path.unlink()
+                        sync_path(marker_path.parent)
                         return
+                    await self._require_no_blocked_peer(client)
+                    if status is None:
+                        continue
                     try:
                         await client.call("cluster", "MemberPromote", promotion, timeout_s=POLL_INTERVAL_S)
                     except UnavailableError as error:
                         _logger.debug("the learner is not promoted yet: %s", error)
         raise NodeleaseError(f"etcd exited with code {process.returncode} while it copied the store")
+
+    async def _require_no_blocked_peer(self, client: StoreClient) -> None:
+        """Without a quorum, a voter passes its gate only if this member waits in its own, as empty."""
+        states = await fetch_peer_states(client, self._credentials)
+        for name, state in states.items():
+            if isinstance(state, DiskState) and not state.is_empty and "with_leader" not in states.values():
+                raise UnavailableError(f"{name} has restarted during the copy, and there is no quorum")
 
     def _log_refusal_reason(self, reason: str) -> None:
         if reason != self._last_refusal_reason:
@@ -259,14 +330,19 @@ class StartGate:
             _logger.warning("store member %s waits: %s", self._member.name, reason)
 
 
-async def _transfer_leadership(client: StoreClient, leader: MemberChannel) -> None:
-    """Make the cluster forget how much of the log this member had.
+async def _find_follower(client: StoreClient, leader: MemberChannel, entries: Any) -> MemberChannel | None:
+    """Return a voter that follows `leader`, or None if `client` has no other voter."""
+    voter_urls = {entry.peerURLs[0] for entry in entries if not entry.isLearner}
+    channels = [c for c in client.channels if c is not leader and get_peer_url(c.member) in voter_urls]
+    for channel in channels:
+        if (status := await channel.get_status()) is not None and status.leader:
+            return channel
+    if channels:
+        raise UnavailableError(f"no follower of {leader.member.name} responds")
+    return None
 
-    A leader assumes that a follower keeps what it acknowledged, and a follower with an old disk panics at
-    that leader's first heartbeat. A new leader probes each follower's log instead.
-    """
-    for channel in client.channels:
-        if channel is not leader and (status := await channel.get_status()) and not status.isLearner:
-            request = rpc.MoveLeaderRequest(targetID=status.header.member_id)
-            await leader.maintenance.MoveLeader(request, timeout=CALL_TIMEOUT_S)
-            return
+
+async def _transfer_leadership(leader: MemberChannel, follower: MemberChannel) -> None:
+    status = await follower.maintenance.Status(rpc.StatusRequest(), timeout=CALL_TIMEOUT_S)
+    request = rpc.MoveLeaderRequest(targetID=status.header.member_id)
+    await leader.maintenance.MoveLeader(request, timeout=CALL_TIMEOUT_S)

@@ -171,6 +171,10 @@ async def claim_guard(
     revision, (generation_entry, last_part_entry) = await _write_guard(
         client, key, guard, [condition], [], timeout_s, read_keys
     )
+    # The transaction's response is that of one member, whose database may be corrupt.
+    if (generation := await client.get(GENERATION_KEY.decode())) is not None:
+        generation_entry = generation_entry or rpc.KeyValue()
+        generation_entry.value = generation
     writer = FencedWriter(client, key, guard, revision, generation_entry)
     if last_part_entry is not None:
         await writer.apply_redo_log()

@@ -40,7 +40,7 @@ class FreeSlots:
     def iterate_matches(self, now_s: float, clock_offset_s: float) -> Iterator[tuple[Session, TaskStatus]]:
         """Take tasks from the window. The caller adds each to its session before it asks for the next."""
         sessions, self._dirty_sessions = self._dirty_sessions, {}
-        candidates = self._window.list_candidates() if sessions else []
+        candidates = self._window.list_candidates() if sessions and not self._window.is_store_full else []
         budget, self.is_interrupted = MAX_COMPARISON_COUNT, False
         for session in sessions:
             if not candidates:

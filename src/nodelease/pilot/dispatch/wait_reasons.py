@@ -3,6 +3,7 @@
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.entries import Entry, is_failure
+from nodelease.protocol.quota import MAX_LAUNCH_USAGE_FRACTION
 
 _UNPUBLISHED_REASON = "waiting for the result directory of a dependency: "
 
@@ -43,6 +44,11 @@ def explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
         return "the pilot restarted, and waits for its nodes to report whether they started this task"
     if not dispatcher.is_active:
         return "the pilot is not running; start a pilot of this name to resume its tasks"
+    if dispatcher.window.is_store_full:
+        return (
+            f"the store is above {MAX_LAUNCH_USAGE_FRACTION:.0%} of store_quota_mb; purge finished tasks, "
+            "or ask an administrator to raise the quota or to set archive_directory"
+        )
     if not dispatcher.has_capacity_for(entry.shape):
         size = f"slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
         is_minimal = entry.shape[:3] == (1, 0, 0)

@@ -27,6 +27,7 @@ class LaunchWindow:
     """Holds only the tasks that this incarnation admitted, and so knows that they have not started."""
 
     def __init__(self, queue: TaskQueue) -> None:
+        self.is_store_full = False  # No task starts meanwhile.
         self._queue = queue
         self._windows: dict[Shape, _ShapeWindow] = {}
         self._overtaking_position = 0  # Of the latest admission that outranks a launchable task.
