@@ -148,6 +148,8 @@ class Policy(Section, frozen=True, kw_only=True):
     run_log_retention_s: Duration = 90 * 86_400.0  # After a run's end. With 0, no log is deleted.
     pilot_retention_s: Duration = 0.0  # Of an ended pilot with its results. With 0, until it is deleted.
     history_event_count: Annotated[int, Meta(ge=1)] = 10_000
+    # Unix time, which `slurm exec` sets. An earlier attempt has ended with a former job, and is not lost.
+    allocation_start_time: float = 0.0
 
     def get_headroom(self, node_count: int) -> int:
         if self.urgent_headroom_nodes is None:

@@ -9,16 +9,16 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
 
 from nodelease import Client
 from nodelease.client.config import CONFIG_VARIABLE
 from nodelease.integrations.slurm.allocation import BatchAllocation
+from nodelease.integrations.slurm.lease import renew_lease, start_process
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
-from nodelease.linux import bind_to_parent
 from nodelease.local.cluster import STARTUP_TIMEOUT_S
 from nodelease.local.leaders import QUERY_TIMEOUT_S, read_scheduler_status
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.errors import ConflictError, InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.resources import Node
 from nodelease.store.binary import find_etcd
 
 MIN_MARGIN_S = 20.0
@@ -50,14 +50,18 @@ class JobCluster:
         self._margin_s = margin_s
         self._report = report
         self._daemons: dict[str, subprocess.Popen[bytes]] = {}  # In the order of their start.
+        self._commands: dict[str, Sequence[str]] = {}  # Of the daemons.
         self._signal_number: int | None = None
+        self._was_suspended = False
         self._shutdown_time_s = math.inf
         self._next_query_time_s = 0.0
+        self._work_deadline_s = math.inf  # Of the part of the shutdown that ends all ownership.
 
     def run_command(self, argv: Sequence[str]) -> int:
         """Run `argv` with a ready cluster, stop the cluster, and return the exit code."""
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(signal_number, self._record_signal)
+        signal.signal(signal.SIGCONT, self._record_resumption)
         remaining_s = self._read_time_limit()
         if not MIN_MARGIN_S <= self._margin_s < remaining_s:
             raise InvalidInputError(
@@ -65,7 +69,10 @@ class JobCluster:
                 margin_s=self._margin_s,
             )
         try:
-            with self._state.claim(self._allocation), contextlib.ExitStack() as cleanup:
+            with (
+                self._state.claim(self._allocation, self._wait_for_predecessor),
+                contextlib.ExitStack() as cleanup,
+            ):
                 cleanup.callback(self._stop_daemons)
                 self._start_daemons()
                 cleanup.callback(self._stop_work)
@@ -73,8 +80,9 @@ class JobCluster:
                 environment = {**os.environ, CONFIG_VARIABLE: str(self._state.client_config_path)}
                 watchdog = subprocess.Popen(_WATCHDOG_COMMAND, stdin=subprocess.PIPE, process_group=0)
                 cleanup.callback(watchdog.communicate)
-                process = _start_process(argv, env=environment, process_group=watchdog.pid)
+                process = start_process(argv, env=environment, process_group=watchdog.pid)
                 cleanup.callback(self._terminate_command, process, watchdog.pid)
+                cleanup.callback(self._repeat_shutdown_step, _reclaim_tasks)
                 self._wait_until(lambda: process.poll() is not None, "the command", math.inf)
                 self._check_shutdown()
                 return process.returncode if process.returncode >= 0 else 128 - process.returncode
@@ -87,6 +95,16 @@ class JobCluster:
     def _record_signal(self, signal_number: int, _: object) -> None:
         self._signal_number = signal_number
 
+    def _record_resumption(self, *_: object) -> None:
+        self._was_suspended = True
+
+    def _wait_for_predecessor(self, duration_s: float) -> None:
+        self._report(
+            f"the former job may have processes left; waiting {duration_s:g} s for its leases to expire"
+        )
+        end_time_s = time.monotonic() + duration_s
+        self._wait_until(lambda: time.monotonic() >= end_time_s, "the former job's leases", math.inf)
+
     def _read_time_limit(self) -> float:
         now_s = time.monotonic()
         self._next_query_time_s = now_s + _TIME_LIMIT_INTERVAL_S
@@ -98,12 +116,15 @@ class JobCluster:
         if self._signal_number is not None:
             name = signal.Signals(self._signal_number).name
             raise _ShutdownRequest(f"{name} was received", 128 + self._signal_number)
-        if time.monotonic() >= self._shutdown_time_s:
-            reason = f"the job's time limit is within margin_s={self._margin_s:g}"
-            raise _ShutdownRequest(reason, TIME_LIMIT_EXIT_CODE)
-        if self._next_query_time_s <= time.monotonic() < self._shutdown_time_s - self._margin_s:
+        now_s = time.monotonic()
+        # A suspension moves the limit. Otherwise no query, which may be slow, directly precedes the shutdown.
+        if self._was_suspended or self._next_query_time_s <= now_s < self._shutdown_time_s - self._margin_s:
+            self._was_suspended = False
             with contextlib.suppress(UnavailableError):  # The last known limit remains in effect.
                 self._read_time_limit()
+        if now_s >= self._shutdown_time_s:
+            reason = f"the job's time limit is within margin_s={self._margin_s:g}"
+            raise _ShutdownRequest(reason, TIME_LIMIT_EXIT_CODE)
 
     def _wait_until(self, condition: Callable[[], object], subject: str, timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s
@@ -111,7 +132,9 @@ class JobCluster:
             exited_name = self._find_exited_daemon()
             time.sleep(_POLL_INTERVAL_S)  # A signal to the whole job may reach a daemon first.
             self._check_shutdown()
-            if exited_name is not None:
+            if exited_name is not None and not renew_lease(self._state.lease_path):
+                raise ConflictError(f"another job has claimed the state directory {self._state.path}")
+            if exited_name is not None and not self._restart_expired_daemon(exited_name):
                 raise NodeleaseError(f"{exited_name} exited; see {self._state.get_log_path(exited_name)}")
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
@@ -120,6 +143,15 @@ class JobCluster:
 
     def _find_exited_daemon(self) -> str | None:
         return next((name for name, process in self._daemons.items() if process.poll() is not None), None)
+
+    def _restart_expired_daemon(self, name: str) -> bool:
+        """A suspension or a stalled file system lets a daemon's lease expire without a revocation."""
+        is_expired = name != _LAUNCHER_NAME and self._daemons[name].returncode == -signal.SIGKILL
+        if not is_expired or not renew_lease(self._state.lease_path):
+            return False
+        self._daemons[name].communicate()
+        self._start_daemon(name, self._commands[name])
+        return True
 
     def _start_daemons(self) -> None:
         state = self._state
@@ -131,14 +163,15 @@ class JobCluster:
             store_arguments.append("--new-cluster")
         service_arguments = ["agent", "run", "--service", f"--host={service.host}"]
         service_arguments.append(f"--run-directory={state.data_directory / service.name}")
+        lease_command = [*python, "nodelease.integrations.slurm.lease", str(state.lease_path)]
         for name, arguments in (
             (store.name, store_arguments),
             (scheduler.name, ["scheduler", "run"]),
             (service.name, service_arguments),
         ):
             options = [f"--config={state.site_config_path}", f"--name={name}"]
-            self._start_daemon(name, [*python, "nodelease", *arguments, *options])
-        node_command = [*python, "nodelease.integrations.slurm.node", str(state.path)]
+            self._start_daemon(name, [*lease_command, *python, "nodelease", *arguments, *options])
+        node_command = [*python, "nodelease.integrations.slurm.node", str(state.path), str(state.lease_path)]
         self._start_daemon(_LAUNCHER_NAME, self._allocation.create_launch_command(node_command))
 
         def has_service_host() -> bool:
@@ -149,10 +182,9 @@ class JobCluster:
         state.initialized_path.touch()
 
     def _start_daemon(self, name: str, argv: Sequence[str]) -> None:
+        self._commands[name] = argv
         with self._state.get_log_path(name).open("ab") as log_file:
-            self._daemons[name] = _start_process(
-                argv, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file
-            )
+            self._daemons[name] = start_process(argv, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file)
 
     def _resume_nodes(self) -> None:
         names = {get_node_name(index) for index in range(self._allocation.node_count)}
@@ -181,25 +213,24 @@ class JobCluster:
             process.wait(self._margin_s / 8)
 
     def _stop_work(self) -> None:
-        """End all ownership, so that outcomes are recorded and running tasks are requeued."""
-        deadline_s = time.monotonic() + self._margin_s / 2
-        while time.monotonic() < deadline_s and self._find_exited_daemon() in (None, _LAUNCHER_NAME):
-            with (
-                contextlib.suppress(UnavailableError),
-                Client(self._state.client_config_path, timeout_s=QUERY_TIMEOUT_S) as client,
-            ):
-                nodes = client.list_nodes()
-                # Without the drain, queued jobs would start on the released nodes.
-                if names := [node.name for node in nodes if node.state != "drained"]:
-                    client.drain_nodes(names, reason="the allocation has ended")
-                owners = {node.owner for node in nodes if node.owner}
-                for kind, _, run_id in (owner.partition(":") for owner in owners):
-                    if kind != "pilot":
-                        (client.cancel_job if kind == "job" else client.release_urgent)(run_id)
-                if not _stop_pilots(client) and not owners:
-                    return
+        if not self._repeat_shutdown_step(_end_ownerships):
+            self._report("the pilots have not ended; the next job requeues their running tasks")
+
+    def _repeat_shutdown_step(self, step: Callable[[Client], bool]) -> bool:
+        """Call `step` until it returns True, and return whether it did. All steps share half the margin."""
+        self._work_deadline_s = min(self._work_deadline_s, time.monotonic() + self._margin_s / 2)
+        while time.monotonic() < self._work_deadline_s:
+            if (name := self._find_exited_daemon()) in (None, _LAUNCHER_NAME):
+                with (
+                    contextlib.suppress(UnavailableError),
+                    Client(self._state.client_config_path, timeout_s=QUERY_TIMEOUT_S) as client,
+                ):
+                    if step(client):
+                        return True
+            elif not self._restart_expired_daemon(str(name)):
+                break
             time.sleep(_POLL_INTERVAL_S)
-        self._report("the pilots have not ended; the next job requeues their running tasks")
+        return False
 
     def _stop_daemons(self) -> None:
         deadline_s = time.monotonic() + self._margin_s / 4
@@ -213,9 +244,36 @@ class JobCluster:
                 process.wait()
 
 
-def _start_process(argv: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
-    parent_pid = os.getpid()
-    return subprocess.Popen(argv, preexec_fn=lambda: bind_to_parent(parent_pid), **options)
+def _drain_nodes(client: Client) -> list[Node]:
+    """Return all nodes, as they were before. Without the drain, queued jobs would start on released nodes."""
+    nodes = client.list_nodes()
+    if names := [node.name for node in nodes if node.state != "drained"]:
+        notices_s = [pilot.spec.notice_s for pilot in client.list_pilots() if pilot.state == "running"]
+        client.drain_nodes(names, grace_s=max(notices_s, default=0), reason="the allocation has ended")
+    return nodes
+
+
+def _reclaim_tasks(client: Client) -> bool:
+    """Requeue the running tasks, which may need the command's processes, before those are signalled.
+
+    The pilots keep running, so that the command's `task wait` does not return.
+    """
+    nodes = _drain_nodes(client)
+    for loan in client.list_loans():  # A drain ends no loan.
+        client.stop_pilot(loan.pilot)
+    return all(
+        node.state in ("drained", "quarantined") or (node.owner and not node.owner.startswith("pilot:"))
+        for node in nodes
+    )
+
+
+def _end_ownerships(client: Client) -> bool:
+    """End runs and pilots, so that their outcomes are recorded. Return whether none was left."""
+    owners = {node.owner for node in _drain_nodes(client) if node.owner}
+    for kind, _, run_id in (owner.partition(":") for owner in owners):
+        if kind != "pilot":
+            (client.cancel_job if kind == "job" else client.release_urgent)(run_id)
+    return not _stop_pilots(client) and not owners
 
 
 def _stop_pilots(client: Client) -> int:

@@ -3,18 +3,24 @@
 import contextlib
 import fcntl
 import os
+import secrets
 import socket
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from nodelease.config import Section, load_toml
+from nodelease.config import Section, Timeouts, load_site_config, load_toml
 from nodelease.integrations.slurm.allocation import BatchAllocation
+from nodelease.integrations.slurm.lease import LEASE_S
 from nodelease.local import configuration
 from nodelease.local.state_directory import StateDirectory
 from nodelease.local.topology import Daemon, create_topology
 from nodelease.protocol.errors import ConflictError, InvalidInputError
+
+# Of a job's lease, and of one more file for each of its agents. Each is deleted once its processes are dead.
+_RUNNING_PREFIX = "running-"
 
 
 class Settings(Section, frozen=True):
@@ -30,10 +36,17 @@ class JobStateDirectory(StateDirectory):
         self.settings_path = self.path / "settings.toml"
         self.claim_directory = self.path / "claims-v1"  # Symbolic links from 1, 2, ... to job ids.
         self.initialized_path = self.claim_directory / "initialized"  # The store may hold users' data.
+        self.lease_path = self.claim_directory / f"{_RUNNING_PREFIX}{secrets.token_hex(8)}"
 
     @contextlib.contextmanager
-    def claim(self, allocation: BatchAllocation) -> Iterator[None]:
-        """Exclude other jobs by an atomic link, because flock is local to a node on some file systems."""
+    def claim(
+        self, allocation: BatchAllocation, wait_for_predecessor: Callable[[float], None]
+    ) -> Iterator[None]:
+        """Exclude other jobs by an atomic link, because flock is local to a node on some file systems.
+
+        A job that the batch system has ended may still run on a node that is cut off. Unless its end is
+        proven, its lease is revoked, and `wait_for_predecessor` must wait for the duration that it is given.
+        """
         conflicts = [path.name for path in (self.manifest_path, *self.entries) if os.path.lexists(path)]
         if conflicts and not self.claim_directory.is_dir():
             raise InvalidInputError(
@@ -53,12 +66,34 @@ class JobStateDirectory(StateDirectory):
                         f"state directory {self.path} is in use by job {job_id}; "
                         f"submit with --dependency=afterany:{job_id}"
                     )
+            self.lease_path.touch()  # Before the link, so that every later job finds it.
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 os.symlink(allocation.job_id, self.claim_directory / str(last_number + 1))
             except (BlockingIOError, FileExistsError):
+                self.lease_path.unlink(missing_ok=True)
                 raise ConflictError(f"state directory {self.path} is in use by another command") from None
-            yield
+            if (
+                self._revoke_other_leases()
+            ):  # If the wait is interrupted, `lease_path` makes the next job wait.
+                wait_for_predecessor(self._compute_expiry_s())
+            try:
+                yield
+            finally:
+                self.lease_path.unlink(missing_ok=True)
+
+    def _revoke_other_leases(self) -> bool:
+        """Return whether processes of another job may be running."""
+        paths = set(self.claim_directory.glob(f"{_RUNNING_PREFIX}*")) - {self.lease_path}
+        for path in paths:
+            path.unlink(missing_ok=True)
+        return bool(paths)
+
+    def _compute_expiry_s(self) -> float:
+        """Return the time from the revocation until the former job's daemons and then its tasks are dead."""
+        path = self.site_config_path
+        timeouts = load_site_config(path).timeouts if path.exists() else Timeouts()
+        return LEASE_S + timeouts.node_lease_s + timeouts.lease_margin_s
 
     def write_configuration(self, node_count: int) -> list[Daemon]:
         """Write new addresses, certificates and an admin token. Return one daemon of each control role."""
@@ -73,7 +108,8 @@ class JobStateDirectory(StateDirectory):
         for directory in self.subdirectories:
             directory.mkdir(mode=0o700, exist_ok=True)
         configuration.create_config_files(self, daemons)
-        configuration.update_site_config(self, timeouts=settings.timeouts, policy=settings.policy)
+        policy = settings.policy | {"allocation_start_time": time.time()}
+        configuration.update_site_config(self, timeouts=settings.timeouts, policy=policy)
         configuration.create_cluster_certificates(self, daemons, list(map(get_node_name, range(node_count))))
         self.pending_client_config_path.replace(self.client_config_path)
         return daemons

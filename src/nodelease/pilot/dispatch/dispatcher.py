@@ -33,6 +33,7 @@ from nodelease.protocol.attempts import (
     ConfirmOutcomes,
     LeaseExtended,
     Outcome,
+    OutcomeKind,
     OwnershipEnded,
     PilotToAgent,
     Rejected,
@@ -87,6 +88,7 @@ class Dispatcher:
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._reclaim_grace_s = policy.reclaim_grace_s
+        self._allocation_start_time = policy.allocation_start_time
         self._holder_time_limit_s = holder_time_limit_s
         self._leases = allocation.lease_timeouts or timeouts.lease_timeouts
         self.placement = Placement(
@@ -490,7 +492,9 @@ class Dispatcher:
         for task, started_at_s, _ in list(session.attempts.values()):
             if have_attempts_started:
                 attempt_id = AttemptId(task.id, task.attempt)
-                outcome = Outcome(attempt_id, session.record.epoch, "lost", None, now_s - started_at_s)
+                is_of_former_job = 0 < (task.start_time or 0) < self._allocation_start_time
+                kind: OutcomeKind = "reclaimed" if is_of_former_job else "lost"
+                outcome = Outcome(attempt_id, session.record.epoch, kind, None, now_s - started_at_s)
                 self._end_attempt(session, session.remove_attempt(task, now_s), outcome, now_s)
             else:
                 self._withdraw_attempt(session, task, now_s)
