@@ -140,6 +140,9 @@ def test_urgent_script_runs_as_the_requesting_user(start_site):
     directory = site.slurm.directory / "user"
     directory.mkdir()
     directory.chmod(0o777)
+    state_directory = site.cluster.state_directory  # A site's `output_directory` has mode 0755.
+    for path in (state_directory.parent, state_directory, state_directory / "output"):
+        path.chmod(0o755)
     for name, mode in (("public.sh", 0o644), ("private.sh", 0o600)):
         (directory / name).write_text("#!/bin/sh\nid -un > user\n")
         (directory / name).chmod(mode)

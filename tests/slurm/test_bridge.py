@@ -12,16 +12,27 @@ from nodelease.integrations.slurm.batch_system import Job, Window
 from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, URGENT_CALL_INTERVAL_S, Bridge
 from nodelease.integrations.slurm.calls import (
     CancelJobs,
+    DeleteScripts,
     ListJobs,
     ListNodeTypes,
     ListWindows,
+    ReadRequirements,
+    RefuseScript,
     ReleaseJob,
     SubmitHolders,
     SubmitLoans,
     SubmitTransfer,
 )
 from nodelease.protocol.message import Command
-from nodelease.protocol.pool import NodeShortage, NodeType, PoolNode, PoolState, Transfer, TransferReport
+from nodelease.protocol.pool import (
+    NodeShortage,
+    NodeType,
+    PoolNode,
+    PoolState,
+    ScriptRequirements,
+    Transfer,
+    TransferReport,
+)
 
 STEP_S = 0.125
 ABSENCE_TIMEOUT_S = 600
@@ -50,7 +61,7 @@ class Driver:
         self.now_s = 0.0
         self.missing_count, self.nodes, self.transfers, self.jobs, self.windows = 0, [], [], [], []
         self.error = self.report = None
-        self.job_limit = math.inf
+        self.job_limit, self.script_states, self.requirements = math.inf, {}, ScriptRequirements()
         self.call_times_s, self.shortages, self.is_job_limit = [], [], False
 
     def add_holders(self, *states, kind="holder"):
@@ -81,7 +92,9 @@ class Driver:
                 continue
             self.call_times_s.append(self.now_s)
             if isinstance(call, ListJobs):
-                self.bridge.handle_jobs(self.jobs, self.now_s)
+                self.bridge.handle_jobs(self.jobs, self.now_s, dict(self.script_states))
+            elif isinstance(call, ReadRequirements):
+                self.bridge.handle_requirements(self.requirements, self.now_s)
             elif isinstance(call, ListWindows):
                 self.bridge.handle_windows(self.windows, self.now_s)
             elif isinstance(call, ListNodeTypes):
@@ -305,3 +318,65 @@ def test_refusal_needs_proof_that_the_job_never_started(job_state, expected_stat
     driver.jobs = [replace(HELD_JOB, state=job_state)] if job_state else []
     assert driver.run_until_change(1) is None
     assert [report.state for report in driver.report.transfers] == [expected_state]
+
+
+@pytest.mark.parametrize(
+    ("job_state", "script_state", "expected_state"),
+    [
+        ("running", "pending", None),  # In its Prolog.
+        ("running", "started", "running"),
+        ("running", "refused", "refused"),
+        ("failed", "refused", "refused"),
+        ("failed", "succeeded", "failed"),  # Cancelled, or at its time limit.
+        ("held", "started", "unknown"),  # The controller has crashed.
+        ("held", "succeeded", "succeeded"),
+        ("not_started", "started", "unknown"),
+        (None, "succeeded", "succeeded"),
+        (None, "failed", "failed"),
+    ],
+)
+def test_state_of_the_script_decides_the_report(job_state, script_state, expected_state):
+    driver = Driver()
+    driver.jobs = [replace(HELD_JOB, state=job_state)] if job_state else []
+    driver.script_states = {"scan.5": script_state}
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"])
+    assert driver.run_until_change(1) is None
+    assert [report.state for report in driver.report.transfers] == (
+        [expected_state] if expected_state else []
+    )
+
+
+@pytest.mark.parametrize(("job_state", "remaining_s"), [("running", 2), ("failed", 100), (None, 100)])
+def test_refusal_follows_the_claim_of_the_script(job_state, remaining_s):
+    driver = Driver()
+    driver.jobs = [replace(HELD_JOB, state=job_state)] if job_state else []
+    driver.script_states = {"scan.5": "pending"}
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"], remaining_s=remaining_s)
+    assert driver.run_until_change() == RefuseScript("scan.5") and driver.report.transfers == []
+
+
+def test_only_scripts_without_a_request_and_a_job_are_deleted():
+    driver = Driver()
+    driver.jobs = [replace(HELD_JOB, state="running"), replace(HELD_JOB, id="8", key="a.1", state="running")]
+    driver.script_states = {"scan.5": "started", "a.1": "started", "b.2": "succeeded"}
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"], is_started=True)
+    assert driver.run_until_change() == DeleteScripts(["b.2"])
+    assert driver.run_until_change() is None
+
+
+def test_requirements_are_read_again_until_the_commit():
+    driver = Driver()
+    driver.jobs = [HELD_JOB]
+    driver.set_transfer(job_id="9")
+    driver.run_until_change(1)
+    driver.requirements = ScriptRequirements(excluded_nodes=["n1"])
+    driver.run_until_change()
+    assert [report.requirements for report in driver.report.transfers] == [driver.requirements]
+
+
+def test_loan_holder_is_no_longer_than_max_loan_s():
+    driver = Driver()
+    driver.bridge = Bridge("id", Pool(partition="p", max_nodes=9, loan_partition="l"), ABSENCE_TIMEOUT_S, 290)
+    driver.add_holders("pending")
+    driver.missing_count, driver.windows = 1, [Window(frozenset({"a"}), 1800)]
+    assert driver.run_until_change().time_limit_s == 300

@@ -58,10 +58,10 @@ def run_bridge_daemon(
             f"--config={config_path} has no [pool] table; add `partition` and `max_nodes`"
         )
     configure_logging()
-    system = SlurmSystem(config.pool, config_path, Path(config.output_directory, "holders"))
+    system = SlurmSystem(config.pool, config_path, Path(config.output_directory))
     system.prepare_submissions()
     with Client(client_config_path) as client:
-        run_bridge(client, system, config.pool, config.timeouts.outage_limit_s)
+        run_bridge(client, system, config.pool, config.timeouts.outage_limit_s, config.policy.max_loan_s)
 
 
 def _report_progress(message: str) -> None:

@@ -18,11 +18,19 @@ from nodelease.protocol.resources import Spec
 TransferState = Literal["held", "running", "succeeded", "failed", "refused", "unknown"]
 
 
+class ScriptRequirements(Spec, frozen=True, kw_only=True):
+    """What a held job needs of its nodes, besides the constraints of the request."""
+
+    excluded_nodes: list[str] = []  # The batch system would not start it on these.
+    min_node_count: Count = 0
+
+
 class TransferReport(Spec, frozen=True, kw_only=True):
     key: str
     state: TransferState
     job_id: ShortText | None = None
     reason: str | None = None
+    requirements: ScriptRequirements = ScriptRequirements()  # Of a held job.
 
     def __post_init__(self) -> None:
         force_setattr(self, "reason", self.reason and truncate_text(self.reason))
@@ -81,6 +89,9 @@ class Transfer(Struct, frozen=True, kw_only=True):
     nodes: list[str]  # Set once they are clean and committed to it.
     is_started: bool
     is_cancelled: bool
+    has_unsaved_results: bool = (
+        False  # The end of the nodes' holders would lose them, and there is time to wait.
+    )
 
 
 class PoolState(Struct, frozen=True, kw_only=True):

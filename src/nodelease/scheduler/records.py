@@ -135,6 +135,8 @@ class TransferRecord(Struct, omit_defaults=True):
     job_id: str | None = None
     nodes: list[str] = []  # Committed. They become the run's `nodes` when the job has started.
     is_cancelled: bool = False
+    excluded_nodes: list[str] = []  # As in `ScriptRequirements`, like the next.
+    min_node_count: int = 0
 
 
 class UrgentRecord(Struct, omit_defaults=True):

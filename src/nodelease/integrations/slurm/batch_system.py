@@ -5,12 +5,14 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.pool import NodeType, Transfer
+from nodelease.protocol.pool import NodeType, ScriptRequirements, Transfer
 
 JobKind = Literal["holder", "loan", "transfer"]
 # ending: its processes are being killed. failed: it started, and did not exit with code 0.
 # not_started: it has ended without ever having had nodes.
 JobState = Literal["held", "pending", "running", "ending", "succeeded", "failed", "not_started"]
+# Of an urgent script itself. Its job may run before it starts, and the batch system may forget the job.
+ScriptState = Literal["succeeded", "failed", "refused", "started", "pending"]
 
 
 class JobLimitError(UnavailableError):
@@ -49,8 +51,8 @@ class Window:
 class BatchSystem(Protocol):
     """A failure raises `NodeleaseError`. After a failed call that changes jobs, its outcome is unknown."""
 
-    def list_jobs(self) -> list[Job]:
-        """Return the bridge's jobs, with those that have recently ended."""
+    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState]]:
+        """Return the bridge's jobs, with those that have recently ended, and the scripts' states by key."""
 
     def list_windows(self) -> list[Window]: ...
 
@@ -65,6 +67,13 @@ class BatchSystem(Protocol):
 
     def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
         """Submit the script as a held job that never starts after `start_within_s`."""
+
+    def read_requirements(self, job_id: str) -> ScriptRequirements: ...
+
+    def refuse_script(self, key: str) -> None:
+        """Make the state of the script `refused` for good, if it is `pending`."""
+
+    def delete_scripts(self, keys: Collection[str]) -> None: ...
 
     def release_job(self, job_id: str, nodes: Collection[str], other_nodes: Collection[str]) -> None:
         """Let a held job start, on exactly `nodes`. `other_nodes` are the rest of the pool."""

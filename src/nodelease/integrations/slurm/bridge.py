@@ -5,14 +5,15 @@ one of the other `handle_*` methods. So there is one call at a time, and each fo
 """
 
 import math
+from collections.abc import Mapping
 
 from nodelease.config import Pool
-from nodelease.integrations.slurm.batch_system import Job, Window
+from nodelease.integrations.slurm.batch_system import Job, ScriptState, Window
 from nodelease.integrations.slurm.calls import Call, ListJobs, ListNodeTypes, ListWindows
 from nodelease.integrations.slurm.holders import HolderPlanner
 from nodelease.integrations.slurm.transfers import TransferPlanner
 from nodelease.protocol.limits import truncate_text
-from nodelease.protocol.pool import NodeType, PoolReport, PoolState
+from nodelease.protocol.pool import NodeType, PoolReport, PoolState, ScriptRequirements
 
 SYNC_INTERVAL_S = 1.0
 # From the end of one call to the start of the next, so a slow batch system gets fewer calls.
@@ -25,11 +26,13 @@ NODE_TYPE_RETRY_INTERVAL_S = 60.0
 
 
 class Bridge:
-    def __init__(self, bridge_id: str, pool: Pool, absence_timeout_s: float) -> None:
+    def __init__(
+        self, bridge_id: str, pool: Pool, absence_timeout_s: float, max_loan_s: float = math.inf
+    ) -> None:
         self._bridge_id = bridge_id
         self._pool = pool
-        self._holders = HolderPlanner(pool, absence_timeout_s)
-        self._transfers = TransferPlanner()
+        self._holders = HolderPlanner(pool, absence_timeout_s, max_loan_s)
+        self._transfers = TransferPlanner(pool.poll_interval_s)
         self._state: PoolState | None = None
         self._jobs: dict[str, Job] = {}
         self._is_listing_valid = False  # No call has changed a job since it began.
@@ -80,7 +83,10 @@ class Bridge:
             return ListNodeTypes()
         return ListJobs() if now_s >= listing_time_s else None
 
-    def handle_jobs(self, jobs: list[Job], now_s: float) -> None:
+    def handle_jobs(
+        self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] = {}
+    ) -> None:
+        self._transfers.update_scripts(script_states)
         self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True
         self._listed_at_s = self._called_at_s = now_s
         self._listing_errors.pop(ListJobs, None)
@@ -88,6 +94,10 @@ class Bridge:
         live = {(job.node, job.id) for job in jobs if not job.has_ended}
         nodes = self._state.nodes if self._state else []
         self._ended_holder_ids = {n.name: n.holder_id for n in nodes if (n.name, n.holder_id) not in live}
+
+    def handle_requirements(self, requirements: ScriptRequirements, now_s: float) -> None:
+        self._called_at_s = now_s
+        self._transfers.update_requirements(requirements)
 
     def handle_windows(self, windows: list[Window], now_s: float) -> None:
         self._called_at_s = now_s

@@ -42,6 +42,21 @@ class SubmitTransfer:
 
 
 @dataclass(frozen=True)
+class ReadRequirements:
+    job_id: str
+
+
+@dataclass(frozen=True)
+class RefuseScript:
+    key: str
+
+
+@dataclass(frozen=True)
+class DeleteScripts:
+    keys: list[str]
+
+
+@dataclass(frozen=True)
 class ReleaseJob:
     job_id: str
     nodes: list[str]
@@ -63,6 +78,9 @@ Call = (
     | SubmitHolders
     | SubmitLoans
     | SubmitTransfer
+    | ReadRequirements
+    | RefuseScript
+    | DeleteScripts
     | ReleaseJob
     | CancelJobs
 )

@@ -2,6 +2,7 @@
 
 import os
 import pwd
+import re
 import subprocess
 from collections.abc import Sequence
 from typing import Any
@@ -21,9 +22,23 @@ def get_site_variables() -> dict[str, str]:
     return {name: os.environ[name] for name in _KEPT_VARIABLES if name in os.environ}
 
 
-def run_command(
-    argv: Sequence[str], *, stdin: str = "", account: pwd.struct_passwd | None = None, **options: Any
-) -> str:
+def show_records(*arguments: str) -> str:
+    return run_command(["scontrol", "--all", "--oneliner", "show", *arguments])
+
+
+def parse_records(output: str, first_key: str) -> list[dict[str, str]]:
+    """The first occurrence of a key in a line of `show_records` counts, because free text comes last."""
+    lines = (line for line in output.splitlines() if line.startswith(f"{first_key}="))
+    return [dict(reversed(re.findall(r"(?:^| )([\w:/]+)=(\S*)", line))) for line in lines]
+
+
+def run_command(argv: Sequence[str], **options: Any) -> str:
+    return run_binary_command(argv, **options).decode(errors="replace")
+
+
+def run_binary_command(
+    argv: Sequence[str], *, stdin: bytes = b"", account: pwd.struct_passwd | None = None, **options: Any
+) -> bytes:
     """Return the standard output. The command dies with this process, so it cannot act after a restart."""
     environment = {
         name: value for name, value in os.environ.items() if not name.startswith(_DROPPED_PREFIXES)
@@ -38,8 +53,6 @@ def run_command(
             argv,
             input=stdin,
             capture_output=True,
-            text=True,
-            errors="replace",
             env=environment,
             timeout=COMMAND_TIMEOUT_S,
             preexec_fn=lambda: bind_to_parent(parent_pid),
@@ -50,6 +63,6 @@ def run_command(
     except OSError as error:
         raise UnavailableError(f"cannot run {argv[0]}: {error}") from None
     if process.returncode != 0:
-        message = " ".join((process.stderr or process.stdout).split())[:1000]
+        message = " ".join((process.stderr or process.stdout).decode(errors="replace").split())[:1000]
         raise UnavailableError(f"{argv[0]} exited with code {process.returncode}: {message}")
-    return str(process.stdout)
+    return bytes(process.stdout)

@@ -1,6 +1,5 @@
 """The `BatchSystem` of Slurm. `make test-slurm` checks its commands and formats against a real one."""
 
-import contextlib
 import logging
 import math
 import os
@@ -22,13 +21,27 @@ from ClusterShell.RangeSet import RangeSet
 from nodelease.agent.account import create_base_environment
 from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
-from nodelease.integrations.slurm.batch_system import Job, JobKind, JobLimitError, JobState, Window
-from nodelease.integrations.slurm.command_line import get_site_variables, run_command
+from nodelease.integrations.slurm.batch_system import (
+    Job,
+    JobKind,
+    JobLimitError,
+    JobState,
+    ScriptState,
+    Window,
+)
+from nodelease.integrations.slurm.command_line import (
+    get_site_variables,
+    parse_records,
+    run_command,
+    show_records,
+)
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
+from nodelease.integrations.slurm.requirements import compute_requirements, get_node_count, get_tasks_per_node
+from nodelease.integrations.slurm.scripts import ScriptDirectories, read_script
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.pool import NodeType, Transfer
+from nodelease.protocol.pool import NodeType, ScriptRequirements, Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
 JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "transfer")
@@ -53,15 +66,17 @@ JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSu
 MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
 MAX_UNSPACED_NODE_COUNT = 400  # See journal/slurm-congestion.md, also for the next.
 MIN_PASS_INTERVAL_US = 200_000
+MAX_LISTING_COUNT = 5
 
 _logger = logging.getLogger(__name__)
 
 
 class SlurmSystem:
-    def __init__(self, pool: Pool, site_config_path: Path, log_directory: Path) -> None:
+    def __init__(self, pool: Pool, site_config_path: Path, output_directory: Path) -> None:
         self._pool = pool
         self._site_config_path = site_config_path.absolute()
-        self._log_directory = log_directory
+        self._log_directory = output_directory / "holders"
+        self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
         self._names = {kind: f"{pool.job_name}-{kind}" for kind in JOB_KINDS}
         self._is_root = os.geteuid() == 0
 
@@ -93,7 +108,16 @@ class SlurmSystem:
                         f"above that of {name!r}; raise it, or waiting holders take the released nodes"
                     )
 
-    def list_jobs(self) -> list[Job]:
+    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState]]:
+        if self._pool.urgent_partition is None:
+            return self._read_jobs(), {}
+        for _ in range(MAX_LISTING_COUNT):  # Until both parts are of one moment.
+            script_states, jobs = self._scripts.read_states(), self._read_jobs()
+            if script_states == self._scripts.read_states():
+                break
+        return jobs, script_states
+
+    def _read_jobs(self) -> list[Job]:
         options = ["--array", "--states=all", f"--name={','.join(self._names.values())}"]
         if not self._is_root or self._pool.urgent_partition is None:
             options.append(f"--user={os.geteuid()}")  # slurmctld applies this filter itself.
@@ -130,7 +154,16 @@ class SlurmSystem:
         except KeyError:
             raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
-        script_path = os.path.join(command.working_directory, command.argv[0])
+        latest_start_time = time.time() + start_within_s
+        script = read_script(os.path.join(command.working_directory, command.argv[0]), account)
+        has_export_line, has_chdir_line = script.has_option("--export"), script.has_option("--chdir", "-D")
+        wrapper = script.create_wrapper(
+            self._scripts.create_directory(transfer.key, account),
+            latest_start_time,
+            list(command.argv[1:]),
+            command.environment if has_export_line else {},  # That line may discard the file below.
+        )
+        partition = _read_partition(str(self._pool.urgent_partition))
         environment = create_base_environment(account) | unpack_variables(command.inheritance)
         environment |= get_site_variables() | command.environment
         # sbatch passes its own umask to the job, and overwrites an exported SLURM_UMASK. -1 keeps ours.
@@ -145,29 +178,49 @@ class SlurmSystem:
             )
             environment_file.seek(0)
             argv = [
-                *self._create_sbatch_command("transfer", str(self._pool.urgent_partition)),
-                *("--hold", f"--comment={transfer.key}", f"--nodes={transfer.node_count}"),
-                f"--time={minute_count}",
-                f"--deadline={_format_time(start_within_s + 60 * minute_count)}",
+                # Slurm resolves the script's own --chdir against the directory of sbatch.
+                *(["env", f"--chdir={command.working_directory}"] if has_chdir_line else []),
+                *self._create_sbatch_command("transfer", partition["PartitionName"]),
+                *(f"--comment={transfer.key}", f"--nodes={transfer.node_count}"),
+                *(f"--time={minute_count}", f"--time-min={minute_count}"),
+                *([] if has_chdir_line else [f"--chdir={command.working_directory}"]),
+            ]
+            options = {"stdin": wrapper, "account": account, "cwd": "/", "umask": umask}
+            if limit := find_exceeded_limit(partition, transfer.node_count, minute_count):
+                try:  # Slurm would keep such a job queued, unless its QOS lifts the limit.
+                    run_command([*argv, "--test-only"], **options)
+                except UnavailableError as error:
+                    raise InvalidInputError(f"the request is beyond {limit}: {error}") from None
+            argv += [
+                "--hold",
+                f"--deadline={_format_time(latest_start_time - time.time() + 60 * minute_count)}",
                 f"--export-file={environment_file.fileno()}",
                 # From Slurm 26.05 on, sbatch discards that file unless --export is set, even to its default.
-                *([] if _has_export_line(script_path, account) else ["--export=ALL"]),
-                f"--chdir={command.working_directory}",
-                script_path,
-                *command.argv[1:],
+                *([] if has_export_line else ["--export=ALL"]),
             ]
-            output = run_command(
-                argv, account=account, pass_fds=[environment_file.fileno()], cwd="/", umask=umask
-            )
+            output = run_command(argv, pass_fds=[environment_file.fileno()], **options)
         _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
+
+    def read_requirements(self, job_id: str) -> ScriptRequirements:
+        return compute_requirements(_read_job(job_id), parse_records(show_records("nodes"), "NodeName"))
+
+    def refuse_script(self, key: str) -> None:
+        self._scripts.refuse_start(key)
+
+    def delete_scripts(self, keys: Collection[str]) -> None:
+        self._scripts.delete_directories(keys)
 
     def release_job(self, job_id: str, nodes: Collection[str], other_nodes: Collection[str]) -> None:
         node_list, count = format_node_list(nodes), len(nodes)
         fields = [f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
+        job = _read_job(job_id)
+        if count < get_node_count(job) and (task_count := count * get_tasks_per_node(job)):
+            # sbatch has derived both from the full node count.
+            fields += [f"NumTasks={task_count}", f"NumCPUs={task_count * int(job['CPUs/Task'])}"]
         # Until `nodes` are free, each scheduling pass would try to preempt the jobs on `other_nodes` one at
         # a time, and block slurmctld meanwhile. See journal/slurm-start-delay.md.
         if 0 < len(other_list := format_node_list(other_nodes)) <= MAX_NODE_LIST_LENGTH:
-            script_lists = [row[0] for row in _read_job_rows(("%x",), f"--jobs={job_id}") if row[0]]
+            script_lists = [] if job["ExcNodeList"] == "(null)" else [job["ExcNodeList"]]
             fields.append(f"ExcNodeList={','.join([other_list, *script_lists])}")
         run_command(["scontrol", "update", *fields])
         run_command(["scontrol", "release", job_id])
@@ -211,7 +264,7 @@ class SlurmSystem:
             ]
             argv.append(f"--exclude={','.join([format_node_list(excluded_nodes), *node_lists])}")
         try:
-            output = run_command(argv, stdin=f"#!/bin/sh\nexec {shlex.join(program)}\n")
+            output = run_command(argv, stdin=os.fsencode(f"#!/bin/sh\nexec {shlex.join(program)}\n"))
         except UnavailableError as error:
             if re.search(JOB_LIMIT_PATTERN, str(error)):
                 raise JobLimitError(str(error)) from None
@@ -225,12 +278,8 @@ class SlurmSystem:
         return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
 
 
-def _has_export_line(script_path: str, account: pwd.struct_passwd) -> bool:
-    """Search the lines before the first command, as `account`. sbatch reports an unreadable script."""
-    program = "/^[[:space:]]*[^#[:space:]]/q; /^#SBATCH[^#]*--export[=[:space:]]/{p;q}"
-    with contextlib.suppress(UnavailableError):
-        return bool(run_command(["sed", "-n", "-e", program, "--", script_path], account=account, cwd="/"))
-    return False
+def _read_job(job_id: str) -> dict[str, str]:
+    return parse_records(show_records("job", job_id), "JobId")[0]
 
 
 def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:
@@ -250,9 +299,8 @@ def parse_jobs(rows: list[list[str]], job_name: str, own_user: str, *, has_other
             continue
         state, detail = _convert_state(state_name, priority, nodes), f"{state_name} ({reason})"
         if kinds[name] == "transfer":
-            jobs.append(
-                Job(job_id, "transfer", state, "", comment, user if has_other_users else None, detail)
-            )
+            owner = user if has_other_users else None
+            jobs.append(Job(job_id, "transfer", state, "", comment, owner, detail, state_name == "FAILED"))
         elif user == own_user:
             key = (
                 comment.removeprefix(HOLDER_COMMENT_PREFIX)
@@ -306,6 +354,16 @@ def check_partition(partition: dict[str, str], holder_time_limit_s: float) -> No
         )
 
 
+def find_exceeded_limit(partition: dict[str, str], node_count: int, minute_count: int) -> str | None:
+    are_exceeded = {
+        "MaxTime": 60 * minute_count > parse_time_left(partition["MaxTime"]),
+        "MaxNodes": partition["MaxNodes"].isdecimal() and node_count > int(partition["MaxNodes"]),
+        "MinNodes": partition["MinNodes"].isdecimal() and node_count < int(partition["MinNodes"]),
+    }
+    key = next((key for key, is_exceeded in are_exceeded.items() if is_exceeded), None)
+    return key and f"{key}={partition[key]} of partition {partition['PartitionName']!r}"
+
+
 def has_spaced_passes(scheduler_parameters: str) -> bool:
     """Return whether slurmctld can handle the ends of jobs between two scheduling passes."""
     values = dict(item.partition("=")[::2] for item in scheduler_parameters.lower().split(","))
@@ -341,8 +399,7 @@ def _read_settings() -> dict[str, str]:
 
 
 def _read_partition(name: str) -> dict[str, str]:
-    output = run_command(["scontrol", "--all", "--oneliner", "show", "partitions"])
-    partitions = [dict(re.findall(r"(\w+)=(\S*)", line)) for line in output.splitlines()]
+    partitions = parse_records(show_records("partitions"), "PartitionName")
     names = [partition.get("PartitionName") for partition in partitions]
     if name not in names:
         raise InvalidInputError(f"[pool] names the partition {name!r}, and Slurm has {names}")

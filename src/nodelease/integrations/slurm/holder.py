@@ -9,6 +9,8 @@ import os
 import socket
 import sys
 import tempfile
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,24 +26,49 @@ from nodelease.protocol.node import Holder
 from nodelease.protocol.pool import NodeType
 
 END_MARGIN_S = EXIT_TIMEOUT_S + 3.0  # From the leave time until the job's limit, or the end of its grace.
+RETRY_INTERVAL_S = 5.0
+
+
+def _read_end_time_s(read_time_left_s: Callable[[], float], timeout_s: float) -> float:
+    """Wait for slurmctld, because the bridge takes a holder's failure for a fault of its node."""
+    deadline_s = read_clock_s() + timeout_s
+    while True:
+        try:
+            return read_clock_s() + read_time_left_s()
+        except UnavailableError as error:
+            if read_clock_s() >= deadline_s:
+                raise
+            print(f"warning: {error}", file=sys.stderr)
+            time.sleep(RETRY_INTERVAL_S)
+
+
+def _read_node_type(name: str, allocation: SlurmAllocation, timeout_s: float) -> NodeType:
+    try:
+        return read_node_types(name).get(name, NodeType())
+    except UnavailableError:
+        _read_end_time_s(allocation.read_remaining_time_s, timeout_s)  # It returns once slurmctld answers.
+    try:
+        return read_node_types(name).get(name, NodeType())
+    except UnavailableError as error:  # As with PrivateData=nodes.
+        print(f"warning: this node gets no labels and no memory_mb: {error}", file=sys.stderr)
+        return NodeType()
 
 
 def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
     config = load_site_config(config_path)
     if (pool := config.pool) is None:
         raise InvalidInputError(f"{config_path} has no [pool] table on this node")
-    started_at_s = read_clock_s()
+    started_at_s, allocation, timeout_s = read_clock_s(), SlurmAllocation(), config.timeouts.outage_limit_s
+    leave_at_s = _read_end_time_s(allocation.read_initial_time_left_s, timeout_s) - END_MARGIN_S
+    if is_loan:  # Slurm's limit is in whole minutes.
+        leave_at_s = min(leave_at_s, started_at_s + config.policy.max_loan_s)
     holder = HolderOptions(
         Holder(f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}", is_loan),
-        started_at_s + SlurmAllocation().read_initial_time_left_s() - END_MARGIN_S,
+        leave_at_s,
         None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
     )
     name = os.environ["SLURMD_NODENAME"]
-    try:
-        node_type = read_node_types(name).get(name, NodeType())
-    except UnavailableError as error:  # As with PrivateData=nodes.
-        print(f"warning: this node gets no labels and no memory_mb: {error}", file=sys.stderr)
-        node_type = NodeType()
+    node_type = _read_node_type(name, allocation, timeout_s)
     node_type = apply_pool_settings(replace(node_type, gpus=count_allocated_gpus()), pool)
     with tempfile.TemporaryDirectory(prefix="nodelease-", ignore_cleanup_errors=True) as run_directory:
         options = AgentOptions(

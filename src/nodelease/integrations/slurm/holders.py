@@ -22,10 +22,11 @@ ANY_NODE_KEY = ""
 class HolderPlanner:
     """It counts the batch system's jobs and never its own submissions, so a restart loses nothing."""
 
-    def __init__(self, pool: Pool, absence_timeout_s: float) -> None:
+    def __init__(self, pool: Pool, absence_timeout_s: float, max_loan_s: float) -> None:
         """A running holder whose agent is not in service for `absence_timeout_s` is cancelled."""
         self._pool = pool
         self._absence_timeout_s = absence_timeout_s
+        self._max_loan_s = max_loan_s
         self._missing_count: int | None = None
         self._jobs: dict[str, Job] = {}
         # By holder: a `PoolNode.state` or "absent", and the time at which it began.
@@ -181,6 +182,8 @@ class HolderPlanner:
             time_limit_s = (start_s - now_s - pool.loan_slack_s) // TIME_LIMIT_STEP_S * TIME_LIMIT_STEP_S
             nodes -= excluded_nodes
             if count > 0 and nodes and pool.min_loan_s <= time_limit_s < pool.holder_time_limit_s:
+                if time_limit_s > self._max_loan_s:  # The jobs ahead of the waiting one may end early.
+                    time_limit_s = math.ceil(self._max_loan_s / TIME_LIMIT_STEP_S) * TIME_LIMIT_STEP_S
                 return SubmitLoans(min(count, len(nodes)), time_limit_s, Window(nodes, start_s - now_s))
         if count <= 0 or now_s < self._next_plan_s:
             return None

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from nodelease.config import Pool
-from nodelease.integrations.slurm.command_line import run_command
+from nodelease.integrations.slurm.command_line import parse_records, show_records
 from nodelease.protocol.pool import NodeType
 
 FEATURE_VALUE = "yes"  # Of the label of a feature that has no `=`.
@@ -15,9 +15,7 @@ FEATURE_VALUE = "yes"  # Of the label of a feature that has no `=`.
 
 def read_node_types(*names: str, partition: str | None = None) -> dict[str, NodeType]:
     """Return the type of each node by its name. The default is all nodes."""
-    return parse_node_types(
-        run_command(["scontrol", "--all", "--oneliner", "show", "nodes", *names]), partition
-    )
+    return parse_node_types(show_records("nodes", *names), partition)
 
 
 def count_allocated_gpus() -> int:
@@ -26,13 +24,15 @@ def count_allocated_gpus() -> int:
 
 
 def parse_node_types(output: str, partition: str | None) -> dict[str, NodeType]:
-    node_types = {}
-    for line in output.splitlines():
-        # The first occurrence of a key counts, because an administrator's free text comes last.
-        fields = dict(reversed(re.findall(r"(?:^| )(\w+)=(\S*)", line)))
-        if "NodeName" in fields and partition in (None, *fields.get("Partitions", "").split(",")):
-            node_types[fields["NodeName"]] = _create_node_type(fields)
-    return node_types
+    return {
+        fields["NodeName"]: _create_node_type(fields)
+        for fields in parse_records(output, "NodeName")
+        if partition in (None, *fields.get("Partitions", "").split(","))
+    }
+
+
+def count_cpus(fields: Mapping[str, str]) -> int:
+    return int(fields.get("CPUEfctv") or fields["CPUTot"])
 
 
 def _create_node_type(fields: Mapping[str, str]) -> NodeType:
@@ -42,7 +42,7 @@ def _create_node_type(fields: Mapping[str, str]) -> NodeType:
     gres = re.sub(r"\([^)]*\)", "", fields["Gres"])  # Without the sockets, as in "gpu:a100:4(S:0,1)".
     memory_mb = int(fields["RealMemory"]) - int(fields.get("MemSpecLimit", 0))
     return NodeType(
-        slots=int(fields.get("CPUEfctv") or fields["CPUTot"]),
+        slots=count_cpus(fields),
         labels={key: value or FEATURE_VALUE for key, _, value in features},
         gpus=sum(int(count) for count in re.findall(r"(?:^|,)gpu:(?:[^,]*:)?(\d+)(?=,|$)", gres)),
         memory_mb=memory_mb if memory_mb > 1 else 0,  # 1 is Slurm's default for a node without RealMemory.

@@ -16,9 +16,11 @@ from nodelease.protocol.errors import NodeleaseError, UnavailableError
 _logger = logging.getLogger(__name__)
 
 
-def run_bridge(client: Client, system: BatchSystem, pool: Pool, absence_timeout_s: float) -> NoReturn:
+def run_bridge(
+    client: Client, system: BatchSystem, pool: Pool, absence_timeout_s: float, max_loan_s: float
+) -> NoReturn:
     """Any signal may end it at any time. The holders run on, and the next bridge adopts them."""
-    bridge = Bridge(uuid.uuid4().hex, pool, absence_timeout_s)
+    bridge = Bridge(uuid.uuid4().hex, pool, absence_timeout_s, max_loan_s)
     warnings: list[str] = []
     while True:
         report = bridge.build_report(now_s := read_clock_s())
@@ -45,7 +47,8 @@ def run_bridge(client: Client, system: BatchSystem, pool: Pool, absence_timeout_
 def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None:
     match call:
         case calls.ListJobs():
-            bridge.handle_jobs(system.list_jobs(), read_clock_s())
+            jobs, script_states = system.list_jobs()
+            bridge.handle_jobs(jobs, read_clock_s(), script_states)
             return
         case calls.ListWindows():
             bridge.handle_windows(system.list_windows(), read_clock_s())
@@ -53,6 +56,13 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.ListNodeTypes():
             bridge.handle_node_types(system.list_node_types(), read_clock_s())
             return
+        case calls.ReadRequirements():
+            bridge.handle_requirements(system.read_requirements(call.job_id), read_clock_s())
+            return
+        case calls.RefuseScript():
+            system.refuse_script(call.key)
+        case calls.DeleteScripts():
+            system.delete_scripts(call.keys)
         case calls.SubmitHolders():
             system.submit_holders(call.count, call.excluded_nodes, call.key)
         case calls.SubmitLoans():

@@ -4,9 +4,17 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from nodelease.integrations.slurm.batch_system import Job
-from nodelease.integrations.slurm.calls import Call, CancelJobs, ReleaseJob, SubmitTransfer
-from nodelease.protocol.pool import PoolState, Transfer, TransferReport
+from nodelease.integrations.slurm.batch_system import Job, ScriptState
+from nodelease.integrations.slurm.calls import (
+    Call,
+    CancelJobs,
+    DeleteScripts,
+    ReadRequirements,
+    RefuseScript,
+    ReleaseJob,
+    SubmitTransfer,
+)
+from nodelease.protocol.pool import PoolState, ScriptRequirements, Transfer, TransferReport, TransferState
 
 # A job that has not started this long before the deadline is cancelled, so that the refusal is in time.
 REFUSAL_MARGIN_S = 3.0
@@ -20,12 +28,18 @@ class _Progress:
     released_at_s: float = math.inf
     cancelled_holder_ids: frozenset[str] = frozenset()
     error: str = ""
+    requirements: ScriptRequirements | None = None
+    requirements_due_s: float = -math.inf
 
 
 class TransferPlanner:
     """`jobs` is a listing that began after the last call that changed a job."""
 
-    def __init__(self) -> None:
+    def __init__(self, poll_interval_s: float) -> None:
+        self._poll_interval_s = poll_interval_s
+        # By key. A job that release 0.4.0 has submitted has no entry, and starts its script directly.
+        self._script_states: Mapping[str, ScriptState] = {}
+        self._deleted_keys: set[str] = set()  # A failed deletion is not repeated.
         self._transfers: list[Transfer] = []
         self._holder_ids: dict[str, str] = {}  # By node.
         self._leaving_holders: set[tuple[str, str]] = set()  # (node, holder id)
@@ -47,9 +61,20 @@ class TransferPlanner:
         self._received_at_s = now_s
         self._progress = {t.key: self._progress.get(t.key, _Progress()) for t in self._transfers}
 
+    def update_scripts(self, script_states: Mapping[str, ScriptState]) -> None:
+        self._script_states = script_states
+        self._deleted_keys &= script_states.keys()
+
+    def update_requirements(self, requirements: ScriptRequirements) -> None:
+        progress, self._called = self._called, None
+        assert progress is not None
+        progress.requirements = requirements
+
     def handle_result(self, call: Call, error: str | None, now_s: float) -> None:
         progress, self._called = self._called, None
-        if progress is not None and error is not None:
+        if progress is not None and isinstance(call, ReadRequirements):  # As with PrivateData=nodes.
+            progress.requirements = progress.requirements or ScriptRequirements()
+        elif progress is not None and error is not None:
             progress.error = error
         elif progress is not None and isinstance(call, ReleaseJob):
             progress.released_at_s, progress.cancelled_holder_ids = now_s, frozenset(call.holder_ids)
@@ -75,27 +100,45 @@ class TransferPlanner:
 
     def _create_report(self, transfer: Transfer, jobs: Mapping[str, Job]) -> TransferReport | None:
         key, progress, job = transfer.key, self._progress[transfer.key], _find_job(transfer, jobs)
-        if job is None and transfer.job_id is not None:
-            reason = f"the batch system no longer lists job {transfer.job_id}, so its outcome is unknown"
-            return TransferReport(key=key, state="unknown", job_id=transfer.job_id, reason=reason)
+        if transfer.job_id is not None and (job is None or job.state != "held" or self._is_decided(transfer)):
+            state, reason = self._explain_job(transfer, job)
+            return state and TransferReport(key=key, state=state, job_id=transfer.job_id, reason=reason)
         if job is None:
             reason = progress.error or "the batch system does not list the submitted job"
             is_refused = progress.submission_count >= MAX_SUBMISSION_COUNT
             return TransferReport(key=key, state="refused", reason=reason) if is_refused else None
-        match job.state:
-            case "held" | "pending":
-                return None if transfer.job_id else TransferReport(key=key, state="held", job_id=job.id)
-            case "running" | "ending":
-                return TransferReport(key=key, state="running", job_id=job.id)
-            case "succeeded":
-                return TransferReport(key=key, state="succeeded", job_id=job.id)
-            case "failed":
-                return TransferReport(
-                    key=key, state="failed", job_id=job.id, reason=f"job {job.id}: {job.detail}"
-                )
-            case "not_started":
-                reason = f"job {job.id} did not start by the deadline: {progress.error or job.detail}"
-                return TransferReport(key=key, state="refused", job_id=job.id, reason=reason)
+        if transfer.nodes or progress.requirements is None:
+            return None
+        return TransferReport(key=key, state="held", job_id=job.id, requirements=progress.requirements)
+
+    def _is_decided(self, transfer: Transfer) -> bool:
+        """Whether its script has started or is refused. A controller that has crashed may not know that."""
+        return transfer.is_started or self._script_states.get(transfer.key, "pending") != "pending"
+
+    def _explain_job(self, transfer: Transfer, job: Job | None) -> tuple[TransferState | None, str | None]:
+        """Return the state and the reason of a transfer with a recorded job. None: it may still start."""
+        script_state, name = self._script_states.get(transfer.key), f"job {transfer.job_id}"
+        job_state, is_decided = job and job.state, self._is_decided(transfer)
+        if script_state == "pending" or (job and job.is_waiting and not is_decided):
+            return None, None
+        if script_state == "refused" or (job_state == "not_started" and not is_decided):
+            cause = self._progress[transfer.key].error or (job.detail if job else "it is not listed")
+            return "refused", f"{name} did not start by the deadline: {cause}"
+        if job_state in ("running", "ending"):
+            return "running", None
+        # The job also fails if a controller has started it again, and it has not repeated its script.
+        if (
+            job is not None
+            and job_state == "failed"
+            and not (job.has_crashed and script_state == "succeeded")
+        ):
+            return "failed", f"{name}: {job.detail}"
+        if "succeeded" in (script_state, job_state):
+            return "succeeded", None
+        if script_state == "failed":
+            return "failed", f"{name}: its script has failed"
+        cause = f"has lost the start of {name}" if job else f"no longer lists {name}"
+        return "unknown", f"the batch system {cause}, so its outcome is unknown"
 
     def plan_call(self, jobs: Mapping[str, Job], now_s: float) -> Call | None:
         # A request whose calls fail must not keep the others waiting.
@@ -106,11 +149,24 @@ class TransferPlanner:
         current_jobs = {_find_job(transfer, jobs) for transfer in self._transfers}
         orphans = [job for job in jobs.values() if job.kind == "transfer" and job not in current_jobs]
         orphan_ids = [job.id for job in orphans if job.is_waiting]
-        return CancelJobs(orphan_ids, is_waiting_only=True) if orphan_ids else None
+        if orphan_ids:
+            return CancelJobs(orphan_ids, is_waiting_only=True)
+        # The state is newer than the listing, so it has every open request whose script is listed.
+        used_keys = {*self._progress, *(job.key for job in orphans if not job.has_ended)}
+        keys = sorted(self._script_states.keys() - used_keys - self._deleted_keys)
+        if not keys or self.is_active:
+            return None
+        self._deleted_keys.update(keys)
+        return DeleteScripts(keys)
 
     def _plan_transfer(self, transfer: Transfer, jobs: Mapping[str, Job], now_s: float) -> Call | None:
         progress, job = self._progress[transfer.key], _find_job(transfer, jobs)
         start_within_s = self._received_at_s + transfer.remaining_s - REFUSAL_MARGIN_S - now_s
+        is_late = bool(transfer.nodes) and start_within_s <= 0
+        is_pending = transfer.job_id is not None and self._script_states.get(transfer.key) == "pending"
+        if is_pending and (is_late or transfer.is_cancelled or job is None or job.has_ended):
+            progress.error = progress.error or (job.detail if job else "")
+            return RefuseScript(transfer.key)
         if job is None:
             if transfer.job_id is not None or progress.submission_count >= MAX_SUBMISSION_COUNT:
                 return None
@@ -118,13 +174,20 @@ class TransferPlanner:
             return SubmitTransfer(transfer, max(0.0, start_within_s))
         if transfer.is_cancelled and (job.is_waiting or job.state == "running"):
             return CancelJobs([job.id], is_waiting_only=False)
-        if not transfer.nodes or not job.is_waiting:
+        if not job.is_waiting or (transfer.job_id is not None and self._is_decided(transfer)):
             return None
-        if start_within_s <= 0:
+        if not transfer.nodes:
+            if now_s < progress.requirements_due_s:
+                return None
+            progress.requirements_due_s = now_s + self._poll_interval_s  # The states of nodes change.
+            return ReadRequirements(job.id)
+        if is_late:
             progress.error = progress.error or job.detail
             return CancelJobs([job.id], is_waiting_only=True)
         nodes = set(transfer.nodes)
         holders = [holder for holder in jobs.values() if holder.node in nodes and holder.state == "running"]
+        if job.state == "held" and transfer.has_unsaved_results:
+            return None
         if job.state == "held":
             # A holder that has started on one of the nodes since the commit may run tasks.
             clean_ids = [holder.id for holder in holders if (holder.node, holder.id) in self._leaving_holders]

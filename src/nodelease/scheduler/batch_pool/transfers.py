@@ -7,7 +7,7 @@ recorded here, and only after the commit, so a script runs at most once. From th
 knows whether the job starts, so the scheduler no longer refuses the request by itself.
 """
 
-from nodelease.protocol.pool import Transfer, TransferReport
+from nodelease.protocol.pool import ScriptRequirements, Transfer, TransferReport
 from nodelease.scheduler.batch_pool.decommissions import decommission_nodes
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
@@ -18,7 +18,7 @@ from nodelease.scheduler.records import TransferRecord
 
 
 def _format_key(run: Run) -> str:
-    return f"{run.record.spec.id}.{run.record.sequence}"
+    return f"{run.record.spec.id}.{run.record.generation_base + run.record.sequence}"
 
 
 def list_transfers(ledger: Ledger) -> list[Transfer]:
@@ -50,8 +50,19 @@ def apply_transfer_reports(ledger: Ledger, reports: list[TransferReport]) -> Non
             transfer.job_id = report.job_id
             record_step(ledger, run, "submitted")
             ledger.mark_run(run)
-        elif report.job_id == transfer.job_id and report.state != "held":
+        if report.job_id == transfer.job_id and report.state != "held":
             _apply_job_state(ledger, run, transfer, report)
+        elif report.job_id == transfer.job_id and not transfer.nodes:
+            _apply_requirements(ledger, run, transfer, report.requirements)
+
+
+def _apply_requirements(
+    ledger: Ledger, run: Run, transfer: TransferRecord, requirements: ScriptRequirements
+) -> None:
+    values = requirements.excluded_nodes, requirements.min_node_count
+    if (transfer.excluded_nodes, transfer.min_node_count) != values:
+        transfer.excluded_nodes, transfer.min_node_count = values
+        ledger.mark_run(run)
 
 
 def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report: TransferReport) -> None:

@@ -19,6 +19,7 @@ class NodeKind(NamedTuple):
     gpus: int
     has_holder: bool
     leave_time_s: float
+    holder_node_name: str = ""  # Only a transfer tells nodes apart by name, and it needs holders.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:
@@ -32,6 +33,7 @@ class Constraints(NamedTuple):
     memory_mb: int = 0
     needs_holder: bool = False  # A transfer can use only the batch system's nodes.
     task_sizes: frozenset[NodeSize] = frozenset()  # If there are any, one of them must fit on the node.
+    excluded_names: frozenset[str] = frozenset()  # The batch system would not start a transfer there.
 
     def matches_kind(self, kind: NodeKind) -> bool:
         return (
@@ -39,6 +41,7 @@ class Constraints(NamedTuple):
             and self.gpus <= kind.gpus
             and self.memory_mb <= kind.memory_mb
             and (kind.has_holder or not self.needs_holder)
+            and kind.holder_node_name not in self.excluded_names
             and (not self.task_sizes or any(_fits_task(kind, size) for size in self.task_sizes))
         )
 
@@ -47,8 +50,10 @@ class Constraints(NamedTuple):
         parts = [f"the label {key}={value}" for key, value in sorted(self.labels)]
         parts += [f"{self.gpus} or more GPUs"] if self.gpus else []
         parts += [f"{self.memory_mb} MB or more of memory"] if self.memory_mb else []
-        return (" with " + " and ".join(parts) if parts else "") + (
-            " in holder jobs" if self.needs_holder else ""
+        return (
+            (" with " + " and ".join(parts) if parts else "")
+            + (" in holder jobs" if self.needs_holder else "")
+            + (" on which the batch system could start the script" if self.excluded_names else "")
         )
 
 

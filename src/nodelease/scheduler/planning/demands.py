@@ -60,13 +60,11 @@ class Demand:
         return -self.priority, self.sequence
 
 
-def create_constraints(
-    spec: JobSpec | PilotSpec | ReservationSpec, *, needs_holder: bool = False
-) -> Constraints:
+def create_constraints(spec: JobSpec | PilotSpec | ReservationSpec) -> Constraints:
     labels = frozenset(spec.labels.items())
     if isinstance(spec, PilotSpec):
         return Constraints(labels)
-    return Constraints(labels, spec.gpus, spec.memory_mb, needs_holder)
+    return Constraints(labels, spec.gpus, spec.memory_mb)
 
 
 def compute_min_lifetime_s(config: SiteConfig, spec: PilotSpec | JobSpec) -> float:
@@ -112,6 +110,12 @@ def create_urgent_demand(
         min(run.deadline_time_s - commit_margin_s, start_by_time_s - commit_margin_s / 2) - transfer_s
     )
     kill_margin_s = min(MAX_KILL_MARGIN_S + 2 * config.hook_timeout_s, window_s / 2)
+    constraints, min_node_count = create_constraints(record.spec), request.min_nodes or request.nodes
+    if transfer:
+        constraints = constraints._replace(
+            needs_holder=True, excluded_names=frozenset(transfer.excluded_nodes)
+        )
+        min_node_count = max(min_node_count, transfer.min_node_count)
     return Demand(
         DRY_RUN_ID if is_dry_run else run.owner,
         "urgent",
@@ -119,8 +123,8 @@ def create_urgent_demand(
         request.priority,
         sys.maxsize if is_dry_run else record.sequence,
         node_count=record.spec.nodes,
-        min_node_count=min(request.min_nodes or request.nodes, record.spec.nodes),
-        constraints=create_constraints(record.spec, needs_holder=transfer is not None),
+        min_node_count=min(min_node_count, record.spec.nodes),
+        constraints=constraints,
         same_label=request.same_label,
         start_time_s=start_time_s if request.start_after_s else -math.inf,
         cutoff_time_s=cutoff_time_s,

@@ -1,0 +1,110 @@
+"""Which nodes Slurm could give to a held job, from the fields that `scontrol show` prints."""
+
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from nodelease.integrations.slurm.node_types import count_cpus
+from nodelease.protocol.host_lists import expand_host_list
+from nodelease.protocol.pool import ScriptRequirements
+
+Fields = Mapping[str, str]
+
+# A running holder stays on such a node, but Slurm starts no job there.
+_UNAVAILABLE_STATE_PATTERN = re.compile(r"DOWN|DRAIN|FAIL|INVALID|NOT_RESPONDING|REBOOT")
+_RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
+_UNITS = {"": 1, "K": 2**10, "M": 2**20, "G": 2**30, "T": 2**40, "P": 2**50}
+
+
+def compute_requirements(job: Fields, nodes: Iterable[Fields]) -> ScriptRequirements:
+    """A requirement that is not understood excludes no node."""
+    exclusion = _get_field(job, "ExcNodeList")
+    excluded_names = set(expand_host_list("ExcNodeList", exclusion) if exclusion else ())
+    max_cpu_count, max_gres_counts = 1, Counter[str]()
+    for node in nodes:
+        if node["NodeName"] in excluded_names or not _is_suitable(job, node):
+            excluded_names.add(node["NodeName"])
+        else:
+            max_cpu_count = max(max_cpu_count, count_cpus(node))
+            max_gres_counts |= _count_node_gres(node)
+    ratios = [count / max(1, max_gres_counts[name]) for name, count in _parse_gres(job, "TresPerJob")]
+    if not get_tasks_per_node(job) and int(job["NumCPUs"]) > get_node_count(job) * int(job["MinCPUsNode"]):
+        ratios.append(int(job["NumCPUs"]) / max_cpu_count)  # Otherwise the total follows the node count.
+    return ScriptRequirements(
+        excluded_nodes=sorted(excluded_names), min_node_count=math.ceil(max(ratios, default=0))
+    )
+
+
+def get_tasks_per_node(job: Fields) -> int:
+    """Return 0 if the script does not set it."""
+    return int(job["NtasksPerN:B:S:C"].partition(":")[0])
+
+
+def get_node_count(job: Fields) -> int:
+    return int(job["NumNodes"].partition("-")[0])
+
+
+def _is_suitable(job: Fields, node: Fields) -> bool:
+    gres_counts = _count_node_gres(node)
+    required_gres = [
+        *(item for key in ("TresPerNode", "TresPerSocket", "TresPerTask") for item in _parse_gres(job, key)),
+        *((name, min(1, count)) for name, count in _parse_gres(job, "TresPerJob")),
+    ]
+    cpu_count = int(job["MinCPUsNode"])
+    memory_mb = _parse_size_mb(job, "MinMemoryNode") or cpu_count * _parse_size_mb(job, "MinMemoryCPU")
+    return (
+        job["Partition"] in node.get("Partitions", "").split(",")
+        and not _UNAVAILABLE_STATE_PATTERN.search(node["State"])
+        and bool(_get_field(job, "Reservation") or not _RESERVED_STATE_PATTERN.search(node["State"]))
+        and cpu_count <= count_cpus(node)
+        and memory_mb <= int(node["RealMemory"])
+        and _parse_size_mb(job, "MinTmpDiskNode") <= int(node["TmpDisk"])
+        and all(count <= gres_counts[name] for name, count in required_gres)
+        and _has_features(_get_field(job, "Features"), set(node["AvailableFeatures"].split(",")))
+    )
+
+
+def _has_features(expression: str, features: set[str]) -> bool:
+    """Slurm evaluates from left to right. Brackets and counts apply to the nodes as a set."""
+    if not expression or re.search(r"[\[*]", expression):
+        return True
+    stack, operator = [(True, "&")], "&"  # The value so far, and the operator before its parenthesis.
+    for token in re.findall(r"[&,|()]|[^&,|()]+", expression):
+        if token in ("&", ",", "|"):
+            operator = token
+        elif token == "(":
+            stack.append((True, operator))
+            operator = "&"
+        else:
+            value, operator = stack.pop() if token == ")" else (token in features, operator)
+            left, outer_operator = stack.pop()
+            stack.append((left or value if operator == "|" else left and value, outer_operator))
+    return stack[0][0]
+
+
+def _get_field(fields: Fields, key: str) -> str:
+    return fields.get(key, "").replace("(null)", "")
+
+
+def _parse_size_mb(job: Fields, key: str) -> float:
+    match = re.fullmatch(r"([\d.]+)([MGTP]?)", job.get(key, ""))
+    return float(match[1]) * _UNITS[match[2] or "M"] / _UNITS["M"] if match else 0.0
+
+
+def _parse_gres(fields: Fields, key: str) -> list[tuple[str, int]]:
+    """Return pairs such as ("gpu:a100", 2). A job's entries start with `gres:` or, from 23.02 on, `gres/`."""
+    entries = re.sub(r"\([^)]*\)", "", fields.get(key, "")).replace(":no_consume", "").split(",")
+    prefix = "" if key == "Gres" else "gres[:/]"
+    matches = (
+        re.fullmatch(rf"{prefix}(.+?)(?:[:=](\d+)([KMGTP]?))?", entry, re.IGNORECASE) for entry in entries
+    )
+    return [(m[1], int(m[2] or 1) * _UNITS[(m[3] or "").upper()]) for m in matches if m]
+
+
+def _count_node_gres(node: Fields) -> Counter[str]:
+    """Count each resource under its name, with and without its type."""
+    counts = Counter[str]()
+    for name, count in _parse_gres(node, "Gres"):
+        counts.update(dict.fromkeys((name, name.partition(":")[0]), count))
+    return counts

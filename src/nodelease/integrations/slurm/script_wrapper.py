@@ -1,0 +1,90 @@
+"""The program of an urgent request's Slurm job, which starts the user's script at most once and never late.
+
+`scripts.create_wrapper` submits this text with a call of `run_script`, so it uses only the standard library.
+The script's state is the name of a file in its directory. A rename succeeds once, so it decides each race:
+
+    pending -+-> started --> succeeded, failed
+             +-> refused (by the bridge)
+"""
+
+import contextlib
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+_PR_SET_PDEATHSIG = 1
+_NOT_EXECUTABLE_EXIT_CODE = 127
+# `--signal=B:...` and `scancel --batch` signal only this process.
+_FORWARDED_SIGNALS = signal.valid_signals() - {
+    *(signal.SIGCHLD, signal.SIGKILL, signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
+}
+
+
+def run_script(
+    directory_path: str,
+    latest_start_time: float,
+    script: bytes,
+    arguments: list[str],
+    variables: dict[str, str],
+) -> int:
+    """Return the job's exit code. `latest_start_time` is Unix time."""
+    directory = Path(directory_path)
+    descriptor, script_path = tempfile.mkstemp(prefix="script-", dir=directory)
+    with open(descriptor, "wb") as script_file:
+        script_file.write(script)
+        os.fchmod(descriptor, 0o700)
+    # As the kernel would run it, but also on a file system that is mounted with noexec.
+    interpreter = map(os.fsdecode, script.partition(b"\n")[0][2:].strip().split(None, 1))
+    environment = _read_initial_environment() | variables
+    signal.pthread_sigmask(signal.SIG_BLOCK, {*_FORWARDED_SIGNALS, signal.SIGCHLD})
+    _claim_start(directory, latest_start_time)
+    exit_code, is_terminated = _supervise_script([*interpreter, script_path, *arguments], environment)
+    if exit_code or not is_terminated:  # Only Slurm knows whether its SIGTERM has ended the job.
+        with contextlib.suppress(OSError):
+            (directory / "started").rename(directory / ("failed" if exit_code else "succeeded"))
+    return exit_code
+
+
+def _read_initial_environment() -> dict[str, str]:
+    """Python may have changed LC_CTYPE since."""
+    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+    return dict(entry.split("=", 1) for entry in entries if "=" in entry[1:] and entry[0] != "=")
+
+
+def _claim_start(directory: Path, latest_start_time: float) -> None:
+    message = "nodelease: the script is not started, because the request's deadline has passed"
+    if time.time() > latest_start_time:
+        sys.exit(message)
+    try:
+        (directory / "pending").rename(directory / "started")
+    except FileNotFoundError:
+        sys.exit("nodelease: the script is not started, because it has run before or its request has ended")
+    if time.time() > latest_start_time:  # The file system was slow.
+        (directory / "started").rename(directory / "refused")
+        sys.exit(message)
+
+
+def _supervise_script(argv: list[str], environment: dict[str, str]) -> tuple[int, bool]:
+    """Return the exit code, and whether the script got SIGTERM."""
+
+    def prepare_child() -> None:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+
+    try:
+        process = subprocess.Popen(argv, env=environment, close_fds=False, preexec_fn=prepare_child)
+    except OSError as error:
+        print(f"nodelease: cannot run the script's interpreter: {error}", file=sys.stderr)
+        return _NOT_EXECUTABLE_EXIT_CODE, False
+    is_terminated = False
+    while (exit_code := process.poll()) is None:
+        if (signal_number := signal.sigwait({*_FORWARDED_SIGNALS, signal.SIGCHLD})) != signal.SIGCHLD:
+            is_terminated |= signal_number == signal.SIGTERM
+            process.send_signal(signal_number)
+    is_terminated |= signal.SIGTERM in signal.sigpending()
+    return exit_code if exit_code >= 0 else 128 - exit_code, is_terminated
