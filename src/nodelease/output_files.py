@@ -21,6 +21,11 @@ def format_loss_notice(error: str) -> bytes:
     return f"\nnodelease: the output is incomplete; {error}\n".encode() if error else b""
 
 
+def get_latest_started_restart(restart_count: int, *, has_ranks: bool) -> int:
+    """Return the restart that has a run's latest logs. A restart has no ranks until it gets nodes."""
+    return restart_count if has_ranks else max(0, restart_count - 1)
+
+
 def read_output_file(path: Path, offset: int, max_bytes: int, suffix: bytes = b"") -> bytes:
     """Read as if the file ended with `suffix`."""
     with _open_directory(path.parent) as directory_descriptor:

@@ -38,6 +38,7 @@ from nodelease.protocol.attempts import (
     OwnershipEnded,
     Rejected,
     RenewLease,
+    create_uncollected_outcome,
 )
 from nodelease.protocol.message import Command, LeaderAnnouncement
 from nodelease.protocol.node import Grant, NodeDescription, Probe, RankCommand, RenewNode, Revoke
@@ -238,9 +239,9 @@ def create_attached(state, running=(), outcomes=(), epoch=5):
     return Attached(epoch, "boot", 0.0, state, list(running), list(outcomes))
 
 
-LOST = Outcome(TASK, 5, "lost", None, 30.0)
-RECLAIMED = Outcome(TASK, 5, "reclaimed", None, 99.0)
-CANCELLED = Outcome(TASK, 5, "cancelled", None, 0.0)
+LOST = create_uncollected_outcome("q", TASK, 5, "lost", 30.0)
+RECLAIMED = create_uncollected_outcome("q", TASK, 5, "reclaimed", 99.0)
+CANCELLED = create_uncollected_outcome("q", TASK, 5, "cancelled", 0.0)
 CANCEL = Cancel(create_authority(2), TASK)
 
 EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, without reports)

@@ -38,6 +38,7 @@ from nodelease.protocol.attempts import (
     Rejected,
     RejectReason,
     RenewLease,
+    create_uncollected_outcome,
 )
 from nodelease.protocol.node import (
     AgentState,
@@ -117,7 +118,7 @@ class Fence:
 
     def get_timer(self) -> float:
         """Return the time of the next `handle_timer`."""
-        times_s = [self._report_at_s]
+        times_s = [self._report_at_s, self._delivery.slow_save_check_at_s]
         ownership = self._get_live_ownership()
         if ownership is not None and ownership.close_kind is None:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
@@ -209,7 +210,7 @@ class Fence:
         started_at_s = now_s - outcome.duration_s
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == outcome.epoch:
             started_at_s = ownership.running.pop(outcome.attempt_id).started_at_s
-        self._delivery.add_unsaved_outcome(queue_id, outcome, started_at_s)
+        self._delivery.add_unsaved_outcome(queue_id, outcome, started_at_s, now_s)
         return self._finish_step(now_s)
 
     def handle_saved_outcome(self, outcome: Outcome, now_s: float) -> list[Effect]:
@@ -245,11 +246,11 @@ class Fence:
             self._end_grant(ownership, "containment_lost", now_s)
             ownership.is_empty = True
             outcomes = [
-                Outcome(
+                create_uncollected_outcome(
+                    ownership.grant.queue_id,
                     attempt_id,
                     ownership.grant.epoch,
                     attempt.kill_kind or ownership.close_kind or "lost",
-                    None,
                     max(0.0, min(now_s, self._kernel_kill_at_s) - attempt.started_at_s),
                 )
                 for attempt_id, attempt in ownership.running.items()
@@ -467,6 +468,8 @@ class Fence:
         ):
             self._effects.append(self._pending_hooks)
             self._pending_hooks = None
+        if now_s >= self._delivery.slow_save_check_at_s:
+            self._effects += self._delivery.announce_slow_saves(now_s)
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + self._timeouts.heartbeat_interval_s
             self._effects.append(SendReport(self._create_report(now_s)))

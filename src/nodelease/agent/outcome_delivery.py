@@ -1,10 +1,14 @@
 """The sans-I/O state of the outcomes that a node owes to pilots. It outlasts changes of the owner."""
 
+import math
 from collections.abc import Hashable, Iterable
 
 from nodelease.agent.effects import DeleteOutcome, Effect, SendToPilot
 from nodelease.protocol.attempts import AttemptId, AttemptsEnded, ConfirmOutcomes, Outcome, OwnershipEnded
 from nodelease.protocol.identifiers import get_generation_base
+
+SLOW_SAVE_S = 0.5  # After this long, the pilot may give the slots of an unsaved attempt to another task.
+MAX_SLOW_SAVE_COUNT = 256  # For each queue. Further ones keep their slots, which bounds the staged output.
 
 
 class OutcomeDelivery:
@@ -17,7 +21,9 @@ class OutcomeDelivery:
         self._outcomes: dict[str, dict[AttemptId, Outcome]] = {}  # Unconfirmed, by queue.
         # (queue, outcome, start time) by epoch and attempt.
         self._unsaved: dict[tuple[int, AttemptId], tuple[str, Outcome, float]] = {}
-        self._sessions: dict[tuple[Hashable, str], None] = {}  # Ordered set of (peer, queue).
+        self.slow_save_check_at_s = math.inf  # The time of the next `announce_slow_saves`.
+        # By (peer, queue): the keys of `_unsaved` that the session has been told of.
+        self._sessions: dict[tuple[Hashable, str], set[tuple[int, AttemptId]]] = {}
         self._end_subscribers: dict[tuple[Hashable, int], None] = {}  # (peer, epoch) for `OwnershipEnded`.
         for queue_id, outcome in sorted(spooled_outcomes, key=lambda each: each[1].epoch):
             self._outcomes.setdefault(queue_id, {})[outcome.attempt_id] = outcome
@@ -40,8 +46,24 @@ class OutcomeDelivery:
         """Return each with its start time."""
         return [(key[1], entry[2]) for key, entry in self._unsaved.items() if key[0] == epoch]
 
-    def add_unsaved_outcome(self, queue_id: str, outcome: Outcome, started_at_s: float) -> None:
+    def add_unsaved_outcome(self, queue_id: str, outcome: Outcome, started_at_s: float, now_s: float) -> None:
         self._unsaved[outcome.epoch, outcome.attempt_id] = (queue_id, outcome, started_at_s)
+        self.slow_save_check_at_s = min(self.slow_save_check_at_s, now_s + SLOW_SAVE_S)
+
+    def announce_slow_saves(self, now_s: float) -> list[Effect]:
+        """Tell each session, once, of the attempts that have been unsaved for `SLOW_SAVE_S`."""
+        self.slow_save_check_at_s = now_s + SLOW_SAVE_S if self._unsaved else math.inf
+        effects: list[Effect] = []
+        for session, announced_keys in self._sessions.items():
+            keys = [
+                key
+                for key, (queue_id, outcome, started_at_s) in self._unsaved.items()
+                if queue_id == session[1] and started_at_s + outcome.duration_s + SLOW_SAVE_S <= now_s
+            ][:MAX_SLOW_SAVE_COUNT]
+            if new_keys := [key for key in keys if key not in announced_keys]:
+                effects.append(SendToPilot(session[0], AttemptsEnded([], new_keys)))
+            self._sessions[session] = set(keys)
+        return effects
 
     def remove_unsaved_outcome(self, outcome: Outcome) -> str:
         """Return its queue."""
@@ -49,14 +71,14 @@ class OutcomeDelivery:
 
     def open_session(self, peer: Hashable, queue_id: str) -> list[Outcome]:
         """Return the queue's unconfirmed outcomes. `peer` gets the later ones."""
-        self._sessions[peer, queue_id] = None
+        self._sessions[peer, queue_id] = set()
         return list(self._outcomes.get(queue_id, {}).values())
 
     def subscribe_to_end(self, peer: Hashable, epoch: int) -> None:
         self._end_subscribers[peer, epoch] = None
 
     def remove_peer(self, peer: Hashable) -> None:
-        self._sessions = {key: None for key in self._sessions if key[0] != peer}
+        self._sessions = {key: value for key, value in self._sessions.items() if key[0] != peer}
         self._end_subscribers = {key: None for key in self._end_subscribers if key[0] != peer}
 
     def offer_outcomes(self, queue_id: str, outcomes: list[Outcome]) -> list[Effect]:

@@ -47,12 +47,19 @@ from nodelease.agent.hooks import HookRunner
 from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
-from nodelease.agent.output.staging import UnsavedFiles, format_task_output_path
+from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.sentinel import KILLED_OUTCOME_DELAY_S, Sentinel, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
-from nodelease.protocol.attempts import Outcome, OutcomeKind, OutputChunk, PilotToAgent, ReadOutput
+from nodelease.protocol.attempts import (
+    Outcome,
+    OutcomeKind,
+    OutputChunk,
+    PilotToAgent,
+    ReadOutput,
+    format_task_output_path,
+)
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent

@@ -14,6 +14,7 @@ from nodelease.cli.common import is_json_output, print_hint, print_result
 from nodelease.cli.display import format_nodes, format_time
 from nodelease.client.client import Client
 from nodelease.client.runs import ENDED_STATES, has_ended
+from nodelease.output_files import get_latest_started_restart
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.resources import (
     MAX_LOG_RANK_COUNT,
@@ -44,12 +45,13 @@ class OutputReader:
         run_id: str,
         *,
         rank: int | None = None,
+        restart: int | None = None,
         always_prefixes: bool = False,
         is_rank_ordered: bool = False,
     ) -> None:
-        """With `rank`, it reads only that one. `is_rank_ordered` completes each rank before the next."""
+        """`rank` and `restart` select one each. `is_rank_ordered` completes each rank before the next."""
         self._batch_size = 1 if is_rank_ordered else MAX_LOG_RANK_COUNT
-        self._rank = rank
+        self._rank, self._selected_restart = rank, restart
         self._read_chunks, self._run_id, self._always_prefixes = read_chunks, run_id, always_prefixes
         self._restart: int | None = None
         self._ranks = range(0)
@@ -59,12 +61,14 @@ class OutputReader:
     def read_output(self, run: Run, *, is_final: bool) -> Iterator[bytes]:
         """Yield the new output. With several nodes it comes in whole lines, each after its rank."""
         has_prefix = self._always_prefixes or (self._rank is None and len(run.nodes) > 1 and not run.is_once)
-        while self._restart is not None and self._restart < run.restart_count:
+        if (restart := self._selected_restart) is None:
+            restart = get_latest_started_restart(run.restart_count, has_ranks=bool(run.ranks))
+        while self._restart is not None and self._restart < restart:
             yield from self._read_logs(has_prefix=has_prefix, is_final=True)
             self._restart += 1
             self._offsets.clear()
         if self._restart is None:
-            self._restart = run.restart_count
+            self._restart = restart
         self._ranks = range(len(run.nodes)) if self._rank is None else range(self._rank, self._rank + 1)
         yield from self._read_logs(has_prefix=has_prefix, is_final=is_final)
 

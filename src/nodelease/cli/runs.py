@@ -226,6 +226,7 @@ def _print_run_logs(
         read_log_chunks,
         run_id,
         rank=None if all_ranks else rank or 0,
+        restart=restart,
         always_prefixes=all_ranks,
         is_rank_ordered=not follow,
     )
@@ -234,8 +235,6 @@ def _print_run_logs(
         while True:
             run = get_run(run_id)  # Before the reads, so that the last bytes are not missed.
             is_final = not follow or has_ended(run)
-            if restart is not None:
-                run.restart_count = restart
             if run.nodes or is_final:
                 yield from reader.read_output(run, is_final=is_final)
             if is_final:

@@ -11,6 +11,7 @@ directory, environment and GPUs. The worker's standard input is a `SOCK_SEQPACKE
 An idle worker keeps its memory until another worker replaces it or the pilot loses the node.
 """
 
+import ctypes
 import os
 import posix
 import socket
@@ -24,6 +25,8 @@ from nodelease.functions.payloads import run_call
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 MAX_MESSAGE_BYTES = 2**17
+_LIBC = ctypes.CDLL(None)
+_C_STREAMS = [ctypes.c_void_p.in_dll(_LIBC, name) for name in ("stdout", "stderr")]
 
 
 def serve_requests() -> None:
@@ -74,6 +77,8 @@ def _redirect_output(descriptor: int) -> None:
             stream.flush()
         except (OSError, ValueError):
             pass
+    for c_stream in _C_STREAMS:
+        _LIBC.fflush(c_stream)
     os.dup2(descriptor, 1)
     os.dup2(descriptor, 2)
 

@@ -36,6 +36,8 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
     try:
         return await _run_in_thread(partial(read_output_file, path, offset, MAX_CHUNK_BYTES, notice))
     except OSError as error:
+        if isinstance(error, FileNotFoundError) and notice:
+            return notice[offset:]
         is_deleted = isinstance(error, FileNotFoundError) and await _run_in_thread(path.parent.is_dir)
         error_type = NotFoundError if is_deleted else NodeleaseError
         raise error_type(f"cannot read the output file {output.path}: {error.strerror}") from None

@@ -15,6 +15,8 @@ RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended"
 # lost:        it died with the node lease, the containment or the agent.
 OutcomeKind = Literal["exited", "reclaimed", "cancelled", "timed_out", "lost"]
 
+UNCOLLECTED_OUTPUT_ERROR = "the attempt was killed before its node had collected its output"
+
 
 class Authority(Part, frozen=True):
     """Checked by the agent in the same step as the action that it guards."""
@@ -88,7 +90,7 @@ class Output(Part, frozen=True):
 
     inline: bytes = b""
     path: str = ""
-    error: str = ""  # Why the rest of the stream is missing.
+    error: str = ""  # Why the rest of the stream is missing. The file may then be absent.
 
 
 class Outcome(Part, frozen=True):
@@ -125,6 +127,22 @@ class Outcome(Part, frozen=True):
         return replace(self, exit_code=1, stderr=stderr)
 
 
+def format_task_output_path(queue_id: str, attempt_id: AttemptId, stream: str) -> str:
+    """Return what follows `output_directory` in the path."""
+    return f"/tasks/{queue_id}/{attempt_id.task_id}.{attempt_id.attempt}.{stream}"
+
+
+def create_uncollected_outcome(
+    queue_id: str, attempt_id: AttemptId, epoch: int, kind: OutcomeKind, duration_s: float
+) -> Outcome:
+    """Return the outcome of an attempt that died with its init. It names its possible output files."""
+    stdout, stderr = (
+        Output(path=format_task_output_path(queue_id, attempt_id, stream), error=UNCOLLECTED_OUTPUT_ERROR)
+        for stream in ("stdout", "stderr")
+    )
+    return Outcome(attempt_id, epoch, kind, None, duration_s, stdout, stderr)
+
+
 class Attached(Message):
     """An attempt of this epoch that is in neither list never started, if `boot_id` is that of the grant."""
 
@@ -140,6 +158,8 @@ class Attached(Message):
 
 class AttemptsEnded(Message):
     outcomes: list[Outcome]
+    # With their epochs. These have no process any more, but their outcomes wait for a slow file system.
+    unsaved_attempts: list[tuple[int, AttemptId]] = []
 
 
 class OwnershipEnded(Message):

@@ -15,10 +15,9 @@ from nodelease.agent.output.staging import (
     StagingDirectory,
     UnsavedFiles,
     create_job_name,
-    format_task_output_path,
 )
 from nodelease.launch.line_buffer import LineBuffer
-from nodelease.protocol.attempts import AttemptId
+from nodelease.protocol.attempts import AttemptId, format_task_output_path
 
 BACKLOG_POLL_INTERVAL_S = 0.005
 _PIPE_READ_BYTES = 2**16

@@ -15,7 +15,6 @@ from pathlib import Path
 import msgspec
 
 from nodelease.agent.account import FileOwner
-from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.message import Part
 
 SEGMENT_BYTES = 4 * 2**20
@@ -44,11 +43,6 @@ class UnsavedFiles(Part, frozen=True):
 
 def create_job_name() -> str:
     return f"nodelease-{secrets.token_hex(16)}"
-
-
-def format_task_output_path(queue_id: str, attempt_id: AttemptId, stream: str) -> str:
-    """Return what follows `output_directory` in the path."""
-    return f"/tasks/{queue_id}/{attempt_id.task_id}.{attempt_id.attempt}.{stream}"
 
 
 class StagingDirectory:

@@ -6,7 +6,7 @@ new incarnation finds every attempt that may be running by attaching to the open
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -38,6 +38,7 @@ from nodelease.protocol.attempts import (
     PilotToAgent,
     Rejected,
     RenewLease,
+    create_uncollected_outcome,
 )
 
 MAX_TICK_GAP_S = 1.0  # A longer gap between two ticks is a pause of this process.
@@ -83,6 +84,7 @@ class Dispatcher:
         self.has_queued_handshakes = False  # An agent may then be silent because this process is busy.
         # Admitted by an earlier incarnation, and not located yet.
         self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
+        self._unlocated_task_ids: set[int] = set()  # Of those, the ones that a lost node may have started.
         self.window = LaunchWindow(queue)
         self._queue_id = allocation.queue_id
         self._incarnation = incarnation
@@ -194,6 +196,10 @@ class Dispatcher:
         self._silent_since_active_s.pop(node, None)
         if isinstance(message, AttemptsEnded):
             self._record_outcomes(node, message.outcomes, now_s)
+            for epoch, attempt_id in message.unsaved_attempts:
+                if (session := self._sessions.get(node, {}).get(epoch)) is not None:
+                    session.release_resources(attempt_id)
+                    self._mark_changed(session)
             return
         if isinstance(message, Attached):
             self._record_outcomes(node, message.outcomes, now_s)
@@ -262,7 +268,7 @@ class Dispatcher:
             self._send_cancel(self._cancellations.popleft()[1])
         if self.held_task_ids and not self._unknown_session_count:
             for task_id in sorted(self.held_task_ids):
-                is_counted = task_id in queue.unlocated_task_ids
+                is_counted = task_id in queue.unlocated_task_ids or task_id in self._unlocated_task_ids
                 queue.append(Withdrawn(task_id, may_have_started=True, is_counted=is_counted))
             self.held_task_ids.clear()
         if self.is_active and not self._may_unlogged_attempts_run():
@@ -366,7 +372,11 @@ class Dispatcher:
             return
         # Earlier incarnations are fenced from here on, and an agent that still drains is not timed out.
         session.pilot_stop_active_s = self._active_s
-        if not session.is_same_boot:
+        if not session.is_same_boot:  # The former agent's processes are dead, but some outcomes are unsaved.
+            tasks = (self._locate_attempt(session, attempt_id, now_s) for attempt_id, _ in message.running)
+            unsaved_ids = {task.id for task in tasks if task is not None}
+            self._resolve_attempts(session, now_s, unsaved_ids, have_attempts_started=True)
+            self._close_if_unused(session)
             return
         session.agent_clock.record_reading(message.clock_s, now_s)
         session.is_accepting = message.state == "active"
@@ -486,29 +496,39 @@ class Dispatcher:
         session.has_unknown_attempts = False
 
     def _end_session(self, session: Session, now_s: float, *, have_attempts_started: bool) -> None:
-        """Resolve the attempts without an outcome. Every process of `session` is known to be dead."""
-        is_lost = have_attempts_started and session.has_unknown_attempts
-        unlocated_ids = self.held_task_ids - self.queue.unlocated_task_ids if is_lost else ()
+        self._resolve_attempts(session, now_s, (), have_attempts_started=have_attempts_started)
+        self._close_session(session)
+
+    def _resolve_attempts(
+        self, session: Session, now_s: float, unsaved_ids: Container[int], *, have_attempts_started: bool
+    ) -> None:
+        """End the attempts that will get no outcome. Every process of `session` is known to be dead."""
+        if have_attempts_started and session.has_unknown_attempts:
+            self._unlocated_task_ids |= self.held_task_ids
         for task, started_at_s, _ in list(session.attempts.values()):
+            if task.id in unsaved_ids:
+                continue
             if have_attempts_started:
                 attempt_id = AttemptId(task.id, task.attempt)
                 is_of_former_job = 0 < (task.start_time or 0) < self._allocation_start_time
                 kind: OutcomeKind = "reclaimed" if is_of_former_job else "lost"
-                outcome = Outcome(attempt_id, session.record.epoch, kind, None, now_s - started_at_s)
+                outcome = create_uncollected_outcome(
+                    self._queue_id, attempt_id, session.record.epoch, kind, now_s - started_at_s
+                )
                 self._end_attempt(session, session.remove_attempt(task, now_s), outcome, now_s)
             else:
                 self._withdraw_attempt(session, task, now_s)
         self._mark_known(session)
-        self._close_session(session, unlocated_ids)
 
     def _close_if_unused(self, session: Session) -> None:
         if session.grant is None and not session.attempts and not session.has_unknown_attempts:
             self._close_session(session)
 
-    def _close_session(self, session: Session, unlocated_ids: Iterable[int] = ()) -> None:
+    def _close_session(self, session: Session) -> None:
         node, epoch = session.record.node, session.record.epoch
         session.is_closed, session.is_accepting = True, False
         session.unanswered_since_active_s = None
+        unlocated_ids = (self._unlocated_task_ids & self.held_task_ids) - self.queue.unlocated_task_ids
         self.queue.append(SessionClosed(node, epoch, sorted(unlocated_ids)))
         self.changed_nodes.add(node)
         self._free_slots.discard_session(session)

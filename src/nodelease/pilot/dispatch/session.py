@@ -31,6 +31,7 @@ class Session:
     end_time_s: float = math.inf  # Of the latest `grant`, in cluster time.
     capacity: Capacity = field(default=Capacity(0, 0, 0))
     attempts: dict[int, RunningAttempt] = field(default_factory=dict)  # By task id.
+    unsaved_task_ids: set[int] = field(default_factory=set)  # Of `attempts`, without a process or a slot.
     used_slots: int = 0
     used_memory_mb: int = 0
     used_gpus: int = 0
@@ -73,8 +74,21 @@ class Session:
         self.attempts[attempt_id.task_id] = attempt._replace(saved_s=saved_s)
         return True
 
+    def release_resources(self, attempt_id: AttemptId) -> None:
+        """The attempt has ended, and its node is still saving its files."""
+        attempt = self.attempts.get(attempt_id.task_id)
+        if (
+            attempt
+            and attempt.task.attempt == attempt_id.attempt
+            and attempt.task.id not in self.unsaved_task_ids
+        ):
+            self.unsaved_task_ids.add(attempt.task.id)
+            self._add_usage(attempt.task, -1)
+
     def remove_attempt(self, task: TaskStatus, now_s: float) -> RunningAttempt:
-        self._add_usage(task, -1)
+        if task.id not in self.unsaved_task_ids:
+            self._add_usage(task, -1)
+        self.unsaved_task_ids.discard(task.id)
         self.idle_since_s = now_s
         return self.attempts.pop(task.id)
 

@@ -70,6 +70,8 @@ class TaskWorkload:
         start_time_sum_s = penalty_s = 0.0
         expected_ends = []
         for task, started_at_s, saved_s in session.attempts.values():
+            if task.id in session.unsaved_task_ids:
+                continue
             # A kill loses only the work since the latest checkpoint, as if the attempt had started then.
             slots, start_time_s = task.entry.spec.slots, started_at_s + saved_s + clock_offset_s
             start_time_sum_s += slots * start_time_s

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from nodelease.api.endpoints import Index
-from nodelease.output_files import format_loss_notice, read_output_file
+from nodelease.output_files import format_loss_notice, get_latest_started_restart, read_output_file
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.resources import OPEN_RANK_STATES, LogChunk, LogOffsets
 from nodelease.scheduler.api.call import Call
@@ -37,10 +37,12 @@ class _LogFile(NamedTuple):
 
 def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFile:
     record = run.record
-    is_former = restart not in (None, record.restart_count)  # It may have had more nodes.
+    if restart is None:
+        restart = get_latest_started_restart(record.restart_count, has_ranks=bool(record.rank_states))
+    is_former = restart != record.restart_count  # It may have had more nodes.
     if rank >= (record.spec.nodes if is_former else len(record.nodes)):
         raise NotFoundError(f"$rank does not exist: {run.owner} has {len(record.nodes)} ranks", rank=rank)
-    if restart is not None and restart > record.restart_count:
+    if restart > record.restart_count:
         raise NotFoundError(
             f"$restart does not exist: {run.owner} has {record.restart_count} restarts", restart=restart
         )
