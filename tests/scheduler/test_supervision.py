@@ -4,7 +4,7 @@ import pytest
 
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
-from nodelease.protocol.node import Revoke
+from nodelease.protocol.node import NodeReport, Revoke
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
 
@@ -16,6 +16,7 @@ class RankAgent(ModelAgent):
 
     is_world = False
     failure = ""
+    command_epoch = failed_at_s = None
 
     def apply_message(self, message):
         exit_code = self.exit_code
@@ -28,6 +29,7 @@ class RankAgent(ModelAgent):
     def build_report(self, now_s):
         report = super().build_report(now_s)
         report.is_world, report.failure = self.is_world, self.failure
+        report.command_epoch, report.failed_at_s = self.command_epoch, self.failed_at_s
         return report
 
 
@@ -142,6 +144,64 @@ def test_lost_node_is_the_first_cause_although_a_peer_reports_its_error_earlier(
         cluster.elect_leader()
     cluster.run_for(TIMEOUTS.node_timeout_s)
     assert cluster.get_run(run_id).reason.startswith(f"rank 2 on {nodes[2]}: lost;")
+
+
+def test_loss_just_after_a_failure_causes_no_restart(cluster):
+    run_id, nodes = cluster.start_run("job", 2, restarts=1)
+    cluster.advance_time(2)  # Between two heartbeats.
+    cluster.report_fields(nodes[0], exit_code=3)
+    cluster.advance_time(0.1)
+    cluster.agents[nodes[1]] = RankAgent("boot2")
+    cluster.connect_agent(nodes[1])
+    cluster.run_for(1)
+    assert cluster.get_states(run_id) == ("failed", ["exited", "lost"])
+    assert cluster.get_run(run_id).reason.startswith(f"rank 0 on {nodes[0]}: exit code 3")
+
+
+def test_first_cause_does_not_depend_on_the_order_of_delayed_reports(cluster):
+    run_id, nodes = cluster.start_run("job", 2)
+    cluster.advance_time(5)
+    cluster.report_fields(nodes[0], exit_code=1, failed_at_s=cluster.now_s - 1)
+    cluster.report_fields(nodes[1], exit_code=2, failed_at_s=cluster.now_s - 3)
+    assert cluster.get_run(run_id).reason.startswith(f"rank 1 on {nodes[1]}: exit code 2")
+
+
+@pytest.mark.parametrize("is_stopping", [False, True])
+@pytest.mark.parametrize(("epoch_offset", "expected_state"), [(0, "exited"), (-1, "lost")])
+def test_restarted_agent_reports_only_the_exit_of_its_epoch(
+    cluster, is_stopping, epoch_offset, expected_state
+):
+    run_id, [name] = cluster.start_run("job", 1)
+    epoch, cluster.agents[name].is_muted = cluster.agents[name].epoch, True
+    if is_stopping:
+        cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", run_id), cluster.now_s)
+        cluster.advance_time(0)
+    agent = cluster.agents[name] = RankAgent("boot2")
+    agent.exit_code, agent.command_epoch = 0, epoch + epoch_offset
+    cluster.connect_agent(name)
+    cluster.run_for(1)
+    assert cluster.get_states(run_id)[1] == [expected_state]
+
+
+def test_faulty_report_of_an_earlier_epoch_loses_no_stopping_rank(cluster):
+    run_id, [name] = cluster.start_run("job", 1)
+    epoch, cluster.agents[name].is_muted = cluster.agents[name].epoch, True
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", run_id), cluster.now_s)
+    cluster.scheduler.handle_agent_message(
+        name, NodeReport(epoch - 1, "faulty", cluster.now_s), cluster.now_s
+    )
+    assert cluster.get_states(run_id) == ("cancelled", ["running"])
+
+
+def test_grant_expires_before_its_rank_is_lost_and_is_sent_again(cluster):
+    for agent in cluster.agents.values():
+        agent.is_muted_from_grant = True
+    run_id, [name] = cluster.start_run("job", 1)
+    cluster.run_for(TIMEOUTS.node_timeout_s)
+    cluster.report_fields(name, is_muted=False, is_muted_from_grant=False)
+    assert cluster.get_states(run_id) == ("running", ["running"])
+    valid_until_s = cluster.agents[name].grant.rank_command.valid_until_s
+    assert cluster.now_s < valid_until_s <= cluster.now_s + TIMEOUTS.node_timeout_s
 
 
 def test_outage_of_the_leaders_network_ends_no_world(cluster):

@@ -171,7 +171,7 @@ def acknowledge_unconfirmed_extension(monkeypatch):
 
 
 def report_kill_without_proof(monkeypatch):
-    def apply_stop_report(ledger, node, report):
+    def apply_stop_report(ledger, node, report, heard_time_s):
         if run := ledger.stopping_runs.get(node.name):
             supervision.end_rank(ledger, run, node, "killed")
 

@@ -98,10 +98,14 @@ class NodeReport(Message):
     exit_estimate_s: float | None = None
     is_world: bool = False  # The Grant's command has joined an MPI world, whose ranks end together.
     failure: str = ""  # The first one, such as "rank 5 on n3: exit code 3". It may precede `exit_code`.
-    health_error: str = ""  # A health hook fails, so the node must get no new owner.
+    health_error: str = ""  # A health hook or the containment fails, so the node must get no new owner.
     step_count: Count = 0  # Of the steps that run besides the Grant's command.
     nonce: FiniteFloat | None = None  # `LeaderLink` sets it. Before 0.4.0 it is None.
     teardown_ms: Count = 0  # The predicted time from SIGKILL until the pilot's tasks have freed their memory.
+    # Of the Grant whose command `is_started` and `exit_code` describe, also after a Revoke or a restart of
+    # the agent. Up to 0.4.0 it is None.
+    command_epoch: Epoch | None = None
+    failed_at_s: FiniteFloat | None = None  # When that command first failed, or reached its walltime.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:
@@ -126,6 +130,8 @@ class RankCommand(Part, frozen=True):
     secret: bytes = b""  # Authenticates the run's other nodes and its user. Each restart has a new one.
     peer_addresses: dict[int, str] = {}  # The launch addresses of `list_peer_indices`; "" for none.
     restart_count: int = 0
+    # From then on the leader may have declared the rank lost, so the agent applies no new epoch's Grant.
+    valid_until_s: float | None = None
 
 
 class Grant(Message):

@@ -43,6 +43,7 @@ class Node:
     answered_time_s: float = -math.inf  # When the leader sent the latest message that the agent has answered.
     clock: PeerClock = field(default_factory=PeerClock)
     sent_version: tuple[int, int] | None = None  # The (epoch, version) that the agent was sent.
+    grant_valid_until_s: float = math.inf  # The `valid_until_s` of the latest Grant for a run.
     refresh_time_s: float = math.inf  # When the agent is sent the end of its grant again.
     expected_empty_time_s: float = -math.inf  # The agent's prediction while processes exit.
     leave_time_s: float = math.inf  # When a holder's agent kills every process.

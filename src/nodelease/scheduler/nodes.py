@@ -13,7 +13,7 @@ from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.pilots import derive_credential, fence_pilot_node
 from nodelease.scheduler.owners.runs import add_run_terms
-from nodelease.scheduler.owners.supervision import apply_rank_report, apply_stop_report, end_rank
+from nodelease.scheduler.owners.supervision import apply_rank_report, apply_stop_report, record_rank_loss
 from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     LOST_COMMAND,
@@ -138,7 +138,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         _apply_description(ledger, node, node.new_description)
     if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
         ledger.availability.mark_node_dirty(node)
-    node.report = report
+    node.report, heard_time_s = report, node.last_report_time_s
     node.clock.record_reading(report.clock_s, ledger.now_s)
     _record_liveness(ledger, node, report.nonce)
     apply_leave_time(ledger, node, report)
@@ -158,12 +158,12 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.set_quarantine(node, None)
     if report.health_error or node.drain:
         apply_health_report(ledger, node, report.health_error)
-    apply_stop_report(ledger, node, report)
+    apply_stop_report(ledger, node, report, heard_time_s)
     if report.epoch > node.state.epoch:
         ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)
         end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
     elif isinstance(node.state, Granted):
-        _apply_owned_report(ledger, node, node.state, report)
+        _apply_owned_report(ledger, node, node.state, report, heard_time_s)
     if node.needs_terms:
         ledger.outbox.nodes[node] = None
     if node.demand_id is not None:
@@ -225,27 +225,36 @@ def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
     return isinstance(node.state, Fenced) and node.state.signal_time_s > ledger.now_s + margin_s
 
 
-def _apply_owned_report(ledger: Ledger, node: Node, grant: Granted, report: NodeReport) -> None:
+def _apply_owned_report(
+    ledger: Ledger, node: Node, grant: Granted, report: NodeReport, heard_time_s: float
+) -> None:
+    """`heard_time_s` is that of the node's previous report."""
+    owner = ledger.owners[grant.owner]
     if grant.boot_id != node.boot_id:
-        end_ownership(ledger, node, "the agent restarted")
+        if isinstance(owner, Run) and report.exit_code is not None and report.command_epoch == grant.epoch:
+            apply_rank_report(ledger, owner, node, report)
+        if node.owner is not None:
+            end_ownership(ledger, node, "the agent restarted", heard_time_s)
     elif report.state == "faulty" and report.epoch == grant.epoch:
-        end_ownership(ledger, node, report.detail)
+        end_ownership(ledger, node, report.detail, heard_time_s)
     elif report.epoch == grant.epoch:
         if node.sent_version is None and report.version == grant.version:
             record_sent_terms(ledger, node)
         elif ledger.now_s >= node.refresh_time_s:
             node.refresh_time_s = math.inf
             resend_terms(ledger, node)
-        if isinstance(owner := ledger.owners[grant.owner], Run):
+        if isinstance(owner, Run):
             apply_rank_report(ledger, owner, node, report)
         if node.owner is None:
             return
         if report.state != "owned":
-            end_ownership(ledger, node, report.end_reason or report.state)
+            end_ownership(ledger, node, report.end_reason or report.state, heard_time_s)
         elif report.lease_until_s is not None:
             lease_s = ledger.timeouts.node_lease_s
             if report.lease_until_s - report.clock_s < RENEWAL_FRACTION * lease_s:
                 ledger.send("agent", node.name, RenewNode(grant.epoch, report.clock_s + lease_s))
+    elif isinstance(owner, Run) and report.clock_s >= node.grant_valid_until_s:
+        node.sent_version = None  # The agent ignores the Grant that it was sent.
 
 
 def record_sent_terms(ledger: Ledger, node: Node) -> None:
@@ -258,7 +267,8 @@ def record_sent_terms(ledger: Ledger, node: Node) -> None:
     node.refresh_time_s = node.end_time_s - REFRESH_FRACTION * remaining_s if is_distant else math.inf
 
 
-def end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
+def end_ownership(ledger: Ledger, node: Node, reason: str, heard_time_s: float | None = None) -> None:
+    """`heard_time_s` is that of the last report before the loss. The default is the latest report's."""
     owner = ledger.owners[node.owner] if node.owner else None
     if isinstance(owner, Pilot):
         fence_pilot_node(ledger, owner, node, ledger.now_s, is_lost=True)
@@ -268,7 +278,9 @@ def end_ownership(ledger: Ledger, node: Node, reason: str) -> None:
         ledger.record_event("lost", owner.owner, [node], detail=reason)
         ledger.request_plan(f"{owner.owner} has lost node {node.name}")
     if isinstance(owner, Run):
-        end_rank(ledger, owner, node, "lost")
+        record_rank_loss(
+            ledger, owner, node, node.last_report_time_s if heard_time_s is None else heard_time_s
+        )
         ledger.save(owner.record)
 
 

@@ -154,9 +154,10 @@ class UrgentRecord(Struct, omit_defaults=True):
 
 
 class RankFailure(Struct, frozen=True, omit_defaults=True):
-    time_s: float  # The earliest time at which it may have happened.
+    time_s: float  # When it was reported. For a loss: the earliest time at which it may have happened.
     description: str
     state: RankState | None = None  # None if the node's other ranks had not ended yet.
+    agent_time_s: float | None = None  # When it happened by its agent's report, which an outage can delay.
 
 
 class RunRecord(StoredRecord):
@@ -186,6 +187,7 @@ class RunRecord(StoredRecord):
     restart_count: int = 0
     restart_time_s: float | None = None  # When it last became a demand again.
     generation_base: int = 0  # At its submission. A restore repeats the values of `sequence`.
+    epoch: int = 0  # Of its latest start. Up to 0.4.0 it is 0.
 
     @property
     def kind(self) -> OwnerKind:

@@ -46,7 +46,7 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     record = run.record
     record.state, record.start_time_s, record.reason = "running", ledger.now_s, None
     record.end_time_s = ledger.now_s + record.spec.walltime_s
-    record.nodes = [node.name for node in nodes]
+    record.nodes, record.epoch = [node.name for node in nodes], epoch
     record.rank_states = ["starting" for _ in nodes]
     record.exit_codes = [None for _ in nodes]
     if record.urgent:
@@ -127,6 +127,7 @@ def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
         return
     grant.notice_s, grant.signal_number = spec.notice_s, spec.signal_number
     peers = ((i, run.nodes.get(record.nodes[i])) for i in list_peer_indices(index, len(record.nodes)))
+    node.grant_valid_until_s = convert_time(node.last_report_time_s + ledger.timeouts.node_timeout_s)
     grant.rank_command = RankCommand(
         spec.command,
         convert_time(get_last_start_time(ledger, run)),
@@ -141,6 +142,7 @@ def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
         derive_run_secret(run),
         {peer_index: format_launch_address(peer) if peer else "" for peer_index, peer in peers},
         record.restart_count,
+        node.grant_valid_until_s,
     )
 
 

@@ -8,7 +8,9 @@ dead node often shows first as an error of the ranks that talked to it.
 
 import math
 
-from nodelease.protocol.node import NodeReport
+import msgspec
+
+from nodelease.protocol.node import NodeReport, Probe
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
@@ -21,6 +23,7 @@ RETURN_DELAY_S = 0.2  # The nodes whose ranks end meanwhile share one commit wit
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 START_DELAY_MARGIN_PER_NODE_S = 0.001  # Each change is sent to every node, which delays the later starts.
 OUTAGE_CHECK_INTERVAL_S = 1.0  # The check reads every node.
+REPORT_DELAY_TOLERANCE_S = 0.05  # The `agent_time_s` of one failure varies with the delays of its reports.
 MAX_FAILURE_LENGTH = 500
 
 
@@ -77,11 +80,7 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         _set_rank_state(ledger, run, index, "running")
     if run.unconfirmed_names and has_present_terms(node):
         _confirm_extension(ledger, run, node)
-    # Agents repeat these to a new leader, so they are stored with the run's next change.
-    if report.output_error:
-        record.output_errors[index] = report.output_error
-    if report.failure:
-        _record_failure(run, RankFailure(ledger.now_s, report.failure[:MAX_FAILURE_LENGTH]))
+    _record_errors(ledger, run, node, index, report)
     record.is_world |= report.is_world
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
@@ -94,34 +93,67 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         _advance_run(ledger, run)
 
 
-def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
-    """Apply a report of a node without an owner. It may prove the end of a rank that was being stopped."""
+def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
+    """Agents repeat these to a new leader, so they are stored with the run's next change."""
+    if report.output_error:
+        run.record.output_errors[index] = report.output_error
+    if description := report.failure[:MAX_FAILURE_LENGTH]:
+        _record_failure(
+            ledger, run, RankFailure(ledger.now_s, description, None, _get_agent_time(ledger, node))
+        )
+
+
+def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time_s: float) -> None:
+    """Apply a report of a node without an owner. It may prove the end of a rank that was being stopped.
+
+    `heard_time_s` is that of the node's previous report.
+    """
     run = ledger.stopping_runs.get(node.name)
     if run is None:
         return
-    index = run.stopping_ranks[node.name]
-    # Before the rank's start, the exit code in a report may be that of the node's previous command.
-    if report.exit_code is not None and run.record.rank_states[index] == "running":
-        run.record.exit_codes[index] = report.exit_code
+    index, record = run.stopping_ranks[node.name], run.record
+    if report.command_epoch is not None and record.epoch:
+        is_own_command = report.command_epoch == record.epoch
+    else:  # Before the rank's start, the exit code in a report may be that of the node's previous command.
+        is_own_command = record.rank_states[index] == "running"
+    if report.exit_code is not None and is_own_command:
+        record.exit_codes[index] = report.exit_code
+        _record_errors(ledger, run, node, index, report)
         end_rank(ledger, run, node, "exited")
     elif report.epoch == 0:  # The agent has restarted.
-        end_rank(ledger, run, node, "lost")
+        record_rank_loss(ledger, run, node, heard_time_s)
     elif node.is_clean:
         end_rank(ledger, run, node, "killed")
-    elif report.state == "faulty":
+    elif report.state == "faulty" and report.epoch == node.state.epoch:
         _close_rank(ledger, run, node.name, "lost", ledger.now_s)
         _advance_run(ledger, run)
 
 
 def end_rank(ledger: Ledger, run: Run, node: Node, state: RankState) -> None:
-    """Record the end of the command on `node`. The caller has fenced a lost node."""
-    if node.name not in run.ranks and node.name not in run.stopping_ranks:
-        return
-    # A loss is noticed up to `node_timeout_s` late, so it precedes the failures of that period.
-    delay_s = ledger.timeouts.node_timeout_s if state == "lost" else 0.0
+    """Record the end of the open rank on `node` that its latest report shows."""
     _confirm_extension(ledger, run, node)
-    _close_rank(ledger, run, node.name, state, ledger.now_s - delay_s)
+    _close_rank(ledger, run, node.name, state, ledger.now_s, _get_agent_time(ledger, node))
     _advance_run(ledger, run)
+
+
+def record_rank_loss(ledger: Ledger, run: Run, node: Node, heard_time_s: float) -> None:
+    """The caller has fenced `node`, whose last report before the loss arrived at `heard_time_s`."""
+    if node.name in run.ranks or node.name in run.stopping_ranks:
+        _confirm_extension(ledger, run, node)
+        _close_rank(ledger, run, node.name, "lost", _get_earliest_loss_time(ledger, heard_time_s))
+        _advance_run(ledger, run)
+
+
+def _get_earliest_loss_time(ledger: Ledger, heard_time_s: float) -> float:
+    """A node that this leader has never heard may have been lost before the election."""
+    return max(heard_time_s, ledger.greeted_time_s - ledger.timeouts.node_timeout_s)
+
+
+def _get_agent_time(ledger: Ledger, node: Node) -> float | None:
+    """Return the `failed_at_s` of the report that has just arrived, in cluster time."""
+    if (report := node.report) is None or report.failed_at_s is None:
+        return None
+    return ledger.now_s - max(0.0, report.clock_s - report.failed_at_s)
 
 
 def _confirm_extension(ledger: Ledger, run: Run, node: Node) -> None:
@@ -142,22 +174,35 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
             ledger.mark_run(run)
 
 
-def _close_rank(ledger: Ledger, run: Run, name: str, state: RankState, time_s: float) -> None:
-    """`time_s` is the earliest time at which the rank may have ended."""
+def _close_rank(
+    ledger: Ledger, run: Run, name: str, state: RankState, time_s: float, agent_time_s: float | None = None
+) -> None:
+    """The times are those of `RankFailure`."""
     record = run.record
     if name in run.stopping_ranks:
         index = run.stopping_ranks.pop(name)
         del ledger.stopping_runs[name]
     else:
         index = run.ranks.pop(name)
-    is_decided = record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0
     _set_rank_state(ledger, run, index, state)
-    if state != "killed" and record.exit_codes[index] != 0 and not is_decided:
-        _record_failure(run, RankFailure(time_s, describe_rank_end(record, index, state), state))
+    if record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
+        record.first_failure = None  # The other nodes run no command, in whichever order they report.
+    elif state != "killed" and record.exit_codes[index] != 0:
+        description = describe_rank_end(record, index, state)
+        _record_failure(ledger, run, RankFailure(time_s, description, state, agent_time_s))
 
 
-def _record_failure(run: Run, failure: RankFailure) -> None:
-    if run.record.first_failure is None or failure.time_s < run.record.first_failure.time_s:
+def _record_failure(ledger: Ledger, run: Run, failure: RankFailure) -> None:
+    """A loss has no `agent_time_s`. It precedes each failure whose report followed the node's last one."""
+    if (first := run.record.first_failure) is None:
+        run.record.first_failure = failure
+        if not _must_stop(ledger, run):  # The answers prove that a later loss is not the cause.
+            for name in run.ranks:
+                ledger.send("agent", name, Probe(nonce=ledger.now_s))
+    elif failure.agent_time_s is not None and first.agent_time_s is not None:
+        if failure.agent_time_s < first.agent_time_s - REPORT_DELAY_TOLERANCE_S:
+            run.record.first_failure = msgspec.structs.replace(failure, time_s=first.time_s)
+    elif failure.time_s < first.time_s:
         run.record.first_failure = failure
 
 
@@ -231,7 +276,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         timeout_s = timeouts.outage_limit_s if are_all_silent or is_supervised else math.inf
         if is_supervised and not _is_outage(ledger):
             timeout_s = timeouts.node_timeout_s
-        elif are_all_silent and len(run.ranks) < len(run.record.nodes) and not _is_outage(ledger):
+        elif are_all_silent and not _is_outage(ledger):
             timeout_s = min(timeout_s, timeouts.node_lease_s)  # Only they delay the run's result.
         last_heard_s = max(since_times_s.values())
         for name in silent_names:
@@ -253,9 +298,8 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
     for name in lost_names:
         run.unconfirmed_names.discard(name)
-        # A node that this leader has never heard may have been lost before the election.
-        is_unheard = since_times_s[name] == ledger.greeted_time_s
-        _close_rank(ledger, run, name, "lost", since_times_s[name] - is_unheard * timeouts.node_timeout_s)
+        heard_time_s = ledger.nodes[name].last_report_time_s if name in ledger.nodes else -math.inf
+        _close_rank(ledger, run, name, "lost", _get_earliest_loss_time(ledger, heard_time_s))
     if lost_names:
         ledger.mark_run(run)
         _advance_run(ledger, run)
