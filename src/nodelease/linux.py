@@ -77,6 +77,10 @@ def call_kernel(call_name: str, *arguments: int) -> int:
     return _check_result(call_name, _libc.syscall(*map(ctypes.c_long, arguments)))
 
 
+def sync_file_system(descriptor: int) -> None:
+    _check_result("syncfs", _libc.syncfs(descriptor))
+
+
 def read_proc_file(path: str) -> bytes:
     """Return the content of /proc/`path`, or no bytes if its process has gone."""
     with contextlib.suppress(OSError), open(f"/proc/{path}", "rb", buffering=0) as file:

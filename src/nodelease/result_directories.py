@@ -24,6 +24,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 STALE_RETRY_DURATION_S = 1.0
+WRAPPER_ARGUMENT_COUNT = 4
 
 _STALE_RETRY_INTERVAL_S = 0.002
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
@@ -36,6 +37,9 @@ def wrap_command(
 
     An existing result is another queue's, so the attempt fails: that result would be taken for its own. With
     `is_restored` it is that of a success which the restore of a backup has undone, and it is moved away.
+
+    The wrapper is part of a stored task, and agents up to release 0.4.0 run it. Later ones do its work
+    themselves, by the `ResultTarget` of the launch.
     """
     name = "$NODELEASE_TASK_ID" if result_id is None else result_id
     path = f'"${{{STAGING_VARIABLE}%/*}}/{name}"'
@@ -56,7 +60,7 @@ def wrap_command(
 def get_submitted_command(task: "TaskSpec") -> tuple[str, ...]:
     """Return the command without what `wrap_command` has put before it."""
     is_wrapped = STAGING_VARIABLE in task.environment and task.command[3:4] == ("nodelease",)
-    return (task.command[4:] if is_wrapped else ()) or task.command
+    return (task.command[WRAPPER_ARGUMENT_COUNT:] if is_wrapped else ()) or task.command
 
 
 def get_attempt_directory(task_command: Command) -> str:

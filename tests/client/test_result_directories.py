@@ -78,3 +78,10 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
             "p", [["sh", "-c", 'rmdir "$NODELEASE_RESULT_DIRECTORY"']], result_directory="out"
         )
         assert client.wait_for_tasks("p", [5], timeout_s=TIMEOUT_S).publication_error is None
+
+
+def test_task_with_a_result_directory_needs_no_program_on_its_path(start_cluster, tmp_path):
+    with Client(start_cluster(1, 1, replicas=1).client_config_path) as client:
+        client.start_pilot("p", 1)
+        client.submit_tasks("p", [["/bin/true"]], environment={"PATH": "/none"}, result_directory=tmp_path)
+        assert client.wait_for_tasks("p", timeout_s=TIMEOUT_S).counts["succeeded"] == 1

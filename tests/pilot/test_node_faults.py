@@ -150,7 +150,8 @@ def test_node_that_the_pilot_cannot_reach_is_named_with_its_address():
 
 
 def test_missing_working_directory_fails_soon_and_delays_no_other_program():
-    harness = start_harness(create_task(0, 20, MISSING_DIRECTORY_EXIT_CODE, slots=2), node_count=4)
+    spec = create_task(0, 20, MISSING_DIRECTORY_EXIT_CODE, slots=2, working_directory="/misspelled")
+    harness = start_harness(spec, node_count=4)
     harness.run_for(1)
     harness.submit(create_task(0.1, 100))
     harness.run_until(lambda: harness.queue.counts["failed"] == 20, timeout_s=15)
@@ -162,3 +163,19 @@ def test_one_retry_is_enough_with_several_broken_nodes():
     harness = start_harness(create_task(10, 200, retries=1), broken_nodes=["n1", "n2", "n3"], node_count=8)
     harness.run_until_finished()
     assert harness.queue.counts["succeeded"] == 200
+
+
+def test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed():
+    harness = start_harness(create_task(0.1, working_directory="/mount"))
+    harness.run_until_finished()
+    harness.submit(create_task(0, 1, MISSING_DIRECTORY_EXIT_CODE, working_directory="/mount"))
+    harness.submit(create_task(0, 1, MISSING_DIRECTORY_EXIT_CODE, working_directory="/misspelled"))
+    harness.run_for(300)
+    assert [harness.queue.get_state(task_id) == "failed" for task_id in (2, 3)] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="Only a second attempt could tell the node's fault from the task's.")
+def test_broken_node_fails_no_task_without_retries():
+    harness = start_harness(create_task(10, 200), broken_nodes=["n0"], node_count=8)
+    harness.run_until_finished()
+    assert harness.queue.counts["failed"] == 0

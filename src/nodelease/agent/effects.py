@@ -4,7 +4,7 @@ from collections.abc import Hashable
 
 from msgspec import Struct
 
-from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind
+from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind, ResultTarget
 from nodelease.protocol.message import Command, Message, Part, SignalTarget
 from nodelease.protocol.node import NodeReport
 
@@ -69,6 +69,8 @@ class StartProcess(Message):
     run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
     is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
+    optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
+    result_target: ResultTarget | None = None
 
 
 class KillAttempt(Message):

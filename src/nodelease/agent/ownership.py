@@ -11,6 +11,7 @@ from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKin
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import EndReason, Grant, NodeDescription, NodeReport, RankCommand
 from nodelease.protocol.packed_lists import unpack_host_list
+from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
@@ -159,9 +160,17 @@ class Ownership:
         if launch.array_index is not None:
             variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
         command = self._add_variables(launch.command, variables, attempt)
+        if launch.result_target is not None:
+            command.environment["NODELEASE_RESULT_DIRECTORY"] = get_attempt_directory(command)
+            command = replace(command, argv=command.argv[WRAPPER_ARGUMENT_COUNT:])
         limits = ResourceLimits(launch.slots, launch.memory_mb)
         return StartProcess(
-            launch.attempt_id, command, stale_directories=launch.stale_directories, limits=limits
+            launch.attempt_id,
+            command,
+            stale_directories=launch.stale_directories,
+            limits=limits,
+            optional_directories=launch.optional_directories,
+            result_target=launch.result_target,
         )
 
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:

@@ -44,6 +44,15 @@ class Attach(Message):
     authority: Authority
 
 
+class ResultTarget(Part, frozen=True):
+    """The published result of a task is `DIRECTORY/result_id`."""
+
+    result_id: int
+    is_restored: (
+        bool  # An existing result is that of a success which a restore has undone, so it is moved away.
+    )
+
+
 class Launch(Message):
     authority: Authority
     attempt_id: AttemptId
@@ -54,6 +63,9 @@ class Launch(Message):
     gpus: int = 0
     time_limit_s: float | None = None
     stale_directories: tuple[str, ...] = ()  # The node's cache of these may lack earlier tasks' results.
+    optional_directories: tuple[str, ...] = ()  # Those of `stale_directories` that no dependency has written.
+    # With it, the agent creates the attempt's directory, and omits the wrapper that `command` starts with.
+    result_target: ResultTarget | None = None
 
 
 class Cancel(Message):
@@ -110,7 +122,9 @@ class Outcome(Part, frozen=True):
     cpu_time_s: float | None = None  # User plus system time.
     peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
     saved_s: float = 0.0  # The part of `duration_s` before the latest checkpoint that the attempt reported.
-    is_directory_missing: bool = False  # The `node_error` is that the working directory does not exist.
+    is_directory_missing: bool = (
+        False  # The `node_error` is that the working or the result directory is absent.
+    )
     kill_reason: str = ""  # Why the kernel has killed it, such as its `memory_mb`. `exit_code` is -9.
 
     @property

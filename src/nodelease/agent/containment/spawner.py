@@ -13,10 +13,12 @@ from functools import partial
 
 from msgspec import Struct
 
+from nodelease.agent.containment.attempt_directory import create_attempt_directory
 from nodelease.agent.containment.call_threads import Call, CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
 from nodelease.agent.containment.process_table import ProcessTable
+from nodelease.agent.containment.revalidations import OptionalRevalidations, Revalidation
 from nodelease.agent.descriptor_limit import DescriptorLimit
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.process_tags import set_attempt_tag
@@ -39,7 +41,7 @@ class StartMissedError(Exception):
 
 
 class MissingDirectoryError(OSError):
-    """The working directory does not exist, as on a node that has not mounted its file system."""
+    """The working or the result directory is absent, as on a node that has not mounted its file system."""
 
 
 def is_node_error(error: Exception) -> bool:
@@ -66,6 +68,7 @@ class Spawner:
         self._threads = threads
         self._process_table = process_table
         self._cgroups = cgroups
+        self._revalidations = OptionalRevalidations(threads)
         self._descriptor_limit = DescriptorLimit()
         self._cgroup_context = contextlib.ExitStack()
         self._umask = os.umask(0)
@@ -75,10 +78,15 @@ class Spawner:
         """This process must have become the owner's account."""
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
-        elif "/" in spawn.command.argv[0] and not spawn.start.stale_directories:
+        elif "/" in spawn.command.argv[0] and not (
+            spawn.start.stale_directories or spawn.start.result_target
+        ):
             self._submit_spawn(spawn, spawn.command.argv[0], None)
         else:
-            self._threads.submit_function(partial(_find_program, spawn), partial(self._submit_spawn, spawn))
+            revalidations = self._revalidations.start_revalidations(spawn.start.optional_directories)
+            self._threads.submit_function(
+                partial(_prepare_files, spawn, revalidations), partial(self._submit_spawn, spawn)
+            )
 
     def _submit_spawn(self, spawn: Spawn, path: str, error: Exception | None) -> None:
         if spawn.is_abandoned:
@@ -157,9 +165,26 @@ def _call_spawn(spawn: Spawn) -> int:
             os.sched_setaffinity(0, affinity)
 
 
+def _prepare_files(spawn: Spawn, revalidations: list[Revalidation]) -> str:
+    """Return the path of the program."""
+    start = spawn.start
+    revalidate_directories(each for each in start.stale_directories if each not in start.optional_directories)
+    for revalidation in revalidations:
+        revalidation.wait_for_end()
+    if start.result_target is not None:
+        try:
+            create_attempt_directory(spawn.command, start.result_target, lambda: spawn.is_abandoned)
+        except OSError as error:
+            # The pilot has found the directory writable, so a denial here is that of an empty mount point.
+            error_type = OSError if is_node_error(error) else MissingDirectoryError
+            raise error_type(
+                f"cannot create the result directory {error.filename}: {error.strerror}"
+            ) from None
+    return _find_program(spawn)
+
+
 def _find_program(spawn: Spawn) -> str:
     """Return the path of the program. Unlike `shutil.which`, it tells an I/O error from a missing file."""
-    revalidate_directories(spawn.start.stale_directories)
     program, working_directory = spawn.command.argv[0], spawn.command.working_directory
     if "/" in program:
         return program

@@ -5,6 +5,7 @@ staging directory: a successor repeats the writes that were not synced, with the
 """
 
 import contextlib
+import errno
 import os
 import queue
 import resource
@@ -147,20 +148,12 @@ class _Copier:
         )
 
     def _sync_directory(self, path: str) -> CopierReply:
-        def raise_error(error: OSError) -> None:
-            raise error
-
         try:
             with _access_files_as(self._owner):
                 if stat.S_ISDIR(os.stat(path).st_mode):  # An absence is an error: a mount may have changed.
-                    for _, _, names, descriptor in os.fwalk(path, onerror=raise_error):
-                        for name in names:
-                            _sync_regular_file(name, descriptor)
-                        os.fsync(descriptor)
+                    _sync_tree(path)
         except OSError as error:
             return CopierReply(f"cannot sync the result directory {path}: {error.strerror}")
-        except RecursionError:
-            return CopierReply(f"cannot sync the result directory {path}: it is nested too deeply")
         return CopierReply()
 
     def _read_stream(self, request: ReadStream) -> bytes:
@@ -180,15 +173,31 @@ def _read_and_close(descriptor: int, offset: int) -> bytes:
         os.close(descriptor)
 
 
-def _sync_regular_file(name: str, directory_descriptor: int) -> None:
-    mode = os.lstat(name, dir_fd=directory_descriptor).st_mode
-    if stat.S_ISREG(mode):
-        flags = (os.O_RDONLY if mode & stat.S_IRUSR else os.O_WRONLY) | os.O_NOFOLLOW | os.O_NONBLOCK
-        descriptor = os.open(name, flags, dir_fd=directory_descriptor)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+def _sync_tree(path: str) -> None:
+    """It follows no link. If the owner cannot open an entry, it syncs the whole file system instead."""
+    directories = [path]
+    try:
+        while directories:
+            with os.scandir(directory := directories.pop()) as entries:
+                for entry in entries:
+                    if entry.is_dir(follow_symlinks=False):
+                        directories.append(entry.path)
+                    elif entry.is_file(follow_symlinks=False):
+                        is_readable = entry.stat(follow_symlinks=False).st_mode & stat.S_IRUSR
+                        _sync_entry(entry.path, os.O_RDONLY if is_readable else os.O_WRONLY, os.fsync)
+            _sync_entry(directory, os.O_RDONLY, os.fsync)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EPERM, errno.ENAMETOOLONG):
+            raise
+        _sync_entry(f"{os.path.dirname(path)}/.", os.O_RDONLY, linux.sync_file_system)
+
+
+def _sync_entry(path: str, flags: int, sync: Callable[[int], None]) -> None:
+    descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+    try:
+        sync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 class _Copy:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.free_slots import FreeSlots, create_launch
+from nodelease.pilot.dispatch.known_directories import KnownDirectories
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.dispatch.placement import Placement
 from nodelease.pilot.dispatch.session import RunningAttempt, Session
@@ -101,6 +102,7 @@ class Dispatcher:
         # By connected node: the time of the first question after the latest message from it.
         self._silent_since_active_s: dict[str, float] = {}
         self._free_slots = FreeSlots(queue, self.window, self.placement)
+        self._known_directories = KnownDirectories()
         self._effects: list[Send | Connect] = []
         self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
         self._cancellations: deque[tuple[int, TaskStatus]] = deque()
@@ -451,6 +453,7 @@ class Dispatcher:
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
         if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.
             outcome = replace(outcome, saved_s=attempt.saved_s)
+        outcome = self._known_directories.classify_outcome(session, attempt.task.entry, outcome, now_s)
         if attempt.task.is_cancel_requested and outcome.kind in ("exited", "timed_out"):
             # It has ended before the `Cancel` reached its node, and the cancellation may be acknowledged.
             outcome = replace(outcome, kind="cancelled", node_error="", is_directory_missing=False)

@@ -9,7 +9,7 @@ from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import TaskStatus, create_command
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.protocol.attempts import AttemptId, Authority, Launch
+from nodelease.protocol.attempts import AttemptId, Authority, Launch, ResultTarget
 from nodelease.result_directories import get_submitted_command, wrap_command
 
 # One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
@@ -71,10 +71,11 @@ def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue, node
     entry, spec = task.entry, task.entry.spec
     command = create_command(spec, entry.submission)
     is_restored = task.id < queue.restored_stop_id
-    if (spec.original_ids or is_restored) and (argv := get_submitted_command(spec)) != spec.command:
-        command = replace(
-            command, argv=wrap_command(argv, entry.get_original_id(task.id), is_restored=is_restored)
-        )
+    result_target = None
+    if (argv := get_submitted_command(spec)) != spec.command:
+        original_id = entry.get_original_id(task.id)
+        result_target = ResultTarget(original_id or task.id, is_restored)
+        command = replace(command, argv=wrap_command(argv, original_id, is_restored=is_restored))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
     if entry.dependencies:
         stale_directories += queue.recent_publications.list_node_results(node, entry.dependencies)
@@ -88,4 +89,6 @@ def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue, node
         spec.gpus,
         spec.time_limit_s,
         stale_directories,
+        optional_directories=queue.recent_publications.list_optional_directories(entry.dependencies),
+        result_target=result_target,
     )

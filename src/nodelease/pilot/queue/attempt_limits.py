@@ -4,7 +4,7 @@ from nodelease.pilot.queue.entries import TaskStatus
 
 MAX_LOST_ATTEMPTS = 20
 MAX_NODE_ERROR_COUNT = 20
-MAX_MISSING_DIRECTORY_COUNT = 6  # It is more often a misspelled `working_directory` than a lost mount.
+MAX_MISSING_DIRECTORY_COUNT = 6  # A directory in which no attempt has started is usually misspelled.
 MAX_OUTLASTED_HOLDER_COUNT = 3
 # For a task that handles the signal and exits, and so may have saved its work without reporting it.
 MAX_HANDLED_OUTLASTED_HOLDER_COUNT = 20

@@ -73,6 +73,17 @@ class RecentPublications:
             )
         return tuple(map(os.path.dirname, directories[:MAX_DIRECTORY_COUNT]))
 
+    def list_optional_directories(self, id_ranges: Sequence[IdRange]) -> tuple[str, ...]:
+        """Return the latest ones whose tasks are outside the bounds of `id_ranges`."""
+        if not (publications := self.by_staging_directory):
+            return ()
+        first_id, last_id = _get_bounds(id_ranges) if id_ranges else (0, 0)
+        return tuple(
+            os.path.dirname(directory)
+            for directory, known in islice(reversed(publications.items()), LATEST_DIRECTORY_COUNT)
+            if known.last_id < first_id or last_id < known.first_id
+        )
+
 
 def _get_bounds(id_ranges: Sequence[IdRange]) -> IdRange:
     return min(first for first, _ in id_ranges), max(last for _, last in id_ranges)

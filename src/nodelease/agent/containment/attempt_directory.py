@@ -1,0 +1,65 @@
+"""Creates the empty result directory of an attempt before its command starts. Every call may block."""
+
+import contextlib
+import os
+import shutil
+import stat
+from collections.abc import Callable
+from pathlib import Path
+
+from nodelease.protocol.attempts import ResultTarget
+from nodelease.protocol.message import Command
+from nodelease.result_directories import get_attempt_directory
+
+_DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
+
+
+def create_attempt_directory(
+    command: Command, target: ResultTarget, is_abandoned: Callable[[], bool]
+) -> None:
+    """Raise ValueError if the result exists: it is another queue's, and would be taken for this task's."""
+    path = Path(get_attempt_directory(command))
+    umask = command.inheritance.umask if command.inheritance else None
+    result_path = path.parent.parent / str(target.result_id)
+    if result_path.exists():
+        if not target.is_restored:
+            raise ValueError(f"result_directory already has {target.result_id}; use another one")
+        _create_directories(path.parent, umask)
+        if is_abandoned():  # A later attempt may have published it meanwhile.
+            return
+        epoch = command.environment["NODELEASE_EPOCH"]
+        result_path.rename(path.parent / f"before-restore-{target.result_id}.{epoch}")
+    if not _create_directories(path, umask) and not is_abandoned():
+        shutil.rmtree(path)
+        _create_directories(path, umask)
+
+
+def _create_directories(path: Path, umask: int | None) -> bool:
+    """Create `path` and its parents as under `umask`, and return False if it exists.
+
+    The init's own umask is that of the command that it is starting, so the mode is corrected afterwards.
+    """
+    try:
+        try:
+            path.mkdir()
+        except FileNotFoundError:
+            _create_directories(path.parent, umask)
+            path.mkdir()
+    except FileExistsError:
+        return False
+    if umask is not None:
+        mode = stat.S_IMODE(path.stat().st_mode)
+        expected_mode = mode & ~0o777 | 0o777 & ~umask | stat.S_IRWXU
+        if mode != expected_mode:
+            with contextlib.suppress(OSError):  # Some file systems have no modes.
+                if not _has_default_acl(path):
+                    path.chmod(expected_mode)
+    return True
+
+
+def _has_default_acl(path: Path) -> bool:
+    """The kernel applies a default ACL instead of the umask."""
+    try:
+        return bool(os.getxattr(path, _DEFAULT_ACL_ATTRIBUTE))
+    except OSError:
+        return False

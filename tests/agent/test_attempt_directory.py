@@ -1,0 +1,44 @@
+"""The init creates the result directory of an attempt."""
+
+import os
+import stat
+
+import pytest
+
+from nodelease.agent.containment.attempt_directory import create_attempt_directory
+from nodelease.protocol.attempts import ResultTarget
+from nodelease.protocol.inheritance import Inheritance
+from nodelease.protocol.message import Command
+from nodelease.result_directories import STAGING_VARIABLE
+
+
+def create_directory(path, *, umask=0o022, is_restored=False, is_abandoned=False):
+    environment = {"NODELEASE_TASK_ID": "9", "NODELEASE_ATTEMPT": "2", "NODELEASE_EPOCH": "7"}
+    environment[STAGING_VARIABLE] = f"{path}/.attempts-p"
+    command = Command(("true",), "/", environment, inheritance=Inheritance(umask))
+    create_attempt_directory(command, ResultTarget(4, is_restored), lambda: is_abandoned)
+    return path / ".attempts-p/9.2"
+
+
+@pytest.mark.parametrize("umask", [0o002, 0o077])
+def test_new_directories_have_the_umask_of_the_task(tmp_path, umask):
+    path = create_directory(tmp_path / "out", umask=umask)
+    assert {stat.S_IMODE(each.stat().st_mode) for each in (path, *path.parents[:2])} == {0o777 & ~umask}
+
+
+def test_directory_of_a_withdrawn_attempt_is_emptied(tmp_path):
+    (create_directory(tmp_path) / "partial").touch()
+    assert not os.listdir(create_directory(tmp_path))
+
+
+def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(tmp_path):
+    (tmp_path / "4").mkdir()
+    with pytest.raises(ValueError, match="already has 4"):
+        create_directory(tmp_path)
+    create_directory(tmp_path, is_restored=True, is_abandoned=True)
+    assert (tmp_path / "4").exists()
+    assert sorted(os.listdir(create_directory(tmp_path, is_restored=True).parent)) == [
+        "9.2",
+        "before-restore-4.7",
+    ]
+    assert not (tmp_path / "4").exists()
