@@ -141,8 +141,6 @@ Python 3.15 because a mock matched `*3.1*` in the name of the temporary director
 - signal(7) lets any thread receive the signal of a reclaim, so the Dask fix relies on Linux's preference for the main
   thread.
 - Tasks of one pilot on a node share a session, so `pkill -s 0` in one reaches the others.
-- A backup needs the archive files of its time, which a later purge deletes.
-- Clearing a space alarm defragments every member, also one that lags.
 - The read-only directory of an earlier attempt is not deleted.
 
 ## Reopened streams

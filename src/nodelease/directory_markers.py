@@ -44,6 +44,13 @@ def require_marker_majority(directory: Path, scheduler_names: Sequence[str]) -> 
         )
 
 
+def require_shared_directory(directory: Path, scheduler_names: Sequence[str]) -> None:
+    """Like `require_marker_majority`, but accept a directory that only releases without markers have used."""
+    names = os.listdir(directory)
+    if MARKER_DIRECTORY_NAME in names or all(name.startswith(".") for name in names):
+        require_marker_majority(directory, scheduler_names)
+
+
 def write_archive_file(
     archive_directory: Path, name: str, data: bytes, scheduler_names: Sequence[str]
 ) -> None:

@@ -44,7 +44,6 @@ def test_option_of_a_program_is_no_script(prefix):
     assert _list_scripts([*shlex.split(prefix), "configs/{}.yaml"]) == []
 
 
-@pytest.mark.xfail(reason="a token from before 0.3.0 has neither an expiry nor a node quota")
 def test_token_of_an_earlier_release_is_limited():
     store = MemoryStore()
     token = {"id": "a", "user": "u", "role": "urgent", "urgent_node_quota": None, "create_time": time.time()}

@@ -6,7 +6,6 @@ import urllib.error
 import urllib.request
 from unittest.mock import AsyncMock
 
-import msgspec
 import pytest
 from aiohttp import web
 
@@ -14,7 +13,6 @@ from nodelease import ForbiddenError, InvalidInputError, NotFoundError, Unauthen
 from nodelease.api import authentication, endpoints
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
-from nodelease.protocol.tokens import TokenRecord
 from tests.mock_api import ADMIN_TOKEN
 
 
@@ -138,13 +136,6 @@ def test_token_expires_although_it_is_cached(mock_api, monkeypatch):
     monkeypatch.setattr(time, "time", lambda: token.create_time + 2 * 86400)
     with pytest.raises(UnauthenticatedError, match="the token of alice expired on"):
         user.list_nodes()
-
-
-def test_token_of_an_earlier_release_never_expires():
-    record = b'{"version": 1, "token": {"id": "a", "user": "alice", "role": "user", %s}}' % (
-        b'"urgent_node_quota": null, "create_time": 1000'
-    )
-    assert msgspec.json.decode(record, type=TokenRecord).token.expiry_time is None
 
 
 def test_only_owner_and_admin_reach_a_resource():

@@ -21,15 +21,16 @@ RECORD_OF_0_2_0 = (
         ({"role": "urgent"}, 7, 7),
         ({"role": "urgent", "urgent_node_quota": 9}, 1, 9),
         ({"role": "admin"}, 1, None),
-        (None, 1, None),
+        (None, 1, 5),
     ],
     ids=["default", "large_headroom", "explicit", "admin", "stored_by_0.2.0"],
 )
-def test_quota_of_a_token(token_fields, headroom, expected_quota):
+def test_quota_of_a_token(token_fields, headroom, expected_quota, monkeypatch):
     cluster, store = Cluster(10, urgent_headroom_nodes=headroom), MemoryStore()
     authenticator, digest = Authenticator(cluster.config, store), hash_token("secret")
     if token_fields is None:
         store.records[TOKEN_PREFIX + digest] = RECORD_OF_0_2_0
+        monkeypatch.setattr("time.time", lambda: 86400.0)  # Within a year of its `create_time`.
     else:
         asyncio.run(authenticator.create_token(TokenSpec(sha256=digest, user="u", **token_fields)))
     principal = asyncio.run(authenticator.authenticate("secret"))

@@ -1,10 +1,13 @@
+import asyncio
 import json
 
 import msgspec
 import pytest
 
+from nodelease.directory_markers import create_marker
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
-from nodelease.store.backup import restore_backup
+from nodelease.store.backup import create_site_backup, restore_backup
 from nodelease.store.election import Election
 from nodelease.store.writer import FencedError, acquire_writer
 
@@ -100,3 +103,34 @@ def test_restore_rejects_bad_input(single_store, tmp_path):
     assert_rejected("damaged.db", damaged_path)
     assert_rejected("generation=0", backup_path, "--generation", "0")
     assert list((single_store.directory / "a").iterdir()) == []
+
+
+async def test_restore_refuses_an_unmounted_output_directory(single_store, tmp_path):
+    backup_path, config = tmp_path / "store.db", single_store.config
+    async with single_store.create_client() as client:
+        await Election(client, "first", 1.0).campaign()
+    single_store.run_command("backup", backup_path, "--config", single_store.config_path)
+    (output_directory := tmp_path / "output").mkdir()
+    create_marker(output_directory, "unused")
+    assert await restore_backup(config, "a", backup_path, tmp_path / "first") == 1
+    output_directory.rename(tmp_path / "unmounted")
+    output_directory.mkdir()
+    with pytest.raises(InvalidInputError, match="not mounted"):
+        await restore_backup(config, "a", backup_path, tmp_path / "second")
+    assert await restore_backup(config, "a", backup_path, tmp_path / "second", 2) == 2
+
+
+async def test_backup_reports_an_unmounted_archive(single_store, tmp_path):
+    (tmp_path / "archive").mkdir()
+    config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
+    async with single_store.create_client() as client:
+        await Election(client, "first", 1.0).campaign()
+        with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
+            await create_site_backup(config, client, tmp_path / "store.db")
+    assert (tmp_path / "store.db").exists()
+
+
+def test_status_fails_while_a_member_is_unreachable(store):
+    store.kill_members("c")
+    asyncio.run(store.wait_for_members("a", "b"))
+    assert store.run_command("status", "--config", store.config_path).returncode == 1

@@ -20,9 +20,16 @@ from nodelease.protocol.errors import (
 )
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import Principal, Role
-from nodelease.protocol.tokens import TOKEN_ID_LENGTH, Token, TokenRecord, TokenSpec, hash_token
+from nodelease.protocol.tokens import (
+    DEFAULT_LIFETIME_S,
+    TOKEN_ID_LENGTH,
+    TOKEN_PREFIX,
+    Token,
+    TokenRecord,
+    TokenSpec,
+    hash_token,
+)
 
-TOKEN_PREFIX = "tokens/"
 CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time while the store answers.
 REFRESH_INTERVAL_S = 2.0  # Of each cached token, also while no call uses it.
 # A cached token stays valid once the store has not answered for this long, so an outage locks nobody out.
@@ -118,6 +125,14 @@ class Authenticator:
         tokens = [record.token for record in map(_decode_record, records.values()) if not record.is_revoked]
         return sorted(tokens, key=lambda token: token.create_time)
 
+    async def read_revoked_records(self) -> dict[str, bytes]:
+        """Return the stored values, by digest."""
+        return {
+            key.removeprefix(TOKEN_PREFIX): value
+            for key, value in (await self._store.get_prefix(TOKEN_PREFIX)).items()
+            if _decode_record(value).is_revoked
+        }
+
     async def revoke_token(self, token_id: str) -> Token:
         for key, record in (await self._store.get_prefix(TOKEN_PREFIX + token_id)).items():
             if (token := _decode_record(record).token).id == token_id:
@@ -156,4 +171,11 @@ def require_user(principal: Principal, user: str) -> None:
 
 
 def _decode_record(value: bytes) -> TokenRecord:
-    return msgspec.json.decode(value, type=TokenRecord)
+    """A token of an earlier release gets the default limits that its record lacks."""
+    record = msgspec.json.decode(value, type=TokenRecord)
+    token = msgspec.structs.replace(
+        record.token,
+        has_default_quota=record.token.role == "urgent" and record.token.urgent_node_quota is None,
+        lifetime_s=record.token.lifetime_s or DEFAULT_LIFETIME_S,
+    )
+    return msgspec.structs.replace(record, token=token)

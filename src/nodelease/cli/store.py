@@ -9,7 +9,7 @@ import typer
 from nodelease.cli.common import SiteConfigOption, print_fields, print_result, print_table
 from nodelease.config import load_site_config
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
-from nodelease.store.backup import Backup, create_backup, restore_backup
+from nodelease.store.backup import Backup, create_site_backup, restore_backup
 from nodelease.store.client import StoreClient
 from nodelease.store.credentials import find_certificate_name
 from nodelease.store.member import override_gate, run_member
@@ -40,13 +40,13 @@ def run_store(
 
 @app.command("status")
 def show_status(config_path: SiteConfigOption) -> None:
-    """Show the state of each member. The exit code is 4 without a quorum, and 1 if a member has an error."""
+    """Show the state of each member. The exit code is 4 without a quorum, and 1 if a member is unhealthy."""
     config = load_site_config(config_path)
     status = asyncio.run(get_store_status(config, find_certificate_name(config), compares_hashes=True))
     print_result(status, lambda: _print_status(status))
     if not status.has_quorum:
         raise typer.Exit(UnavailableError.exit_code)
-    if any(member.errors for member in status.members):
+    if any(member.errors or member.state not in ("leader", "follower") for member in status.members):
         raise typer.Exit(NodeleaseError.exit_code)
 
 
@@ -55,12 +55,12 @@ def back_up_store(
     path: Annotated[Path, typer.Argument(metavar="FILE", help="The file to write.")],
     config_path: SiteConfigOption,
 ) -> None:
-    """Write a consistent snapshot of the running store."""
+    """Write a consistent snapshot of the running store, and copy archive_directory to FILE.archive."""
     config = load_site_config(config_path)
 
     async def write_backup() -> Backup:
         async with StoreClient(config, find_certificate_name(config)) as client:
-            return await create_backup(client, path)
+            return await create_site_backup(config, client, path)
 
     backup = asyncio.run(write_backup())
     print_result(backup, f"Wrote revision {backup.revision} of generation {backup.generation} to {path}.")

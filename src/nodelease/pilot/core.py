@@ -44,10 +44,10 @@ class PilotCore:
         self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
     ) -> Dispatcher:
         if (generation_base := get_generation_base(self._incarnation)) > queue.generation_base:
-            previous_base = max(queue.generation_base, allocation.queue_generation_base)
+            # A new queue skips ids too, because the restore may have undone a pilot of the same name.
+            generation_count = (generation_base - queue.generation_base) >> GENERATION_SHIFT
             queue.append(Restored(generation_base))
-            if generation_count := (generation_base - previous_base) >> GENERATION_SHIFT:
-                queue.append(Skipped(generation_count * SKIPPED_IDS_PER_GENERATION))
+            queue.append(Skipped(generation_count * SKIPPED_IDS_PER_GENERATION))
         dispatcher = Dispatcher(
             queue,
             allocation,

@@ -150,7 +150,6 @@ class Allocation(Message):
     are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
     lease_timeouts: LeaseTimeouts | None = None  # They replace the pilot's own. Release 0.3.0 sends None.
     seal_id: int = 0  # Unless it is 0, the queue is sealed: the pilot adds no task, and confirms that.
-    queue_generation_base: int = 0  # Of the generation in which the queue was created.
 
 
 class AllocationDelta(Message):

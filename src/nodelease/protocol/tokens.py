@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 
 from nodelease.protocol.resources import NodeCount, PositiveDuration, Role, Spec
 
+TOKEN_PREFIX = "tokens/"  # Of the store's keys, which end with the digest.
+REVOCATION_DIRECTORY_NAME = ".revoked-tokens-v1"  # In `output_directory`: a `TokenRecord` by digest.
 TOKEN_ID_LENGTH = 16  # A token's id is this prefix of its digest.
 DEFAULT_LIFETIME_S = 365 * 86400.0
 EXPIRY_WARNING_PERIOD_S = 14 * 86400.0
@@ -26,8 +28,8 @@ class Token(Struct, frozen=True, kw_only=True):
     role: Role
     urgent_node_quota: int | None
     create_time: float
-    has_default_quota: bool = False  # See `Principal`. Before 0.3.0, a token without a quota had no limit.
-    lifetime_s: float | None = None  # A token from before 0.4.0 has none, and never expires.
+    has_default_quota: bool = False  # See `Principal`.
+    lifetime_s: float | None = None  # Absent in a record, or a server's answer, from before 0.4.0.
 
     @property
     def expiry_time(self) -> float | None:

@@ -21,6 +21,7 @@ from nodelease.scheduler.service.directory_marking import MarkerWriter
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.liveness.process import supervise_heartbeat_process
 from nodelease.scheduler.service.replica import Replica
+from nodelease.scheduler.service.revocations import save_revocations
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
 from nodelease.transport.paced_listener import (
@@ -78,6 +79,7 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
             scheduler_names = [each.name for each in config.scheduler]
             for directory in filter(None, (config.output_directory, config.archive_directory)):
                 group.create_task(MarkerWriter(directory, settings.name, scheduler_names).run())
+            group.create_task(save_revocations(config, authenticator))
             group.create_task(health.run())
             group.create_task(metrics.run())
             await replica.run()

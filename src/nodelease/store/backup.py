@@ -7,7 +7,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO
 
@@ -16,11 +16,15 @@ from aetcd import rpc
 from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
+from nodelease.directory_markers import require_shared_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
+from nodelease.store.archive_copies import copy_missing_files, get_archive_copy_path
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
+from nodelease.store.election import LEADER_KEY
 from nodelease.store.integrity import list_differing_members
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.process import (
@@ -50,8 +54,40 @@ class Backup(Struct, frozen=True):
     size_bytes: int
 
 
-async def create_backup(client: StoreClient, path: Path) -> Backup:
-    """Write an etcd snapshot that contains every write acknowledged before this call."""
+async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path) -> Backup:
+    """Write a snapshot, and copy the archive's files that it refers to."""
+    if config.archive_directory is None or await client.get_entry(LEADER_KEY) is None:
+        return await create_backup(client, path)  # Only a cluster that has had a leader has an archive.
+    archive_directory, errors = Path(config.archive_directory), []
+
+    def copy_archive() -> None:
+        errors.clear()
+        try:
+            require_shared_directory(archive_directory, [each.name for each in config.scheduler])
+            path.parent.mkdir(parents=True, exist_ok=True)
+            if names := copy_missing_files(archive_directory, get_archive_copy_path(path)):
+                errors.append(f"a purge has deleted {names[0]} meanwhile")
+        except OSError as error:
+            errors.append(str(error))
+
+    for _ in range(2):  # The second pass is short, so it ends just before the snapshot begins.
+        await asyncio.to_thread(copy_archive)
+    backup = await create_backup(client, path, copy_archive)
+    if errors:
+        raise NodeleaseError(
+            f"wrote {path}, but its copy of archive_directory is incomplete: {errors[0]}; "
+            "repeat the backup as root on a machine that mounts that directory"
+        )
+    return backup
+
+
+async def create_backup(
+    client: StoreClient, path: Path, on_start: Callable[[], None] | None = None
+) -> Backup:
+    """Write an etcd snapshot that contains every write acknowledged before this call.
+
+    `on_start` runs in a thread once the snapshot's content is fixed.
+    """
     await client.get_entry(GENERATION_KEY)  # Waits for a quorum, and prefers a member that responds.
     channel, differing_channels = client.preferred_channel, await list_differing_members(client)
     if len(differing_channels) > 1:
@@ -64,6 +100,8 @@ async def create_backup(client: StoreClient, path: Path) -> Backup:
         response = await channel.kv.Range(rpc.RangeRequest(key=GENERATION_KEY), timeout=CALL_TIMEOUT_S)
         with _write_atomically(path) as file:
             async for part in channel.maintenance.Snapshot(rpc.SnapshotRequest(), timeout=SNAPSHOT_TIMEOUT_S):
+                if on_start is not None and not file.tell():
+                    await asyncio.to_thread(on_start)
                 file.write(part.blob)
     except grpc.RpcError as error:
         raise UnavailableError(
@@ -82,7 +120,8 @@ async def restore_backup(
     """
     member = find_member(config, name)
     version = read_etcd_version()
-    digest = _compute_restore_digest(config, source)
+    revocations = _read_revocations(config)
+    digest = _compute_restore_digest(config, source, revocations)
     with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
         if (data_directory / "member").exists():
             raise InvalidInputError(
@@ -101,18 +140,21 @@ async def restore_backup(
         with run_child_etcd(command) as process:
             async with StoreClient(config, name, [staging_member]) as client:
                 source_generation = await _read_source_generation(client, process)
+                if generation is None and await client.get_entry(LEADER_KEY) is not None:
+                    _require_generation_records(config)
                 generation = _select_generation(config, name, digest, source_generation, generation)
                 await clear_space_alarms(client)
-                # Exactly one write, so that all members restore the same revision.
-                request = rpc.PutRequest(key=GENERATION_KEY, value=str(generation).encode())
-                try:
-                    await client.preferred_channel.kv.Put(request, timeout=START_TIMEOUT_S)
+                try:  # Exactly these writes, so that all members restore the same revisions.
+                    for key, value in (*revocations, (GENERATION_KEY, str(generation).encode())):
+                        request = rpc.PutRequest(key=key, value=value)
+                        await client.preferred_channel.kv.Put(request, timeout=START_TIMEOUT_S)
                 except grpc.RpcError as error:
                     raise NodeleaseError(f"cannot write {generation=}: {error.details()}") from None
                 await create_backup(client, staged_path)
         restored_directory = Path(temporary, "restored")
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
+        _restore_archive(config, source)
         _record_generation(config, name, digest, generation)
         for path in restored_directory.rglob("*"):
             sync_path(path)
@@ -126,12 +168,47 @@ def _get_database_path(source: Path) -> Path:
     return source / "member/snap/db" if source.is_dir() else source
 
 
-def _compute_restore_digest(config: SiteConfig, source: Path) -> str:
+def _read_revocations(config: SiteConfig) -> list[tuple[bytes, bytes]]:
+    """Return the key and the value of each revoked token, which may be valid in the backup."""
+    directory = Path(config.output_directory, REVOCATION_DIRECTORY_NAME)
+    try:
+        paths = sorted(directory.iterdir()) if directory.exists() else []
+        return [((TOKEN_PREFIX + p.name).encode(), p.read_bytes()) for p in paths if p.name[0] != "."]
+    except OSError as error:
+        raise InvalidInputError(f"cannot read the revoked tokens in {directory}: {error}") from None
+
+
+def _require_generation_records(config: SiteConfig) -> None:
+    try:
+        require_shared_directory(Path(config.output_directory), [each.name for each in config.scheduler])
+    except OSError as error:
+        raise InvalidInputError(
+            f"output_directory records the generations and revoked tokens: {error}; mount it, or, if it is "
+            "lost, pass every member the same --generation N, higher than any before"
+        ) from None
+
+
+def _restore_archive(config: SiteConfig, source: Path) -> None:
+    copy_path = get_archive_copy_path(source)
+    if config.archive_directory is None or not any(copy_path.glob("[!.]*")):
+        return
+    try:
+        require_shared_directory(Path(config.archive_directory), [each.name for each in config.scheduler])
+        copy_missing_files(copy_path, Path(config.archive_directory))
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot copy {copy_path} to archive_directory: {error}; "
+            "mount it, or, if it is lost, make a copy of that directory the new archive_directory"
+        ) from None
+
+
+def _compute_restore_digest(config: SiteConfig, source: Path, revocations: list[tuple[bytes, bytes]]) -> str:
     """Return a digest of what the members of one restore share: the data and the members' names."""
     try:
         with _get_database_path(source).open("rb") as file:
             digest = hashlib.file_digest(file, "sha256")
         digest.update(repr((read_disk_state(source).position, sorted(get_peer_urls(config)))).encode())
+        digest.update(repr(revocations).encode())
     except OSError as error:
         raise InvalidInputError(f"cannot read source={source}: {error}") from None
     return digest.hexdigest()

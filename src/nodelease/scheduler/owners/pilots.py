@@ -73,7 +73,6 @@ def submit_pilot(
     if pilot is None:
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
         pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))
-        pilot.record.generation_base = ledger.generation_base
         ledger.pilots[pilot.name] = ledger.owners[pilot.owner] = pilot
     elif pilot.record.user != user:
         raise ConflictError(f"name={spec.name!r} belongs to another user's pilot; use another name")
@@ -352,5 +351,4 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         not record.predecessors,
         record.lease_timeouts,
         seal_id=pilot.seal.id if pilot.seal else 0,
-        queue_generation_base=record.generation_base,
     )
