@@ -58,7 +58,8 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
     """Write a snapshot, and copy the archive's files that it refers to."""
     if config.archive_directory is None or await client.get_entry(LEADER_KEY) is None:
         return await create_backup(client, path)  # Only a cluster that has had a leader has an archive.
-    archive_directory, errors = Path(config.archive_directory), []
+    archive_directory = Path(config.archive_directory)
+    errors: list[str] = []
 
     def copy_archive() -> None:
         errors.clear()
