@@ -65,6 +65,54 @@ async def test_new_machine_entry_replaces_a_private_one_and_fails_its_running_wr
     assert (await pilot.receive_outcome(1)).exit_code == 74
 
 
+requires_root = pytest.mark.skipif(not IS_ROOT, reason="needs a second account")
+
+
+def run_as_nobody(run_tasks):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon()
+            await run_tasks(site, await site.grant_to_pilot(1, user="nobody"))
+
+    asyncio.run(run_test())
+
+
+@requires_root
+@pytest.mark.parametrize(
+    ("mode", "subdirectory", "is_lost"),
+    [(0o1777, ".", True), (0o755, "a/own", True), (0o711, "a/own", True), (0o755, "a/new", False)],
+)
+def test_write_below_another_users_directory_fails_if_the_machine_permits_it(
+    path, mode, subdirectory, is_lost
+):
+    async def run_tasks(site, pilot):
+        (site.work_directory / "task.sh").write_text(f"install -D /dev/null {path}/{subdirectory}/result")
+        pilot.launch(1, ("sh", "task.sh"))
+        assert (await pilot.receive_outcome(1)).exit_code == (74 if is_lost else 0)
+
+    (path / "a/own").mkdir(parents=True)
+    os.chown(path / "a/own", pwd.getpwnam("nobody").pw_uid, -1)
+    (path / "a").chmod(0o755)
+    path.chmod(mode)
+    run_as_nobody(run_tasks)
+
+
+@requires_root
+@pytest.mark.parametrize("mode", [0o700, 0o755])
+def test_staged_directory_is_not_replaced_by_another_users(path, mode):
+    async def run_tasks(site, pilot):
+        (site.work_directory / "task.sh").write_text(f"mkdir {path}; printf new > {path}/value")
+        await run_script(pilot, 1, ("sh", "task.sh"))
+        if mode == 0o700:
+            assert await run_script(pilot, 2, f"cat {path}/value") == "new"
+        else:
+            assert "another user's directory" in await run_failing_script(pilot, 2, f"cat {path}/value")
+
+    (create_directory(path) / "value").write_text("old")
+    path.chmod(mode)
+    run_as_nobody(run_tasks)
+
+
 @pytest.mark.xfail(reason="the init cannot observe a failed lookup of an entry that no command names")
 @with_agent
 async def test_script_that_tolerates_a_hidden_input_does_not_succeed_without_it(site, path):

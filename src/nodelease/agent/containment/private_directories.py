@@ -17,6 +17,7 @@ from pathlib import Path
 
 from nodelease import linux
 from nodelease.agent.containment.deletion import Deletions
+from nodelease.agent.containment.hidden_entries import HiddenDirectory
 from nodelease.agent.containment.named_entries import Entry, EntryFinder, list_command_texts, resolve_path
 from nodelease.protocol.message import Command
 from nodelease.result_directories import STAGING_VARIABLE
@@ -28,7 +29,15 @@ _DEFAULT_TMPDIR = "/tmp"
 _PATH_FLAGS = os.O_PATH | os.O_NOFOLLOW
 _MAX_LINK_COUNT = 40  # The kernel's MAXSYMLINKS.
 # Runtimes keep temporary files under these fixed names, and leave the directories on a machine.
-_RUNTIME_PREFIXES = ("hsperfdata_", "torchinductor_", "pytest-of-", "ompi.", "prte.", "dask-scratch-space")
+_RUNTIME_PREFIXES: tuple[str, ...] = (
+    "hsperfdata_",
+    "torchinductor_",
+    "pytest-of-",
+    "ompi.",
+    "prte.",
+    "dask-scratch-space",
+)
+_RUNTIME_PREFIXES += (".X11-unix", ".ICE-unix", ".XIM-unix", ".font-unix")
 
 _logger = logging.getLogger(__name__)
 
@@ -110,6 +119,11 @@ class PrivateDirectories:
         self._finder = storage.entry_finder
         # Every source is opened before the first mount, which may cover it.
         self._machine_descriptors = {directory: os.open(directory, _PATH_FLAGS) for directory in directories}
+        self._hidden_directories = {
+            directory: HiddenDirectory(directory, descriptor)
+            for directory, descriptor in self._machine_descriptors.items()
+        }
+        self._shared_entries = self.find_entries(shared_paths)
         prefixes = {directory: storage.path_prefixes[directory] for directory in directories}
         prefixes[self.tmpdir] = next(filter(None, prefixes.values()), storage.run_directory_prefix)
         sources = _create_sources(prefixes, containment_id)
@@ -127,14 +141,14 @@ class PrivateDirectories:
                     f"mode=1777,size={usage.f_blocks * usage.f_frsize}",
                     is_executable=True,
                 )
-        self._share_entries(self.find_entries(shared_paths))
+        self._share_entries(self._shared_entries)
         self._agent_entries.update(self._mounted_files)
 
     def prepare_command(self, command: Command, inherited_entries: set[Entry]) -> None:
         """Make the entries that `command` names reachable, or raise OSError or ValueError."""
         self._resolve_conflicts()
         entries = self.find_entries(list_command_texts(command))
-        self._share_entries(entries | inherited_entries | set(self._mounted_files))
+        self._share_entries(entries | inherited_entries | self._shared_entries | set(self._mounted_files))
         if staging_directory := command.environment.get(STAGING_VARIABLE):
             entry = self._get_entry(path := resolve_path(staging_directory, ".."))
             if entry is not None and entry not in self._mounted_files:
@@ -149,7 +163,7 @@ class PrivateDirectories:
             return self._describe_mounted_file(command)
         try:
             self._resolve_conflicts()
-        except OSError as error:
+        except (OSError, ValueError) as error:
             return f"cannot compare the private directories with the machine's: {error}"
         if conflict_count != self.conflict_count:
             return (
@@ -192,22 +206,33 @@ class PrivateDirectories:
 
     def _resolve_conflicts(self) -> None:
         """Remove each private entry that hides one which the owner could have written on the machine."""
-        for directory, descriptor in self._machine_descriptors.items():
-            for name in filter(_is_shareable, os.listdir(directory)):
+        for directory, hidden in self._hidden_directories.items():
+            for name in filter(_is_shareable, hidden.list_candidate_names()):
                 if (directory, name) in self._mounted_files or name.startswith(_RUNTIME_PREFIXES):
                     continue
-                identity = linux.read_file_identity(descriptor, os.fsencode(name))
-                if identity is None or _is_empty_directory(f"{directory}/{name}"):
-                    continue
-                with contextlib.suppress(FileNotFoundError):
-                    if identity.device != os.fstat(descriptor).st_dev and stat.S_ISDIR(identity.file_type):
-                        self._share_entries({(directory, name)})  # The `lstat` of a mount point can block.
-                    elif (status := os.lstat(name, dir_fd=descriptor)).st_uid == os.geteuid():
+                if hidden.is_write_hidden(name):
+                    if hidden.is_own_or_mounted(name):
                         self._share_entries({(directory, name)})
-                    elif not status.st_mode & stat.S_ISVTX and os.access(
-                        name, os.W_OK, dir_fd=descriptor, follow_symlinks=False
-                    ):
+                    else:
                         self._remove_private_entry(f"{directory}/{name}")  # Another user's must be named.
+
+    def _keeps_private_entry(self, directory: str, name: str) -> bool:
+        """Return whether a command that names the entry means the private one, or raise ValueError."""
+        path, hidden = f"{directory}/{name}", self._hidden_directories[directory]
+        if not os.path.lexists(path) or (directory, name) in self._shared_entries:
+            return False
+        if hidden.is_own_or_mounted(name) or hidden.is_write_hidden(name):
+            return False
+        if not hidden.is_searchable_directory(name):
+            return True
+        try:
+            os.rmdir(path)
+        except OSError:
+            raise ValueError(
+                f"{path!r} is both an entry of this grant's private {directory} and another user's directory "
+                "on the machine; give yours another name, or create it in $TMPDIR"
+            ) from None
+        return False
 
     def _remove_private_entry(self, path: str) -> None:
         """Its files remain under another name, because a deletion would block the init."""
@@ -245,6 +270,8 @@ class PrivateDirectories:
             is_mount_point_fixed = entry in self._agent_entries
             if identity is None and is_mount_point_fixed:
                 return None
+            if previous is None and identity is not None and self._keeps_private_entry(directory, name):
+                return None
             stack.enter_context(linux.raise_capability(linux.CAP_SYS_ADMIN))
             if previous is not None:  # The machine's entry was deleted or replaced.
                 del self._mounted_files[entry]
@@ -267,13 +294,6 @@ class PrivateDirectories:
 
 def _is_shareable(name: str) -> bool:
     return name not in ("", ".", "..", _TMPDIR_ENTRY) and not name.startswith(_STORAGE_PREFIX)
-
-
-def _is_empty_directory(path: str) -> bool:
-    if not os.path.islink(path):
-        with contextlib.suppress(OSError), os.scandir(path) as entries:
-            return next(entries, None) is None
-    return False
 
 
 def _select_own_paths(paths: Iterable[str]) -> list[str]:
