@@ -20,6 +20,7 @@ LOGIN_DIRECTORY = Path("/run/nodelease")  # Like the processes, it outlives the 
 SWEEP_TIMEOUT_S = 10.0
 # A login that PAM permitted just before the grant ended may become the user's process after the first sweep.
 SECOND_SWEEP_DELAY_S = 1.0
+LOOKUP_RETRY_INTERVAL_S = 1.0
 _NOBODY_USER_ID = 65534  # A system account, although its id is above `min_user_id`.
 
 _logger = logging.getLogger(__name__)
@@ -35,7 +36,8 @@ class LoginGuard:
         LOGIN_DIRECTORY.mkdir(mode=0o755, parents=True, exist_ok=True)
         self._allow_users()
         self._user = self._owner_path.read_text() if self._owner_path.exists() else ""  # The predecessor's.
-        self._lookup: asyncio.Task[int | None] | None = None
+        self._user_id: int | None = None
+        self._admission: asyncio.Task[None] | None = None  # None for the predecessor's owner.
         self._sweep: asyncio.Task[None] | None = None
         self._second_sweeps: dict[str, asyncio.Task[None]] = {}  # By user.
 
@@ -43,13 +45,8 @@ class LoginGuard:
         """A grant has started. `wait_for_sweep` has returned since the previous one."""
         if (second_sweep := self._second_sweeps.pop(user, None)) is not None:
             second_sweep.cancel()
-        self._user, self._sweep = user, None
-        self._lookup = asyncio.create_task(self._find_user_id(user))
-        try:
-            _replace_file(self._owner_path, user)
-            self._allow_users(user)
-        except OSError as error:
-            _logger.warning("user=%r cannot log in to its node: %s", user, error)
+        self._user, self._user_id, self._sweep = user, None, None
+        self._admission = asyncio.create_task(self._permit_logins(user))
 
     def start_sweep(self) -> None:
         """The containment is empty: deny the owner's logins, and kill its other processes."""
@@ -75,12 +72,24 @@ class LoginGuard:
         if self._sweep is not None:
             await asyncio.wait([self._sweep], timeout=SWEEP_TIMEOUT_S)
 
+    async def _permit_logins(self, user: str) -> None:
+        """No login is permitted before the user id is known, so a missing account leaves no process."""
+        while (user_id := await self._find_user_id(user)) is None:
+            await asyncio.sleep(LOOKUP_RETRY_INTERVAL_S)
+        self._user_id = user_id
+        try:
+            _replace_file(self._owner_path, user)
+            self._allow_users(user)
+        except OSError as error:
+            _logger.warning("user=%r cannot log in to its node: %s", user, error)
+
     async def _sweep_owner(self) -> None:
+        if self._admission is not None:
+            self._admission.cancel()
         self._allow_users()
-        user_id = None if self._lookup is None else await self._lookup
-        if user_id is None and self._user:  # The first lookup may have failed for a moment.
+        if (user_id := self._user_id) is None and self._user:
             user_id = await self._find_user_id(self._user)
-            if user_id is None:
+            if user_id is None and self._admission is None:  # An agent of 0.4.0 stored only the name.
                 await asyncio.to_thread(self._require_known_accounts)
         if user_id is not None and self._is_ordinary_user(user_id):
             await _kill_user_processes(user_id)

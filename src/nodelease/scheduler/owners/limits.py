@@ -99,7 +99,9 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
         quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
     if quota is None:
         return
-    start_time_s = ledger.now_s + spec.start_after_s  # The planner starts a request as early as it can.
+    age_s = 0.0 if spec.sent_cluster_time_s is None else max(0.0, ledger.now_s - spec.sent_cluster_time_s)
+    # The planner starts a request as early as it can, and counts `start_after_s` from the send time.
+    start_time_s = ledger.now_s + max(0.0, spec.start_after_s - age_s)
     reserved_count = sum(
         record.spec.nodes
         for record in ledger.reservations.values()
