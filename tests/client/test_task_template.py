@@ -98,14 +98,33 @@ def expand_value(tmp_path, value):
 
 
 @pytest.mark.parametrize(
-    "value", ["12,4", "1,24E-03", "1.234,5", "1,234,567.8", "1\xa0234", "\u22123", "(1.5)", "12-", ",5"]
+    "value",
+    [
+        "12,4",
+        "1,24E-03",
+        "1.234,5",
+        "1,234,567.8",
+        "1\xa0234",
+        "\u22123",
+        "(1.5)",
+        "12-",
+        ",5",
+        "1 234,5",
+        "1'234.5",
+        "1\u2019234",
+        "1\u2009234",
+        "1.234.567",
+        "1.234.567.890",
+    ],
 )
 def test_localized_number_is_refused(tmp_path, value):
     with pytest.raises(InvalidInputError, match=r"line 2: the column 'value' has .*misread"):
         expand_value(tmp_path, value)
 
 
-@pytest.mark.parametrize("value", ["-1234.5", "1,2,3", "(111)", "a,1", "10.0.0.1"])
+@pytest.mark.parametrize(
+    "value", ["-1234.5", "1,2,3", "(111)", "a,1", "10.0.0.1", "192.168.100.200", "1.2.3", "1 1 0"]
+)
 def test_other_value_is_passed_as_typed(tmp_path, value):
     assert expand_value(tmp_path, value) == value
 

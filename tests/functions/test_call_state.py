@@ -3,6 +3,8 @@
 import enum
 import importlib
 import os
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -91,3 +93,42 @@ def test_call_has_environment_of_its_submit(executor, monkeypatch):
             monkeypatch.setenv("SAMPLE", sample)
             futures.append(executor.submit(os.getenv, "SAMPLE"))
     assert [future.result(TIMEOUT_S) for future in futures] == list("aaba")
+
+
+def test_thread_that_does_not_finish_is_named():
+    program = """
+import threading
+from nodelease.functions.thread_shutdown import finish_threads
+timer = threading.Timer(1000, print)
+timer.name = "upload"
+timer.start()
+try:
+    finish_threads(0.2)
+finally:
+    timer.cancel()
+"""
+    process = subprocess.run(
+        [sys.executable, "-c", program], capture_output=True, text=True, timeout=TIMEOUT_S
+    )
+    assert "TimeoutError: the function has returned, but its threads ['upload']" in process.stderr
+
+
+def test_progress_bar_does_not_end_worker(executor):
+    def show_progress():
+        list(importlib.import_module("tqdm").trange(3))
+        return os.getpid()
+
+    assert len({executor.submit(show_progress).result(TIMEOUT_S) for _ in range(3)}) == 1
+
+
+@pytest.mark.parametrize("last_line", ["executor.shutdown(wait=False)", ""])
+def test_exit_of_caller_loses_no_call(executor, last_line):
+    program = f"""
+import nodelease
+executor = nodelease.Executor("functions")
+futures = [executor.submit(abs, index) for index in range(20)]
+{last_line}
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
+    with Client() as client:
+        assert client.wait_for_tasks("functions", timeout_s=TIMEOUT_S).counts["succeeded"] == 20

@@ -51,7 +51,7 @@ def test_values_errors_and_large_payloads(cluster, tmp_path):
         error = executor.submit(divide, 1, 0).exception(TIMEOUT_S)
         assert isinstance(error, ZeroDivisionError)
         assert "in divide" in "".join(traceback.format_exception(error))
-        with pytest.raises(RuntimeError, match="holds a lock"):
+        with pytest.raises(ValueError, match="holds a lock"):
             executor.submit(raise_unpicklable).result(TIMEOUT_S)
         with pytest.raises(TypeError, match="pickle"):
             executor.submit(threading.Lock).result(TIMEOUT_S)

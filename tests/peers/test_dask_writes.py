@@ -26,11 +26,26 @@ class PicklingExecutor(concurrent.futures.Executor):
         return future
 
 
-def test_store_is_refused_only_for_its_own_lock():
+class FileTarget:
+    def __init__(self, directory):
+        self.directory = directory
+
+    def __setitem__(self, index, chunk):
+        numpy.save(self.directory / str(index[0].start), chunk)
+
+
+def test_store_is_refused_only_for_its_own_lock(tmp_path):
     array = dask.array.from_array(numpy.ones(4), chunks=2, lock=True) + 1
-    array.store(numpy.zeros(4), lock=False, scheduler=PicklingExecutor())
+    array.store(FileTarget(tmp_path), lock=False, scheduler=PicklingExecutor())
+    assert numpy.load(tmp_path / "2.npy").tolist() == [2, 2]
     with pytest.raises(InvalidInputError, match="SerializableLock"):
         array.store(numpy.zeros(4), scheduler=PicklingExecutor())
+
+
+def test_store_in_a_copy_of_the_target_is_refused(tmp_path):
+    for target in (numpy.zeros(4), numpy.memmap(tmp_path / "volume", float, "w+", shape=4)):
+        with pytest.raises(InvalidInputError, match="copy in its memory"):
+            dask.array.ones(4, chunks=2).store(target, lock=False, scheduler=PicklingExecutor())
 
 
 def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch):

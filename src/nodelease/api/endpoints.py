@@ -22,7 +22,8 @@ MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, howev
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
 MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
 PRINCIPAL = web.RequestKey("principal", Principal)
-COMMON_QUERY_NAMES = frozenset(("wait", "call_id", "copy", "term", "relay_to"))  # Any endpoint accepts them.
+# Any endpoint accepts them.
+COMMON_QUERY_NAMES = frozenset(("wait", "call_id", "copy", "term", "relay_to", "queue_id"))
 CALL_ORDER = web.AppKey("call_order", CallOrder)
 
 CallId = Annotated[str, Meta(max_length=64)]

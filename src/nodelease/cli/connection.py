@@ -8,7 +8,7 @@ from typing import Annotated, Any, overload
 import typer
 
 from nodelease.cli.common import COMMAND_LINE
-from nodelease.client.client import Client
+from nodelease.client.client import Client, QueueClient
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.resources import MAX_NODE_COUNT
@@ -56,7 +56,7 @@ FollowOption = Annotated[bool, typer.Option("--follow", "-f", help="Keep printin
 
 
 def open_client(config_path: Path | None) -> Client:
-    return Client(config_path)
+    return QueueClient(config_path)
 
 
 @overload

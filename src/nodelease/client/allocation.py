@@ -10,13 +10,13 @@ from typing import Any, Self
 
 from msgspec.structs import replace
 
-from nodelease.client.client import Client
+from nodelease.client.client import QueueClient
 from nodelease.client.inheritance import Export
 from nodelease.client.specs import DurationLike, PathLike, create_spec
 from nodelease.client.waiting import WaitTimeoutError
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.workers import (
     REPORT_INTERVAL_S,
     NodeOffer,
@@ -83,7 +83,7 @@ class Allocation:
         self.status = WorkerPoolStatus((0, 0), [], [], is_pilot_active=True)  # Of the latest poll.
         self._on_start, self._on_reclaim, self._on_resume = on_start, on_reclaim, on_resume
         self._on_exit, self._on_offer, self._on_poll = on_exit, on_offer, on_poll
-        self._client = Client(config_path)
+        self._client = QueueClient(config_path)
         self._condition = threading.Condition()  # Guards the attributes below.
         self._workers: dict[int, Worker] = {}
         self._worker_count = worker_count
@@ -125,7 +125,7 @@ class Allocation:
                 return
             self._is_closed = True
             self._condition.notify_all()
-        with self._client, contextlib.suppress(UnavailableError):
+        with self._client, contextlib.suppress(UnavailableError, NotFoundError):
             self._client.stop_workers(self.pilot, self._id)
 
     def list_workers(self) -> list[Worker]:

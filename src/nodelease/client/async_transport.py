@@ -17,6 +17,7 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
 )
+from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
 
 class AsyncTransport:
@@ -43,7 +44,8 @@ class AsyncTransport:
                     timeout=aiohttp.ClientTimeout(sock_connect=MAX_HANDSHAKE_TIMEOUT_S),
                 ) as response,
             ):
-                return Response(response.status, response.headers.get("Location"), await response.read())
+                location, queue_id = map(response.headers.get, ("Location", QUEUE_ID_HEADER))
+                return Response(response.status, location, await response.read(), queue_id)
         except aiohttp.ClientConnectorCertificateError as error:
             raise error.certificate_error from None
         except aiohttp.ClientConnectorError as error:

@@ -22,6 +22,7 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
 )
+from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
 
 class BlockingTransport:
@@ -99,7 +100,12 @@ class BlockingTransport:
         tls_socket.settimeout(get_timeout(deadline_s))
         response = connection.getresponse()
         tls_socket.settimeout(get_timeout(deadline_s))
-        return Response(response.status, response.getheader("Location"), response.read())
+        return Response(
+            response.status,
+            response.getheader("Location"),
+            response.read(),
+            response.getheader(QUEUE_ID_HEADER),
+        )
 
 
 def _close_connections(idle: deque[http.client.HTTPSConnection]) -> None:

@@ -130,3 +130,11 @@ class Client:
     get_urgent_access = _create_method(Methods.get_urgent_access)
     get_job_access = _create_method(Methods.get_job_access)
     run_step = _create_method(Methods.run_step)
+
+
+class QueueClient(Client):
+    """For a caller that keeps task ids: a pilot's name always means the queue that has answered first."""
+
+    def __init__(self, config_path: PathLike | None = None) -> None:
+        super().__init__(config_path)
+        self._methods._session.queue_ids = {}

@@ -63,6 +63,7 @@ class Session:
     def __init__(self, config: ClientConfig, transport: Transport, timeout_s: DurationLike | None) -> None:
         self.timeout_s = config.timeout_s if timeout_s is None else parse_duration("timeout_s", timeout_s)
         self.transport = transport
+        self.queue_ids: dict[str, str] | None = None  # The default for that parameter of `request`.
         self._replicas = [get_address(endpoint) for endpoint in config.endpoints]
         self._leader = self._replicas[0]
         self._leader_watch = LeaderWatch(transport, self._replicas)
@@ -85,14 +86,20 @@ class Session:
         response_timeout_s: float = RESPONSE_TIMEOUT_S,
         is_ordered: bool = False,
         watches_leader: bool = False,
+        queue_ids: dict[str, str] | None = None,
     ) -> ResultT:
         """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`.
 
         With `watches_leader`, a slow call also holds a long poll at another replica; see leader_watch.py.
+        `queue_ids` keeps each pilot's queue id from its first answer. A later call then raises
+        `NotFoundError` if another pilot has taken the name, and so repeats the task ids.
         """
         if pilot is not None:
             path = f"/v1/pilots/{validate_name('pilot', pilot)}/tasks{path}"
         parameters = {name: value for name, value in query.items() if value is not None}
+        queue_ids = self.queue_ids if queue_ids is None else queue_ids
+        if queue_ids is not None and pilot in queue_ids:
+            parameters["queue_id"] = queue_ids[pilot]
         if wait_s:
             parameters["wait"] = f"{wait_s:.3f}"
         if is_ordered:
@@ -128,6 +135,8 @@ class Session:
             _, response = await self._retry(
                 call, lambda index: self._locate_pilot(pilot, index, deadline_s), is_cluster_stopped
             )
+            if queue_ids is not None and response.queue_id:
+                queue_ids.setdefault(pilot, response.queue_id)
         return _decode_response(response, result_type)
 
     async def sleep_until(self, time_s: float) -> None:

@@ -27,7 +27,9 @@ _DELIMITER_LINE = re.compile(r'"?sep=."?\s*')  # Excel's, above the header.
 _LOCALIZED_NUMBER = re.compile(
     r"""
     [-+]? (\d[\d.]*)? ,\d+ ([eE][-+]?\d+)? \s*%?        # A decimal comma.
-    | [-+]? \d{1,3} ([,\xa0\u202f]\d{3})+ ([.,]\d+)?    # Thousands separators.
+    | [-+]? \d{1,3} ([,\s'\u2019]\d{3})+ ([.,]\d+)?     # Thousands separators.
+    | (?! (([01]?\d?\d|2[0-4]\d|25[0-5]) (\.|$)){4} $)  # Points as such, except in an IP address.
+      [-+]? [1-9]\d{0,2} (\.\d{3}){2,}
     | \u2212\d[\d.,]* ([eE][-+\u2212]?\d+)? | \(\d+[.,][\d.,]+\) | \d[\d.,]*-  # A sign unknown to strtod.
     """,
     re.VERBOSE,

@@ -136,9 +136,12 @@ class TaskMethods(PilotMethods):
         page_size: int = PAGE_SIZE,
     ) -> AsyncIterator[Task]:
         """Yield the tasks with an id above `after` in order, holding one page in memory."""
+        queue_ids = self._create_queue_ids()
         while True:
             query = {"after": after, "limit": page_size, "state": state}
-            page = await self._session.request("GET", "", TaskPage, query=query, pilot=pilot)
+            page = await self._session.request(
+                "GET", "", TaskPage, query=query, pilot=pilot, queue_ids=queue_ids
+            )
             for task in page.tasks:
                 yield task
             if (after := page.next_after) is None:
@@ -160,9 +163,14 @@ class TaskMethods(PilotMethods):
 
         Cursor 0 is the start of the queue. Without `cursor`, return only the present cursor.
         """
+        return await self._read_result_page(pilot, cursor, wait_s, None)
+
+    async def _read_result_page(
+        self, pilot: str, cursor: int | None, wait_s: float, queue_ids: dict[str, str] | None
+    ) -> ResultPage:
         query = {"cursor": cursor}
         return await self._session.request(
-            "GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s
+            "GET", "/results", ResultPage, query=query, pilot=pilot, wait_s=wait_s, queue_ids=queue_ids
         )
 
     async def iterate_task_results(self, pilot: str) -> AsyncIterator[TaskResult]:
@@ -170,14 +178,21 @@ class TaskMethods(PilotMethods):
 
         `stdout` is None if its file was deleted, as an `Executor` does with a value that it has received.
         """
-        cursor = 0
-        while (page := await self.read_task_results(pilot, cursor)).next_cursor != cursor:
+        cursor, queue_ids = 0, self._create_queue_ids()
+        while (page := await self._read_result_page(pilot, cursor, 0.0, queue_ids)).next_cursor != cursor:
             cursor = page.next_cursor
             for result in page.results:
                 if result.stdout is None:
                     output = bytearray()
                     with contextlib.suppress(NotFoundError):
-                        while chunk := await self.read_task_logs(pilot, result.task.id, offset=len(output)):
+                        while chunk := await self._session.request(
+                            "GET",
+                            f"/{result.task.id}/logs",
+                            bytes,
+                            query={"offset": len(output)},
+                            pilot=pilot,
+                            queue_ids=queue_ids,
+                        ):
                             output += chunk
                         result.stdout = bytes(output)
                 yield result
@@ -197,7 +212,7 @@ class TaskMethods(PilotMethods):
         """
         method, body = ("GET", None) if task_ids is None else ("POST", _select_tasks(task_ids))
 
-        has_ended = False
+        has_ended, queue_ids = False, self._create_queue_ids()
 
         async def is_done(summary: TaskSummary) -> bool:
             """Only a summary from after the pilot's end has all of its results."""
@@ -219,6 +234,7 @@ class TaskMethods(PilotMethods):
                 pilot=pilot,
                 wait_s=0 if has_ended else wait_s,
                 deadline_s=deadline_s,
+                queue_ids=queue_ids,
             ),
             is_done,
             lambda summary: f"{count_unfinished_tasks(summary)} tasks of pilot {pilot} are unfinished",
@@ -260,6 +276,10 @@ class TaskMethods(PilotMethods):
         """Return the next chunk of an attempt's output from `offset`, or no bytes at its end."""
         query = {"stream": stream, "attempt": attempt, "offset": offset}
         return await self._session.request("GET", f"/{task_id:d}/logs", bytes, query=query, pilot=pilot)
+
+    def _create_queue_ids(self) -> dict[str, str]:
+        """Return the `queue_ids` for the requests of one method, which must all reach the same queue."""
+        return {} if self._session.queue_ids is None else self._session.queue_ids
 
     async def _list_failed_ids(self, pilot: str, task_ids: list[int | tuple[int, int]]) -> list[int]:
         ranges = _select_tasks(task_ids).id_ranges or []

@@ -19,6 +19,7 @@ class Response(NamedTuple):
     status: int
     location: str | None
     body: bytes
+    queue_id: str | None = None  # Of the pilot that answers. Release 0.4.0 sends none.
 
 
 class Task(Protocol[ResultT_co]):

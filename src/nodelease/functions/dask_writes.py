@@ -1,8 +1,10 @@
 """Guards against Dask's writers that assume one process or one attempt."""
 
+import importlib
 import io
 import os
 from collections.abc import Callable
+from functools import partial
 from types import FunctionType
 from typing import Any
 
@@ -25,6 +27,8 @@ class _TaskPickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif class_name == "fsspec.core.OpenFile":
             self.has_append |= "a" in obj.mode
         elif isinstance(obj, FunctionType):
+            if (obj.__module__, obj.__name__) == ("dask.array.core", "load_store_chunk"):
+                return partial, (_store_chunk,)
             self.has_append |= obj.__name__ in _APPENDING_FUNCTION_NAMES
         return super().reducer_override(obj)
 
@@ -43,14 +47,43 @@ def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
 
 
 def _refuse_process_local_lock(task: Any) -> None:
-    if getattr(task.func, "__name__", None) != "load_store_chunk":
-        return
-    # The search in the pickle also finds a lock that another one wraps.
-    if b"SerializableLock" in cloudpickle.dumps(task.kwargs.get("lock")):
+    # `to_hdf` wraps in `_link` each write to a file that an earlier partition has created.
+    if _get_function_name(task) == "_link" and any(
+        _get_function_name(write) == "_pd_to_hdf" and _is_process_local(write.args[1]) for write in task.args
+    ):
+        raise InvalidInputError(
+            "the Dask graph writes one HDF file under a SerializableLock, which does not exclude other "
+            "workers; put the * in the file's name instead of the key, or pass a lock that spans nodes"
+        )
+    if _get_function_name(task) == "load_store_chunk" and _is_process_local(task.kwargs.get("lock")):
         raise InvalidInputError(
             "the Dask graph stores an array under a SerializableLock, which does not exclude other workers; "
-            "rechunk the array to the target's chunks and pass lock=False, or pass a lock that spans nodes"
+            "rechunk the array to the chunks of a Zarr directory and pass lock=False, or pass a lock that "
+            "spans nodes"
         )
+
+
+def _get_function_name(task: Any) -> str | None:
+    return getattr(getattr(task, "func", None), "__name__", None)
+
+
+def _is_process_local(lock: object) -> bool:
+    """The search in the pickle also finds a lock that another one wraps."""
+    return b"SerializableLock" in cloudpickle.dumps(lock)
+
+
+def _store_chunk(chunk: Any, target: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Replaces Dask's `load_store_chunk` on a worker. A pickled `numpy.memmap` has no file."""
+    is_array = (
+        isinstance(target, importlib.import_module("numpy").ndarray)
+        and getattr(target, "filename", None) is None
+    )
+    if is_array or type(getattr(target, "store", None)).__name__ == "MemoryStore":
+        raise InvalidInputError(
+            f"the Dask graph stores an array in a {type(target).__name__}, of which each worker has only a "
+            "copy in its memory; assign the result of compute() to it, or store in a Zarr directory"
+        )
+    return importlib.import_module("dask.array.core").load_store_chunk(chunk, target, *args, **kwargs)
 
 
 def _run_first_attempt(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

@@ -1,8 +1,10 @@
 """`concurrent.futures.Executor` on a pilot's task queue."""
 
+import atexit
 import concurrent.futures
 import contextlib
 import itertools
+import logging
 import os
 import sys
 import threading
@@ -12,12 +14,13 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import BrokenExecutor, CancelledError, Future
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from nodelease.client.client import Client
+from nodelease.client.client import QueueClient
 from nodelease.client.config import load_client_config
 from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.specs import PathLike, create_spec, resolve_directory
@@ -38,6 +41,7 @@ BACKLOG_READ_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.5
 READER_THREAD_COUNT = 16  # For results that are files.
 MAX_LOG_EXCERPT_BYTES = 2000
+EXIT_TIMEOUT_S = 30.0  # For each batch that is unsent at the program's exit.
 
 ParametersT = ParamSpec("ParametersT")
 ValueT = TypeVar("ValueT")
@@ -53,6 +57,7 @@ class _Call:
     spec: TaskSpec
     payload_path: Path | None
     inheritance: Inheritance  # The caller's environment and umask at `submit`.
+    environment: dict[str, str]  # The executor's, with the caller's module path at `submit`.
 
 
 class Executor(concurrent.futures.Executor):
@@ -79,11 +84,11 @@ class Executor(concurrent.futures.Executor):
         self._command = (sys.executable, "-P", "-m", "nodelease.functions.worker", os.urandom(8).hex())
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory)
-        self._environment = add_module_path(environment)
-        self._environment.setdefault("PYTHONHASHSEED", get_hash_seed())
+        self._environment = {"PYTHONHASHSEED": get_hash_seed(), **(environment or {})}
+        self._module_directory = os.getcwd()
         self._export = export
         capture_inheritance(export)  # An invalid `export` raises here, and not in each future.
-        self._client = Client(config_path)
+        self._client = QueueClient(config_path)
         self._cursor = self._client.read_task_results(pilot).next_cursor
         self._payload_files = PayloadFiles(
             Path(resolve_directory(payload_directory or self._working_directory)),
@@ -111,6 +116,8 @@ class Executor(concurrent.futures.Executor):
         ]
         for thread in self._threads:
             thread.start()
+        self._pid = os.getpid()
+        atexit.register(self._wait_until_sent)
 
     def submit(
         self, fn: Callable[ParametersT, ValueT], /, *args: ParametersT.args, **kwargs: ParametersT.kwargs
@@ -134,6 +141,7 @@ class Executor(concurrent.futures.Executor):
             replace(spec, worker_request=request, name=spec.name or get_function_name(fn)),
             payload_path,
             inheritance,
+            add_module_path(self._environment, self._module_directory),
         )
         with self._condition:
             if self._error is None and not self._is_shut_down:
@@ -147,6 +155,7 @@ class Executor(concurrent.futures.Executor):
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """`cancel_futures` also kills running calls. Their futures raise `CancelledError`."""
+        atexit.unregister(self._wait_until_sent)
         with self._condition:
             self._is_shut_down = True
             self._dask_settings.close()
@@ -160,10 +169,28 @@ class Executor(concurrent.futures.Executor):
             with self._condition:
                 task_ids = list(self._sent_calls)
             if task_ids:
-                self._client.cancel_tasks(self.pilot, task_ids)
+                with contextlib.suppress(NotFoundError):  # The pilot was deleted with its tasks.
+                    self._client.cancel_tasks(self.pilot, task_ids)
         if wait:
-            for thread in self._threads:
-                thread.join()
+            self._join_threads()
+        elif not self._is_cancel_requested:  # As with every executor, the program's exit waits for the calls.
+            threading.Thread(target=self._join_threads, name="nodelease-shutdown", daemon=False).start()
+
+    def _join_threads(self) -> None:
+        for thread in self._threads:
+            thread.join()
+
+    def _wait_until_sent(self) -> None:
+        """At an exit without `shutdown`, let the queue accept the calls. They then run on their own."""
+        if os.getpid() != self._pid:
+            return
+        with self._condition:
+            while count := len(self._unsent_calls) + len(self._batch_in_flight or ()):
+                if not self._condition.wait(EXIT_TIMEOUT_S):
+                    logging.getLogger(__name__).error(
+                        "pilot %s does not answer, so %d calls may never run", self.pilot, count
+                    )
+                    return
 
     def _create_spec(self, task_options: Mapping[str, Any]) -> TaskSpec:
         options = {**self._task_options, **task_options}
@@ -197,8 +224,10 @@ class Executor(concurrent.futures.Executor):
                     self._is_sender_finished = True
                     self._condition.notify_all()
                     return
-                # A submission has one inheritance, so the batch ends where that changes.
-                _, group = next(itertools.groupby(self._unsent_calls, lambda call: call.inheritance))
+                # A submission has one environment, so the batch ends where that changes.
+                _, group = next(
+                    itertools.groupby(self._unsent_calls, attrgetter("inheritance", "environment"))
+                )
                 call_count = len(list(itertools.islice(group, MAX_BATCH_CALLS)))
                 calls = [self._unsent_calls.popleft() for _ in range(call_count)]
                 if self._is_cancel_requested:
@@ -225,7 +254,7 @@ class Executor(concurrent.futures.Executor):
             [call.spec for call in calls],
             key=os.urandom(16).hex(),
             working_directory=self._working_directory,
-            environment=self._environment,
+            environment=calls[0].environment,
             export=calls[0].inheritance,
         )
         try:

@@ -1,17 +1,27 @@
 """Lets a worker import the caller's modules, while the programs that it starts import their own."""
 
 import os
+import pkgutil
 import site
 import sys
 from collections.abc import Mapping
+from importlib.machinery import PathFinder
 
 _ORIGINAL_VARIABLE = "NODELEASE_ORIGINAL_PYTHONPATH"
 
 
-def add_module_path(environment: Mapping[str, str] | None) -> dict[str, str]:
-    """Return the environment of a worker that calls `restore_python_path`."""
-    variables = {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), **(environment or {})}
-    return variables | {_ORIGINAL_VARIABLE: {**os.environ, **(environment or {})}.get("PYTHONPATH", "")}
+def add_module_path(environment: Mapping[str, str] | None, base_directory: str = "") -> dict[str, str]:
+    """Return the environment of a worker that calls `restore_python_path`.
+
+    A relative entry of `sys.path` is below `base_directory`, which defaults to the working directory.
+    """
+    directories = (os.path.abspath(os.path.join(base_directory, path)) for path in sys.path)
+    original_path = (environment or {}).get("PYTHONPATH", os.environ.get("PYTHONPATH", ""))
+    return {
+        "PYTHONPATH": os.pathsep.join(directories),
+        **(environment or {}),
+        _ORIGINAL_VARIABLE: original_path,
+    }
 
 
 def restore_python_path() -> None:
@@ -23,9 +33,19 @@ def restore_python_path() -> None:
 
 
 def add_program_directories(environment: Mapping[str, str] | None) -> dict[str, str]:
-    """Return the environment of another system's worker: `sys.path` without the interpreter's libraries."""
+    """Return the environment of another system's worker: `sys.path` without the interpreter's libraries.
+
+    PYTHONPATH precedes the libraries, so it keeps them if a later directory has one of their modules.
+    """
     standard_library = os.path.dirname(os.__file__)
     libraries = {standard_library, os.path.join(standard_library, "lib-dynload"), site.getusersitepackages()}
     libraries.update(site.getsitepackages())
-    directories = [path for path in map(os.path.abspath, sys.path) if path not in libraries]
+    directories = list(map(os.path.abspath, sys.path))
+    if not any(
+        PathFinder.find_spec(module.name, [path for path in directories[:index] if path in libraries])
+        for index, directory in enumerate(directories)
+        if directory not in libraries and not libraries.isdisjoint(directories[:index])
+        for module in pkgutil.iter_modules([directory])
+    ):
+        directories = [path for path in directories if path not in libraries]
     return {"PYTHONPATH": os.pathsep.join(filter(os.path.exists, directories)), **(environment or {})}

@@ -11,6 +11,7 @@ import cloudpickle
 
 from nodelease.functions.dask_shuffles import refuse_disk_shuffle
 from nodelease.functions.dask_writes import pickle_call
+from nodelease.functions.exception_pickler import pickle_exception
 from nodelease.functions.result_unpickler import unpickle_result
 
 MAX_INLINE_CALL_BYTES = 16 * 2**10  # A larger call is a file, and the queue stores only its path.
@@ -55,13 +56,18 @@ def run_call(request: bytes) -> tuple[bytes, int]:
             value, exit_code = failure.value, 1
         return _VALUE + cloudpickle.dumps(value), exit_code
     except BaseException as error:
-        traceback.print_exc()
-        try:
-            pickled_error = cloudpickle.dumps(error)
-        except Exception:
-            pickled_error = b""
-        summary = traceback.format_exception_only(error)[-1].strip()
-        return _EXCEPTION + pickle.dumps((pickled_error, summary, traceback.format_exc())), 1
+        return encode_exception(error), 1
+
+
+def encode_exception(error: BaseException) -> bytes:
+    """Return the result of a call that has raised `error`, and print its traceback."""
+    traceback.print_exception(error)
+    try:
+        pickled_error = pickle_exception(error)
+    except Exception:
+        pickled_error = b""
+    summary = traceback.format_exception_only(error)[-1].strip()
+    return _EXCEPTION + pickle.dumps((pickled_error, summary, "".join(traceback.format_exception(error))))
 
 
 def has_value(result: bytes) -> bool:

@@ -21,7 +21,8 @@ import traceback
 from typing import Any
 
 from nodelease.functions.module_path import restore_python_path
-from nodelease.functions.payloads import run_call
+from nodelease.functions.payloads import encode_exception, run_call
+from nodelease.functions.thread_shutdown import finish_threads, stop_progress_monitors
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 MAX_MESSAGE_BYTES = 2**17
@@ -36,6 +37,7 @@ def serve_requests() -> None:
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
     restore_python_path()
     worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
+    umask = os.umask(0o077)
     _track_import_variables(environment)
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
@@ -48,11 +50,15 @@ def serve_requests() -> None:
         header, _, request = message.partition(b"\n")
         _set_environment(environment | parse_variables(header))
         os.chdir(working_directory)
+        os.umask(umask)
         result, exit_code = run_call(request)
+        stop_progress_monitors()
         has_threads = threading.active_count() > 1  # Only the exit of the process stops a daemon thread.
         if has_threads and exit_code == 0:
-            # As at the interpreter's exit: drain the thread pools, and join the non-daemon threads.
-            threading._shutdown()  # type: ignore[attr-defined]
+            try:
+                finish_threads()
+            except TimeoutError as error:
+                result, exit_code = encode_exception(error), 1
         _redirect_output(null_descriptor)
         if os.getpid() != worker_pid:  # The function forked, and this is the child.
             os._exit(exit_code)

@@ -1,5 +1,6 @@
 """A Snakemake executor that runs each job as a task of a pilot."""
 
+import contextlib
 import os
 import shlex
 import sys
@@ -14,10 +15,10 @@ from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
 
-from nodelease.client.client import Client
+from nodelease.client.client import QueueClient
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
-from nodelease.protocol.errors import NodeleaseError, UnavailableError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
@@ -50,7 +51,7 @@ common_settings = CommonSettings(
 def _unprotect_outputs(job: Any) -> str:
     """Return a script's prefix. A killed attempt may have write-protected outputs, which fails the next."""
     jobs = job.jobs if job.is_group() else [job]
-    paths = shlex.join(str(path) for each in jobs for path in each.protected_output)
+    paths = shlex.join(os.path.abspath(path) for each in jobs for path in each.protected_output)
     return paths and f'test "$NODELEASE_ATTEMPT" = 1 || chmod -fR u+w -- {paths}; '
 
 
@@ -74,7 +75,7 @@ class Executor(RemoteExecutor):
         self._unfinished_ids: set[int] = set()
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
         try:
-            self._client = Client(settings.config)
+            self._client = QueueClient(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
@@ -104,7 +105,8 @@ class Executor(RemoteExecutor):
     def cancel_jobs(self, active_jobs: list[Any]) -> None:
         """`active_jobs` is not used, because Snakemake empties that list during each status check."""
         if task_ids := list(self._unfinished_ids):
-            self._client.cancel_tasks(self._pilot, task_ids)
+            with contextlib.suppress(NotFoundError):  # The pilot was deleted with its tasks.
+                self._client.cancel_tasks(self._pilot, task_ids)
 
     def _submit_jobs(self, jobs: list[Any]) -> None:
         submit_tasks = partial(
@@ -134,7 +136,7 @@ class Executor(RemoteExecutor):
                 memory_mb=memory_mb if isinstance(memory_mb, int) else None,
                 gpus=gpus,
                 name=str(job.name)[:MAX_NAME_LENGTH],
-                estimate_s=60 * runtime_minutes if isinstance(runtime_minutes, int) else None,
+                estimate_s=(60 * runtime_minutes or None) if isinstance(runtime_minutes, int) else None,
             )
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: cannot submit the job of {job.name}: {error}") from None
@@ -156,6 +158,8 @@ class Executor(RemoteExecutor):
             page = self._client.read_task_results(self._pilot, self._cursor, wait_s=RESULT_WAIT_S)
         except UnavailableError:
             return
+        except NodeleaseError as failure:
+            raise WorkflowError(f"nodelease: {failure}") from None
         self._cursor = page.next_cursor
         errors = {
             task.id: None

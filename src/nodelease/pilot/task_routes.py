@@ -12,7 +12,8 @@ from nodelease.pilot import views
 from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
-from nodelease.protocol.errors import ConflictError, UnavailableError
+from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
     Receipt,
@@ -88,6 +89,12 @@ class TaskRoutes:
         if name != self._service.name:  # The client remembers a port that another pilot now has.
             raise UnavailableError(f"this endpoint serves pilot {self._service.name}, not {name=}")
         require_user(get_principal(request), await self._tasks.wait_for_user())
+        queue_id = self._service.get_allocation().queue_id
+        if (request.query.get("queue_id") or queue_id) != queue_id:
+            await self._service.wait_for_commit()  # This process may be that of the deleted pilot.
+            raise NotFoundError(
+                f"pilot {name} was deleted with its tasks, and another pilot has its name now"
+            )
         body_bytes = get_body_bytes(endpoint, request)
         if self._open_body_bytes + body_bytes > MAX_OPEN_BODY_BYTES:
             raise UnavailableError(
@@ -96,7 +103,9 @@ class TaskRoutes:
         self._open_body_bytes += body_bytes
         try:
             with self._service.track_call():
-                return await endpoint.call_function(request)
+                response = await endpoint.call_function(request)
+            response.headers[QUEUE_ID_HEADER] = queue_id
+            return response
         except ConflictError:
             await self._service.wait_for_commit()  # A replaced incarnation may have a stale worker pool.
             raise

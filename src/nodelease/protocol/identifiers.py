@@ -11,6 +11,8 @@ OwnerKind = Literal["pilot", "urgent", "job"]
 # is restored. Both stay below 2**53, so every JSON parser reads them exactly.
 GENERATION_SHIFT = 42
 
+QUEUE_ID_HEADER = "Nodelease-Queue-Id"  # In the answers of a pilot's task API.
+
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
