@@ -2,13 +2,23 @@
 
 import math
 import os
+import re
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Protocol
 
-from nodelease.integrations.slurm.command_line import run_command
+from nodelease.integrations.slurm.command_line import run_command, show_records
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.protocol.host_lists import expand_host_list
+
+# srun would apply the job's options to its step of one task for each node.
+_GPU_OPTION_VARIABLES = (
+    *("SLURM_GPUS", "SLURM_GPUS_PER_NODE", "SLURM_GPUS_PER_SOCKET", "SLURM_GPUS_PER_TASK", "SLURM_GPU_BIND"),
+    *("SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES", "SLURM_CPUS_PER_GPU", "SLURM_MEM_PER_GPU"),
+    *("SLURM_TRES_PER_TASK", "SLURM_TRES_BIND"),
+)
 
 
 class BatchAllocation(Protocol):
@@ -21,10 +31,10 @@ class BatchAllocation(Protocol):
     def is_job_active(self, job_id: str) -> bool:
         """Return whether this user's job `job_id` may still have processes."""
 
-    def create_launch_command(self, argv: Sequence[str]) -> list[str]:
-        """Return a command that runs `argv` once on each node, and forwards the end of its standard input.
+    def create_launch_commands(self, argv: Sequence[str]) -> list[list[str]]:
+        """Return commands that run `argv` once on each node, and forward the end of their standard input.
 
-        It appends three arguments: the node's index from 0, its name and its number of allocated CPUs.
+        Each appends three arguments: the node's index from 0, its name and its number of allocated CPUs.
         """
 
 
@@ -53,26 +63,55 @@ class SlurmAllocation:
         # With --jobs, a purged job would be an error like an unreachable controller.
         return any(row[0] == job_id for row in _list_jobs(f"--user={os.getuid()}"))
 
-    def create_launch_command(self, argv: Sequence[str]) -> list[str]:
-        return [
-            "srun",
-            "--job-name=nodelease-agent",
-            f"--nodes={self.node_count}",
-            f"--ntasks={self.node_count}",
-            "--ntasks-per-node=1",
-            "--whole",
-            "--overlap",
-            "--cpu-bind=none",
-            "--mpi=none",
-            "--export=ALL",
-            "--input=all",
-            # The other agents continue when one exits or its node fails.
-            "--no-kill",
-            "--kill-on-bad-exit=0",
-            "--wait=0",
-            *("/bin/sh", "-c", 'exec "$@" "$SLURM_NODEID" "$SLURMD_NODENAME" "$SLURM_CPUS_ON_NODE"', "sh"),
-            *argv,
-        ]
+    def create_launch_commands(self, argv: Sequence[str]) -> list[list[str]]:
+        """A step gets only a part of the GPUs of `--gpus` or `--gpus-per-task`, unless it names their count."""
+        commands, first_index = [], 0
+        for gpu_count, node_lists in _group_nodes_by_gpus(self.job_id).items():
+            node_count = len(expand_host_list("Nodes", node_list := ",".join(node_lists)))
+            options = [f"--nodelist={node_list}", f"--gres=gpu:{gpu_count}" if gpu_count else "--gres=none"]
+            commands.append(_create_step_command(first_index, node_count, options, argv))
+            first_index += node_count
+        return commands or [_create_step_command(0, self.node_count, [], argv)]
+
+
+def _create_step_command(
+    first_index: int, node_count: int, options: list[str], argv: Sequence[str]
+) -> list[str]:
+    script = f'exec "$@" $(({first_index} + SLURM_NODEID)) "$SLURMD_NODENAME" "$SLURM_CPUS_ON_NODE"'
+    return [
+        *("env", *(f"--unset={name}" for name in _GPU_OPTION_VARIABLES), "srun"),
+        "--job-name=nodelease-agent",
+        f"--nodes={node_count}",
+        f"--ntasks={node_count}",
+        "--ntasks-per-node=1",
+        "--whole",
+        "--overlap",
+        "--cpu-bind=none",
+        "--mpi=none",
+        "--export=ALL",
+        "--input=all",
+        # The other agents continue when one exits or its node fails.
+        "--no-kill",
+        "--kill-on-bad-exit=0",
+        "--wait=0",
+        *options,
+        *("/bin/sh", "-c", script, "sh"),
+        *argv,
+    ]
+
+
+def _group_nodes_by_gpus(job_id: str) -> dict[int, list[str]]:
+    """Return the job's node lists by their GPU count, or nothing if it has requested no GPUs but per node."""
+    output = show_records(
+        "--details", "job", job_id
+    )  # The id of a job array also selects its other elements.
+    line = next((line for line in output.splitlines() if line.startswith(f"JobId={job_id} ")), "")
+    groups = defaultdict[int, list[str]](list)
+    if re.search(r" TresPer(Job|Task|Socket)=\S*gpu", line):
+        for node_list, gres in re.findall(r" Nodes=(\S+) CPU_IDs=\S* Mem=\S* GRES=(\S*)", line):
+            counts = re.findall(r"(?:^|,)gpu:(?:[^,(]*:)?(\d+)\(", gres)
+            groups[sum(map(int, counts))].append(node_list)
+    return groups
 
 
 def parse_time_left(text: str) -> float:

@@ -26,7 +26,7 @@ TIME_LIMIT_EXIT_CODE = 124  # As timeout(1).
 
 _POLL_INTERVAL_S = 0.2
 _TIME_LIMIT_INTERVAL_S = 60.0
-_LAUNCHER_NAME = "agents"
+_LAUNCHER_PREFIX = "agents"
 # Kills its process group at the end of its standard input, so also after SIGKILL of this process.
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' TERM INT; read line; kill -KILL 0")
 
@@ -146,7 +146,9 @@ class JobCluster:
 
     def _restart_expired_daemon(self, name: str) -> bool:
         """A suspension or a stalled file system lets a daemon's lease expire without a revocation."""
-        is_expired = name != _LAUNCHER_NAME and self._daemons[name].returncode == -signal.SIGKILL
+        is_expired = (
+            not name.startswith(_LAUNCHER_PREFIX) and self._daemons[name].returncode == -signal.SIGKILL
+        )
         if not is_expired or not renew_lease(self._state.lease_path):
             return False
         self._daemons[name].communicate()
@@ -172,7 +174,8 @@ class JobCluster:
             options = [f"--config={state.site_config_path}", f"--name={name}"]
             self._start_daemon(name, [*lease_command, *python, "nodelease", *arguments, *options])
         node_command = [*python, "nodelease.integrations.slurm.node", str(state.path), str(state.lease_path)]
-        self._start_daemon(_LAUNCHER_NAME, self._allocation.create_launch_command(node_command))
+        for index, command in enumerate(self._allocation.create_launch_commands(node_command)):
+            self._start_daemon(f"{_LAUNCHER_PREFIX}{index or ''}", command)
 
         def has_service_host() -> bool:
             status = read_scheduler_status(state.client_config_path)
@@ -220,14 +223,14 @@ class JobCluster:
         """Call `step` until it returns True, and return whether it did. All steps share half the margin."""
         self._work_deadline_s = min(self._work_deadline_s, time.monotonic() + self._margin_s / 2)
         while time.monotonic() < self._work_deadline_s:
-            if (name := self._find_exited_daemon()) in (None, _LAUNCHER_NAME):
+            if (name := self._find_exited_daemon()) is None or name.startswith(_LAUNCHER_PREFIX):
                 with (
                     contextlib.suppress(UnavailableError),
                     Client(self._state.client_config_path, timeout_s=QUERY_TIMEOUT_S) as client,
                 ):
                     if step(client):
                         return True
-            elif not self._restart_expired_daemon(str(name)):
+            elif not self._restart_expired_daemon(name):
                 break
             time.sleep(_POLL_INTERVAL_S)
         return False
@@ -235,7 +238,7 @@ class JobCluster:
     def _stop_daemons(self) -> None:
         deadline_s = time.monotonic() + self._margin_s / 4
         for name, process in reversed(self._daemons.items()):
-            if name != _LAUNCHER_NAME:  # The agents exit at the end of their standard input.
+            if not name.startswith(_LAUNCHER_PREFIX):  # The agents exit at the end of their standard input.
                 process.terminate()
             try:
                 process.communicate(timeout=max(0.0, deadline_s - time.monotonic()))
