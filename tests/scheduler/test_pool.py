@@ -6,11 +6,18 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.config import Pool
-from nodelease.protocol.allocation import Renew
+from nodelease.protocol.allocation import Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.node import Holder
-from nodelease.protocol.pool import NodeGroup, NodeShortage, NodeType, PoolReport, TransferReport
-from nodelease.protocol.resources import NodeSelection
+from nodelease.protocol.pool import (
+    NodeGroup,
+    NodeShortage,
+    NodeType,
+    PoolReport,
+    ScriptRequirements,
+    TransferReport,
+)
+from nodelease.protocol.resources import NodeSelection, ReservationSpec
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from tests.scheduler.harness import DESCRIPTION, Cluster, ModelAgent
 
@@ -42,9 +49,11 @@ class PoolCluster(Cluster):
         self.advance_time(0.1)
         return build_pool_state(self.scheduler.ledger)
 
-    def report_job(self, state, job_id="77", reason=None):
+    def report_job(self, state, job_id="77", reason=None, **fields):
         [transfer] = self.sync_pool().transfers
-        return self.sync_pool(TransferReport(key=transfer.key, state=state, job_id=job_id, reason=reason))
+        return self.sync_pool(
+            TransferReport(key=transfer.key, state=state, job_id=job_id, reason=reason, **fields)
+        )
 
 
 def list_node_names(cluster):
@@ -336,3 +345,81 @@ def test_hello_of_a_dead_holder_ends_no_command_of_its_successor():
     cluster.stop_agent("h1")
     cluster.sync_pool(ended_holder_ids={"h1": "job-h1"})
     assert cluster.get_run(job_id).state == "running"
+
+
+@pytest.mark.parametrize("has_failovers", [False, True])
+@pytest.mark.parametrize("cause", ["drain", "drain_while_leaving", "fault"])
+def test_drain_outlasts_the_holder(cause, has_failovers):
+    cluster = PoolCluster(1)
+    cluster.add_holders("h1")
+    selection = NodeSelection(nodes=["h1"], reason="memory errors")
+    if cause == "fault":
+        cluster.start_pilot("a", 2, min_nodes=0)
+        epochs = {grant.node: grant.epoch for grant in cluster.allocations["a"].nodes if grant.node == "h1"}
+        cluster.send_as_pilot("a", Release(epochs, "faulty", "memory errors"))
+    elif cause == "drain":
+        cluster.scheduler.drain_nodes(selection, cluster.now_s)
+    cluster.sync_pool(released_holder_ids=["job-h1"])
+    if cause == "drain_while_leaving":
+        cluster.scheduler.drain_nodes(selection, cluster.now_s)
+    cluster.stop_agent("h1")
+    if has_failovers:
+        cluster.elect_leader()
+    assert cluster.sync_pool(ended_holder_ids={"h1": "job-h1"}).nodes == []
+    cluster.add_holders("h1", job="next")
+    [node] = [node for node in cluster.view.list_nodes() if node.name == "h1"]
+    assert node.state == "drained" and "memory errors" in node.reason
+    cluster.advance_time(cluster.scheduler.ledger.policy.fault_exclusion_s)
+    assert cluster.scheduler.ledger.nodes["h1"].is_usable == (cause == "fault")
+
+
+def test_resumed_node_without_a_holder_is_removed():
+    cluster = PoolCluster()
+    cluster.add_holders("h1")
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["h1"]), cluster.now_s)
+    cluster.stop_agent("h1")
+    cluster.sync_pool(ended_holder_ids={"h1": "job-h1"})
+    cluster.scheduler.resume_nodes(NodeSelection(nodes=["h1"]), cluster.now_s)
+    assert [node.state for node in cluster.sync_pool().nodes] == ["unreachable"]
+    cluster.sync_pool(ended_holder_ids={"h1": "job-h1"})
+    assert list_node_names(cluster) == []
+
+
+@pytest.mark.parametrize("has_idle_pilot", [False, True])
+@pytest.mark.parametrize("booking", ["reservation", "start_after"])
+def test_booked_nodes_are_no_surplus(booking, has_idle_pilot):
+    cluster = PoolCluster()
+    cluster.add_holders("h1", "h2", "h3")
+    if has_idle_pilot:
+        cluster.start_pilot("a", 3, min_nodes=0, demand=0)
+    if booking == "reservation":
+        spec = ReservationSpec(name="shift", user="user", nodes=2, start_time=cluster.now_s, duration_s=1000)
+        cluster.scheduler.create_reservation(spec, 0.0, cluster.now_s)
+    else:
+        cluster.request_urgent(2, start_after_s=500, deadline_s=560)
+    state = cluster.sync_pool()
+    assert ([node.state for node in state.nodes].count("surplus"), state.missing_node_count) == (1, 0)
+    if booking == "reservation":
+        cluster.request_urgent(2)
+        cluster.advance_time(1)
+        state = cluster.sync_pool()
+        assert ([node.state for node in state.nodes].count("surplus"), state.missing_node_count) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    ("requirements", "expected_nodes"),
+    [({"excluded_nodes": ["h2"]}, ["h1", "h3"]), ({"excluded_nodes": ["h1", "h2"]}, None)],
+)
+def test_transfer_gets_only_nodes_that_suit_its_job(cluster, requirements, expected_nodes):
+    cluster.report_job("held", requirements=ScriptRequirements(**requirements))
+    cluster.advance_time(1)
+    assert [sorted(t.nodes) for t in cluster.sync_pool().transfers] == (
+        [expected_nodes] if expected_nodes else []
+    )
+    assert len(cluster.list_nodes_of("pilot:a")) == (2 if expected_nodes else 4)
+
+
+def test_transfer_key_is_not_repeated_after_a_restore(cluster):
+    [before] = cluster.sync_pool().transfers
+    cluster.scheduler.ledger.runs["urgent:u1"].record.generation_base += 2**40
+    assert cluster.sync_pool().transfers[0].key != before.key

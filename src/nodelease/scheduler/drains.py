@@ -2,13 +2,22 @@
 
 import math
 
+from msgspec.structs import replace
+
 from nodelease.protocol.allocation import Release
 from nodelease.protocol.errors import ConflictError, NotFoundError
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import apply_release
-from nodelease.scheduler.ownership.states import Decommission, Drain, FaultExclusion, HealthFailure, Transfer
+from nodelease.scheduler.ownership.states import (
+    Decommission,
+    Drain,
+    FaultExclusion,
+    HealthFailure,
+    Transfer,
+    get_lasting_drain,
+)
 
 # A pilot's tasks are its user's programs, so one user's reports exclude at most this fraction of the nodes.
 MAX_FAULTY_FRACTION_PER_USER = 0.05
@@ -27,9 +36,11 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     grace_s = ledger.policy.reclaim_grace_s if selection.grace_s is None else selection.grace_s
     for node in nodes:
         kill_time_s = min(ledger.now_s + grace_s, node.drain.kill_time_s if node.drain else math.inf)
-        if not isinstance(node.drain, Transfer):
-            drain_type = Decommission if isinstance(node.drain, Decommission) else Drain
-            ledger.set_drain(node, drain_type(selection.reason or "drained by an administrator", kill_time_s))
+        drain = Drain(selection.reason or "drained by an administrator", kill_time_s)
+        if isinstance(node.drain, Decommission):
+            ledger.set_drain(node, Decommission(drain.reason, kill_time_s, drain))
+        else:
+            _set_lasting_drain(ledger, node, drain)
     ledger.record_event("drained", None, nodes, detail=selection.reason)
     return nodes
 
@@ -38,12 +49,24 @@ def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = find_nodes(ledger, selection)
     avoiding_pilots = [pilot for pilot in ledger.running_pilots.values() if pilot.avoided_until_s]
     for node in nodes:
-        if not isinstance(node.drain, Decommission | Transfer):
-            ledger.set_drain(node, None)
-            for pilot in avoiding_pilots:
-                pilot.avoided_until_s.pop(node.name, None)
+        _set_lasting_drain(ledger, node, None)
+        for pilot in avoiding_pilots:
+            pilot.avoided_until_s.pop(node.name, None)
     ledger.record_event("resumed", None, nodes)
     return nodes
+
+
+def _set_lasting_drain(ledger: Ledger, node: Node, drain: Drain | None) -> None:
+    """A leaving node stays out of service. If its holder has ended, the bridge's report removes it."""
+    if isinstance(node.drain, Decommission | Transfer):
+        drain = replace(node.drain, next_drain=drain)
+    ledger.set_drain(node, drain)
+
+
+def is_kept_for_drain(node: Node) -> bool:
+    """Return whether the node's holder has left, and the ledger has it only to remember a drain."""
+    is_absent = node.boot_id is None and node.owner is None
+    return is_absent and isinstance(node.drain, Decommission) and node.drain.next_drain is not None
 
 
 def remove_selected_nodes(ledger: Ledger, selection: NodeSelection) -> list[str]:
@@ -93,7 +116,7 @@ def apply_faulty_release(ledger: Ledger, pilot: Pilot, release: Release) -> None
     if not (nodes := [node for node in nodes if node.drain is None]):
         return
     ledger.timers.set(f"avoidance/{pilot.name}", expiry_time_s, ledger.request_plan)
-    drains = (node.drain for node in ledger.iterate_unowned_nodes())
+    drains = (get_lasting_drain(node.drain) for node in ledger.iterate_unowned_nodes())
     excluded_count = sum(isinstance(drain, FaultExclusion) and drain.user == user for drain in drains)
     max_count = min(math.ceil(MAX_FAULTY_FRACTION_PER_USER * len(ledger.nodes)), len(ledger.nodes) - 1)
     reason = f"faulty, reported by {pilot.owner}: {release.detail[:MAX_DETAIL_LENGTH]}"
@@ -107,9 +130,9 @@ def set_fault_timer(ledger: Ledger, node: Node) -> None:
     """Resume `node` when its exclusion expires, unless a drain or a resumption has replaced the exclusion."""
 
     def resume_node() -> None:
-        if node.drain is drain:
-            ledger.set_drain(node, None)
+        if get_lasting_drain(node.drain) is drain:
+            _set_lasting_drain(ledger, node, None)
             ledger.record_event("resumed", None, [node], detail="the fault report has expired")
 
-    if isinstance(drain := node.drain, FaultExclusion):
+    if isinstance(drain := get_lasting_drain(node.drain), FaultExclusion):
         ledger.timers.set(f"fault/{node.name}", drain.expiry_time_s, resume_node)

@@ -7,7 +7,7 @@ from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, RenewNode, Revoke
 from nodelease.scheduler import handoff, isolation
 from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
-from nodelease.scheduler.drains import apply_health_report, remove_nodes
+from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
 from nodelease.scheduler.node_sizes import add_node_size
@@ -67,7 +67,7 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
         node.leave_time_s = math.inf
         ledger.timers.cancel(f"leave/{node.name}")
         if isinstance(node.drain, Decommission):
-            ledger.set_drain(node, None)
+            ledger.set_drain(node, node.drain.next_drain)
     node.new_description, ledger.node_sizes = None, add_node_size(ledger.node_sizes, description)
     if node.description != description:
         node.description = description
@@ -80,7 +80,7 @@ def disconnect_agent(ledger: Ledger, node: Node) -> None:
     ledger.availability.mark_node_dirty(node)  # The report was part of its cost.
     if node.is_clean:
         apply_event(ledger, node, DiscardProof())
-    if isinstance(node.drain, Decommission) and node.owner is None:
+    if isinstance(node.drain, Decommission) and node.owner is None and not is_kept_for_drain(node):
         remove_nodes(ledger, [node], "its holder job has ended")
     else:
         _quarantine_node(ledger, node, DISCONNECTED)

@@ -73,6 +73,9 @@ class NodeRecord(StoredRecord):
     # Each of the next two comes with a `drain_reason`, and ends with the node's holder.
     transfer: str | None = None  # The urgent request whose batch job gets the node.
     is_decommissioned: bool = msgspec.field(default=False, name="is_dismissed")
+    next_drain_reason: str | None = (
+        None  # Of a drain that outlasts either. `fault_report` then belongs to it.
+    )
     # While the node has an owner:
     owner: str | None = None
     boot_id: str = ""

@@ -64,7 +64,7 @@ class SlurmAllocation:
         return any(row[0] == job_id for row in _list_jobs(f"--user={os.getuid()}"))
 
     def create_launch_commands(self, argv: Sequence[str]) -> list[list[str]]:
-        """A step gets only a part of the GPUs of `--gpus` or `--gpus-per-task`, unless it names their count."""
+        """A step gets only a part of the GPUs of `--gpus` or `--gpus-per-task`, unless it asks by node."""
         commands, first_index = [], 0
         for gpu_count, node_lists in _group_nodes_by_gpus(self.job_id).items():
             node_count = len(expand_host_list("Nodes", node_list := ",".join(node_lists)))

@@ -5,7 +5,7 @@ import math
 from nodelease.protocol.node import NodeReport
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Decommission
+from nodelease.scheduler.ownership.states import Decommission, get_lasting_drain
 from nodelease.scheduler.ownership.transitions import resend_terms
 
 LEAVE_TIME_TOLERANCE_S = 0.5  # A smaller change between two reports is delay in transit.
@@ -34,8 +34,8 @@ def decommission_nodes(ledger: Ledger, nodes: list[Node], reason: str) -> None:
         kill_time_s = min(ledger.now_s + ledger.policy.reclaim_grace_s, node.leave_time_s)
         kill_time_s = min(kill_time_s, drain.kill_time_s if drain else math.inf)
         if not isinstance(drain, Decommission):
-            ledger.set_drain(node, Decommission(f"leaving: {reason}", kill_time_s))
+            ledger.set_drain(node, Decommission(f"leaving: {reason}", kill_time_s, get_lasting_drain(drain)))
             if node.owner is None:
                 resend_terms(ledger, node)
         elif kill_time_s < drain.kill_time_s:
-            ledger.set_drain(node, Decommission(drain.reason, kill_time_s))
+            ledger.set_drain(node, Decommission(drain.reason, kill_time_s, drain.next_drain))

@@ -25,6 +25,7 @@ class _Need(NamedTuple):
     lifetime_s: float
     node_count: int
     constraints: Constraints
+    is_booked: bool = False  # For a later time, at which a new holder could not be counted on.
 
 
 def count_obtainable_nodes(ledger: Ledger, constraints: Constraints, same_label: str | None) -> int:
@@ -44,21 +45,48 @@ def compute_balance(ledger: Ledger) -> PoolBalance:
             free_nodes[_get_kind(node)].append(node)
     kinds = sorted(free_nodes, key=lambda kind: (kind.has_holder, kind.gpus, len(kind.labels)))
     surplus_nodes: set[Node] = set()
-    needs = list(_iterate_needs(ledger, surplus_nodes))
+    needs = [*_iterate_bookings(ledger), *_iterate_needs(ledger, surplus_nodes)]
     # Those that any node serves come last, so that they take no scarce one.
-    needs.sort(key=lambda need: (need.constraints == Constraints(), -need.lifetime_s))
+    needs.sort(key=lambda need: (not need.is_booked, need.constraints == Constraints(), -need.lifetime_s))
     max_lifetime_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
     matching_kinds: dict[Constraints, list[NodeKind]] = {}
     missing_counts: Counter[Constraints] = Counter()
-    for lifetime_s, count, constraints in needs:
+    for lifetime_s, count, constraints, is_booked in needs:
         if constraints not in matching_kinds:
             matching_kinds[constraints] = list(filter(constraints.matches_kind, kinds))
         for nodes in map(free_nodes.__getitem__, matching_kinds[constraints]):
             while count and nodes and nodes[-1].leave_time_s >= ledger.now_s + lifetime_s:
                 nodes.pop()
                 count -= 1
+        for node in sorted(surplus_nodes, key=lambda node: node.name) if is_booked else ():
+            if (
+                count
+                and node.leave_time_s >= ledger.now_s + lifetime_s
+                and constraints.matches_kind(_get_kind(node))
+            ):
+                surplus_nodes.remove(node)
+                count -= 1
         missing_counts[constraints] += count if lifetime_s < max_lifetime_s else 0
     return PoolBalance(*_group_shortages(ledger, +missing_counts), surplus_nodes.union(*free_nodes.values()))
+
+
+def _iterate_bookings(ledger: Ledger) -> Iterator[_Need]:
+    """Yield the nodes of reservations and of requests with `start_after_s`, less those in use."""
+    ledger.refresh_indexes()
+    used_counts = Counter[str]()
+    for run in ledger.open_runs.values():
+        used_counts[run.record.user] += len(run.nodes) if run.record.urgent else 0
+    for demand in (*ledger.demands["reservation"].values(), *ledger.demands["urgent"].values()):
+        count = demand.node_count
+        if demand.kind == "reservation" and demand.start_time_s <= ledger.now_s:
+            count -= min(count, used_counts[demand.user])
+            used_counts[demand.user] -= demand.node_count - count
+        elif demand.kind == "urgent":
+            count -= len(ledger.handoffs[demand.id].nodes) if demand.id in ledger.handoffs else 0
+        if count > 0 and demand.start_time_s > -math.inf:
+            lifetime_s = max(demand.min_leave_time_s, demand.start_time_s) - ledger.now_s
+            constraints = _select_label_value(ledger, demand.constraints, demand.same_label)
+            yield _Need(lifetime_s, count, constraints, is_booked=True)
 
 
 def _iterate_needs(ledger: Ledger, surplus_nodes: set[Node]) -> Iterator[_Need]:
@@ -113,7 +141,8 @@ def _list_matching_groups(ledger: Ledger, constraints: Constraints) -> list[Node
 
 
 def _get_kind(node: Node) -> NodeKind:
-    return _create_kind(node.description, has_holder=node.description.holder is not None)
+    kind = _create_kind(node.description, has_holder=node.description.holder is not None)
+    return kind._replace(holder_node_name=node.name) if kind.has_holder else kind
 
 
 def _create_kind(node: NodeType | NodeDescription, *, has_holder: bool) -> NodeKind:

@@ -7,11 +7,11 @@ from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.batch_pool.decommissions import decommission_nodes
 from nodelease.scheduler.batch_pool.demand import compute_balance
 from nodelease.scheduler.batch_pool.transfers import apply_transfer_reports, list_transfers
-from nodelease.scheduler.drains import remove_nodes
+from nodelease.scheduler.drains import is_kept_for_drain, remove_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.nodes import end_ownership
-from nodelease.scheduler.ownership.states import Decommission, Transfer
+from nodelease.scheduler.ownership.states import Decommission, Transfer, get_lasting_drain
 
 BRIDGE_TIMEOUT_S = 60.0  # Three times the timeout of one of its calls to the batch system.
 
@@ -38,18 +38,22 @@ def apply_pool_report(ledger: Ledger, report: PoolReport) -> None:
     decommission_nodes(ledger, released_nodes, "the bridge has released it")
     reason = "its holder job has ended"
     ended_nodes = [node for node, id in holder_ids.items() if report.ended_holder_ids.get(node.name) == id]
-    decommission_nodes(ledger, [node for node in ended_nodes if node.boot_id is not None], reason)
+    decommission_nodes(
+        ledger,
+        [node for node in ended_nodes if node.boot_id is not None or get_lasting_drain(node.drain)],
+        reason,
+    )
     absent_nodes = [node for node in ended_nodes if node.boot_id is None]
     for node in absent_nodes:
         end_ownership(ledger, node, reason)
-    remove_nodes(ledger, absent_nodes, reason)
+    remove_nodes(ledger, [node for node in absent_nodes if not is_kept_for_drain(node)], reason)
 
 
 def build_pool_state(ledger: Ledger) -> PoolState:
     missing_count, shortages, surplus_nodes = compute_balance(ledger)
     nodes = []
     for node in ledger.nodes.values():
-        if (holder := node.description.holder) is None:
+        if (holder := node.description.holder) is None or is_kept_for_drain(node):
             continue
         if node.quarantine is not None:
             nodes.append(PoolNode(node.name, holder.id, "unreachable"))

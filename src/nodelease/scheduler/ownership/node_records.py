@@ -13,6 +13,7 @@ from nodelease.scheduler.ownership.states import (
     OwnershipState,
     Reclaiming,
     Transfer,
+    get_lasting_drain,
 )
 from nodelease.scheduler.records import FaultReport, NodeRecord
 
@@ -39,8 +40,10 @@ def build_record(node: Node) -> NodeRecord:
             isinstance(drain, HealthFailure),
         )
         record.transfer = drain.owner if isinstance(drain, Transfer) else None
-        if isinstance(drain, FaultExclusion):
-            record.fault_report = FaultReport(drain.user, drain.expiry_time_s)
+        if (lasting_drain := get_lasting_drain(drain)) and lasting_drain is not drain:
+            record.next_drain_reason = lasting_drain.reason
+        if isinstance(lasting_drain, FaultExclusion):
+            record.fault_report = FaultReport(lasting_drain.user, lasting_drain.expiry_time_s)
     return record
 
 
@@ -68,10 +71,16 @@ def _load_drain(record: NodeRecord) -> Drain | None:
     if record.drain_reason is None:
         return None
     common = record.drain_reason, record.drain_time_s or record.reclaim_time_s or 0.0
+    next_reason = record.next_drain_reason
+    next_drain = None if next_reason is None else _load_lasting_drain(record, next_reason, common[1])
     if record.is_decommissioned:
-        return Decommission(*common)
+        return Decommission(*common, next_drain)
     if record.transfer is not None:
-        return Transfer(*common, record.transfer)
-    if record.fault_report is not None:
-        return FaultExclusion(*common, record.fault_report.user, record.fault_report.expiry_time_s)
-    return HealthFailure(*common) if record.is_unhealthy else Drain(*common)
+        return Transfer(*common, record.transfer, next_drain)
+    return HealthFailure(*common) if record.is_unhealthy else _load_lasting_drain(record, *common)
+
+
+def _load_lasting_drain(record: NodeRecord, reason: str, kill_time_s: float) -> Drain:
+    if (report := record.fault_report) is None:
+        return Drain(reason, kill_time_s)
+    return FaultExclusion(reason, kill_time_s, report.user, report.expiry_time_s)

@@ -86,7 +86,19 @@ class Transfer(Drain, frozen=True):
     """The clean node waits for the batch system's job of the urgent request `owner`."""
 
     owner: str
+    next_drain: Drain | None = None  # As in `Decommission`.
 
 
 class Decommission(Drain, frozen=True):
     """The agent exits when the node is clean, which ends its holder job."""
+
+    next_drain: Drain | None = (
+        None  # An administrator's drain or a `FaultExclusion`, which outlasts the holder.
+    )
+
+
+def get_lasting_drain(drain: Drain | None) -> Drain | None:
+    """Return the part of `drain` that also applies under the node's next holder."""
+    if isinstance(drain, Decommission | Transfer):
+        return drain.next_drain
+    return None if isinstance(drain, HealthFailure) else drain
