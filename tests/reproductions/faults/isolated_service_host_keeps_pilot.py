@@ -1,0 +1,86 @@
+"""A pilot whose service host is cut off from the nodes never moves to another host, so no task runs.
+
+Steps: in a private network namespace (it needs root and nft), a pilot runs on one of two service hosts. That
+    host's packets to the agents are dropped, as when a head machine loses its link to the compute network.
+    It still reaches the scheduler and the store. A task is submitted. The control run drops all of the
+    host's packets.
+Promise: OWN-14, OWN-11. The scheduler and the other service host reach every node.
+Expected: the pilot's process is replaced on the other host, as in the control run, and the task runs.
+Got: the pilot releases all nodes as unreachable, which kills its running tasks, gets them back, and repeats
+    that for as long as the fault lasts.
+Cause: scheduler/owners/incarnations.py:69 replaces a process only if its renewals stop, and
+    scheduler/owners/pilots.py:287 blames each node for a release as `unreachable`.
+"""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from support import (
+    Result,
+    poll_until,
+    require_control,
+    require_setup,
+    run_cli,
+    run_reproduction,
+    start_cluster,
+    wait_until,
+)
+
+CLONE_NEWNET = 0x4000_0000
+HOST_GROUP_ID = 47201  # It marks the sockets of the service host and of its pilots.
+TIMEOUT_S = 55
+
+
+def enter_network_namespace():
+    require_setup(ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "a private network namespace needs root")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def drop_packets(condition):
+    """A closed socket has no group, and still retransmits, so `condition` spares only the group 0."""
+    rule = f"type filter hook output priority 0; meta skgid 0 accept; {condition} drop"
+    rules = f"table ip cut {{\nchain output {{\n{rule}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def list_agent_hosts(cluster):
+    pids = [process["pid"] for process in cluster.list_processes() if process["name"].startswith("node")]
+    lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+    hosts = {
+        line.split()[3].partition(":")[0] for line in lines if any(f"pid={pid}," in line for pid in pids)
+    }
+    return hosts - {"127.0.0.1"}  # That is the address of the clients too.
+
+
+def run_task(*, reaches_scheduler):
+    enter_network_namespace()
+    with start_cluster(3, replicas=3) as cluster:
+        os.kill(cluster.get_pid("service1"), signal.SIGTERM)
+        wait_until(lambda: all(p["name"] != "service1" for p in cluster.list_processes()), "service1 exited")
+        start = ("local", "start", "--state-dir", cluster.state_directory, "service1")
+        run_cli(*start, check=True, group=HOST_GROUP_ID)
+        cluster.start_pilot("tomo", 3)
+        run_cli("task", "submit", "--pilot", "tomo", "--wait", "--", "true", check=True)
+        events = run_cli("events", check=True).stdout
+        require_setup("on service1" in events and "on service2" not in events, f"{events=}")
+        hosts = ", ".join(list_agent_hosts(cluster))
+        drop_packets(f"ip daddr {{ {hosts} }}" if reaches_scheduler else f"meta skgid {HOST_GROUP_ID}")
+        cluster.start_cli("task", "submit", "--pilot", "tomo", "--", "touch", "ran")
+        has_run = poll_until(Path("ran").exists, TIMEOUT_S)
+        events = run_cli("events", check=True).stdout
+    return Result(
+        has_run, f"{has_run=} after {TIMEOUT_S} s, with {events.count('unreachable')} releases as unreachable"
+    )
+
+
+def check_task():
+    require_control(run_task(reaches_scheduler=False))
+    return run_task(reaches_scheduler=True)
+
+
+run_reproduction(check_task)
