@@ -34,6 +34,8 @@ def _describe_receipt(receipt: Receipt) -> str:
     if not (ranges := _merge_id_ranges(receipt)):
         return "no task to resubmit"
     ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+    if receipt.known_task_count:
+        ids += f"; {receipt.known_task_count} of them had already been accepted"
     verb = "already accepted" if receipt.is_duplicate else "accepted"
     return f"{verb} task {ids}" if receipt.task_count == 1 else f"{verb} {receipt.task_count} tasks: {ids}"
 

@@ -15,8 +15,9 @@ from nodelease.cli.connection import PilotOption, open_client
 from nodelease.client.client import Client
 from nodelease.protocol.tasks import Task
 
-# A spreadsheet runs a cell that starts with one of these characters, unless it is a number.
-_FORMULA_PATTERN = re.compile(r"(?![+-][0-9.]+([eE][+-]?[0-9]+)?$)\s*[=+@-]")
+# A spreadsheet runs a cell that starts with one of these characters. Numbers alone can call no function.
+_NUMBER = r"[+-]?(?:[0-9.]++(?:[ed][+-]?[0-9]++)?|inf(?:inity)?|nan)"
+_FORMULA_PATTERN = re.compile(rf"(?!\s*+(?:{_NUMBER}(?:[\s,;]++|\Z))++\Z)\s*+[=+@-]", re.IGNORECASE)
 
 
 def export_tasks(

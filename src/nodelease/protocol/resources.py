@@ -292,6 +292,7 @@ class Event(Struct):
     detail: str
     user: str | None = None  # Of `owner`.
     work: Work | None = None  # Of the kind "work".
+    overdue_s: dict[str, float] = {}  # By node: how long before `time` its grant had expired, in an outage.
 
 
 class Status(Struct, kw_only=True):

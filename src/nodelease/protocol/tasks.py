@@ -54,6 +54,7 @@ class Receipt(Struct, omit_defaults=True):
     id_ranges: list[tuple[int, int]]  # (first, last), inclusive, in the order of the entries.
     is_duplicate: bool
     is_pilot_active: bool = True  # As in `TaskSummary`.
+    known_task_count: int = 0  # Unless `is_duplicate`: the tasks that their `key` had already added.
 
 
 class TaskSelection(Spec, frozen=True, kw_only=True):

@@ -252,11 +252,16 @@ class Ledger:
         work: Work | None = None,
     ) -> None:
         names = [node.name for node in nodes]
+        overdue_s = {}
         if kind in OWNERSHIP_END_KINDS:
             for name in names:
                 self.outbox.revoked_nodes.pop(name, None)
+                if name in self.outbox.overdue_s:
+                    overdue_s[name] = self.outbox.overdue_s.pop(name)
         user = entry.record.user if (entry := self.owners.get(owner or "")) else None
-        event = EventRecord(self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work)
+        event = EventRecord(
+            self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work, overdue_s
+        )
         self.events.append(event)
         self.save(event)
         self.outbox.topics[EVENTS_TOPIC] = None

@@ -24,5 +24,6 @@ class Outbox:
     fenced_pilots: list[PilotProcess] = field(default_factory=list)
     topics: dict[str, None] = field(default_factory=dict)
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
+    overdue_s: dict[str, float] = field(default_factory=dict)  # Of those nodes, as in `Event`.
     has_handoff_report: bool = False
     has_complete_handoff: bool = False  # Of an urgent request.

@@ -271,6 +271,7 @@ class EventRecord(StoredRecord):
     detail: str = ""
     user: str | None = None
     work: Work | None = None
+    overdue_s: dict[str, float] = {}
 
     @property
     def key(self) -> str:

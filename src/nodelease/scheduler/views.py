@@ -234,6 +234,7 @@ class LedgerView:
             record.detail,
             record.user,
             record.work,
+            record.overdue_s,
         )
 
     def build_status(self, leader_name: str) -> resources.Status:

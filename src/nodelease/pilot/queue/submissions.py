@@ -44,7 +44,7 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
 
     Calls whose submission `has_references` must not overlap.
     """
-    is_duplicate = True
+    is_duplicate, known_task_count = True, 0
     if (stored := await find_receipt(queue, validated.key)) is None:
         _check_limits(queue, validated, conditions)
         plan = await plan_submission(queue, validated)
@@ -52,11 +52,13 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
             record = plan.create_record()
             queue.append(record)
             stored, is_duplicate = record.receipt, not record.blocks
+            known_task_count = 0 if is_duplicate else validated.task_count - plan.new_task_count
             if len(record.blocks) > 1:
                 await queue.finish_jobs()
     if stored.digest not in (validated.digest, validated.legacy_digest):
         raise ConflictError("$key was already submitted with other content", key=validated.key)
-    return await expand_receipt(queue, stored, is_duplicate=is_duplicate)
+    receipt = await expand_receipt(queue, stored, is_duplicate=is_duplicate)
+    return replace(receipt, known_task_count=known_task_count)
 
 
 def append_tasks(queue: TaskQueue, submission: Submission) -> None:
@@ -112,6 +114,10 @@ class SubmissionPlan:
             self._add_new_entries(size, 1)
         if entries:
             self._blocks.append((pack_block(entries), b"".join(items)))
+
+    @property
+    def new_task_count(self) -> int:
+        return self._task_count
 
     def create_record(self) -> Accepted:
         """The caller appends it before its next `await`."""

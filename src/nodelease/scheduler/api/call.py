@@ -74,7 +74,12 @@ class Call:
         return pilot
 
     def get_run(self, *, is_read: bool = False) -> Run:
-        run = self.scheduler.get_run(self.kind, self.request.match_info["id"], self.principal.user)
+        reference = self.request.match_info["id"]
+        if not self.sees_all_users:  # Another user's run is no answer about this user's id.
+            run_id, _, user = reference.partition("@")
+            require_user(self.principal, user or self.principal.user)
+            reference = f"{run_id}@{self.principal.user}"
+        run = self.scheduler.get_run(self.kind, reference, self.principal.user)
         if not (is_read and self.is_visible(run.record.user)):
             require_user(self.principal, run.record.user)
         return run

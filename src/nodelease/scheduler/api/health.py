@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import ssl
 import time
 from pathlib import Path
 
@@ -10,9 +11,12 @@ from nodelease.api.authentication import Authenticator
 from nodelease.certificates import EXPIRY_WARNING_PERIOD, STORE_ROLE, read_expiry
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.resources import Principal
 from nodelease.protocol.tokens import EXPIRY_WARNING_PERIOD_S
 from nodelease.store.client import StoreClient
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME
+from nodelease.transport.tls import Identity, create_context
 
 PROBE_INTERVAL_S = 5.0
 PROBE_TIMEOUT_S = 3.0
@@ -31,11 +35,28 @@ class Health:
             f"{role}/{name}.pem": read_expiry(Path(config.tls_directory, role, f"{name}.pem")).timestamp()
             for role in ("scheduler", STORE_ROLE)
         }
+        self._replica_expiry_times: dict[str, float] = {}  # Of the other replicas that have answered.
+        self._other_replicas = [replica for replica in config.scheduler if replica.name != name]
+        self._context = create_context(config.tls_directory, Identity("scheduler", name), is_server=False)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
+            for replica in self._other_replicas:
+                group.create_task(self._track_certificate(replica.name, replica.address))
             group.create_task(self._probe_store_members())
             group.create_task(self._track_tokens())
+
+    async def _track_certificate(self, name: str, address: str) -> None:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    _, writer = await asyncio.open_connection(
+                        *split_address(address), ssl=self._context, server_hostname=SERVICE_SERVER_NAME
+                    )
+                expiry_time = ssl.cert_time_to_seconds(writer.get_extra_info("peercert")["notAfter"])
+                writer.transport.abort()
+                self._replica_expiry_times[f"scheduler/{name}.pem"] = expiry_time
 
     async def _track_tokens(self) -> None:
         while True:
@@ -60,7 +81,7 @@ class Health:
             for name, is_up in self.store_members_up.items()
             if not is_up
         ]
-        for name, expiry_time in self.certificate_expiry_times.items():
+        for name, expiry_time in (self.certificate_expiry_times | self._replica_expiry_times).items():
             if expiry_time < time.time() + EXPIRY_WARNING_PERIOD.total_seconds():
                 date = _format_date(expiry_time)
                 warnings.append(

@@ -56,6 +56,7 @@ class HistoryRoutes:
         limit: Index = DEFAULT_EVENT_COUNT,
         node: str | None = None,
         wait: Wait = 0.0,
+        with_archive: bool = True,
     ) -> list[Event]:
         """The first events after sequence number `after`, or the newest without it."""
         limit = min(limit, MAX_EVENT_COUNT)
@@ -66,9 +67,19 @@ class HistoryRoutes:
                 events = await event_log.list_events(after, limit, node)
         else:
             events = call.view.list_events(after, limit, node)
+        is_known = node is None or node in call.scheduler.ledger.nodes
+        if (
+            after is None
+            and len(events) < limit
+            and with_archive
+            and is_known
+            and call.replica.event_log.has_archive
+        ):
+            async with self._lock_event_log(call) as event_log:
+                events = await event_log.list_newest_events(limit, node)
         if events:
             return events
-        if node is not None and node not in call.scheduler.ledger.nodes:
+        if not is_known:
             raise NotFoundError("$node is not in the cluster", node=node)
 
         def has_new_event() -> bool:
@@ -82,10 +93,12 @@ class HistoryRoutes:
         await call.leader.wait_until(EVENTS_TOPIC, has_new_event, wait)
         return call.view.list_events(newest_sequence, limit, node)
 
-    async def get_node_history(self, call: Call, name: str, at: UnixTime | None = None) -> NodeHistory:
+    async def get_node_history(
+        self, call: Call, name: str, at: UnixTime | None = None, with_archive: bool = True
+    ) -> NodeHistory:
         """The node's recent ownerships, or the last that started by `at` and the next."""
         async with self._lock_event_log(call) as event_log:
-            return await event_log.get_node_history(name, at)
+            return await event_log.get_node_history(name, at, with_archive=with_archive)
 
     async def list_returns(self, call: Call) -> list[NodeReturn]:
         """Who got each node of the request next, and when. Empty once its grant's event is archived."""

@@ -1,6 +1,5 @@
 """Prometheus metrics. Only the leader reports the state of the cluster, so that sums count it once."""
 
-import asyncio
 import math
 from collections.abc import Iterator, Mapping
 from typing import cast, get_args
@@ -48,7 +47,7 @@ class Metrics(Collector):
     async def run(self) -> None:
         """Count the answers of each term of this replica. They are read from its events, off the handoff."""
         while True:
-            await asyncio.sleep(OBSERVATION_INTERVAL_S)
+            await self._replica.wait_until(lambda: self._replica.leader is not None, OBSERVATION_INTERVAL_S)
             if leader := self._replica.leader:
                 await self._observe_term(leader)
 
@@ -58,6 +57,8 @@ class Metrics(Collector):
         sequence = next((event.sequence for event in inherited_events), 0)
         unstarted_owners: set[str] = set()
         while self._replica.leader is leader:
+            # The last pass follows the end of the term, whose events the next leader does not count.
+            await self._replica.wait_until(lambda: self._replica.leader is not leader, OBSERVATION_INTERVAL_S)
             view = leader.create_view()
             for event in view.list_events(sequence, len(ledger.events), None):
                 sequence, owner = event.sequence, event.owner or ""
@@ -66,7 +67,6 @@ class Metrics(Collector):
                 elif owner.startswith("urgent:") and event.kind in ("granted", "transferred"):
                     unstarted_owners.add(owner)
             unstarted_owners = {owner for owner in unstarted_owners if not self._observe_start(leader, owner)}
-            await asyncio.sleep(OBSERVATION_INTERVAL_S)
 
     def _observe_start(self, leader: Leader, owner: str) -> bool:
         """Return False while the request's command may still start."""

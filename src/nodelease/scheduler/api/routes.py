@@ -399,6 +399,9 @@ async def _estimate_urgent(
     if check_program:
         await require_program(call, body)
     check_urgent_limits(call.scheduler.ledger, body, call.principal)
+    ledger = call.scheduler.ledger
+    if ledger.is_recovering:  # The first reports of the term decide which nodes can be had.
+        await asyncio.sleep(ledger.recovery_time_s - call.now_s)
     return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
 
 

@@ -130,9 +130,12 @@ class History:
                 event.nodes, Ownership(owner, user, event.epoch, self.time, reason)
             )
         elif event.kind in OWNERSHIP_END_KINDS:
+            self.apply_expiries(event, self.time)
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
         elif event.kind == "reclaimed":
             self._record_reclaim(event.nodes, reason)
+        elif event.kind == "reclaim_withdrawn":
+            self._record_reclaim(event.nodes, None)
         elif event.kind == "swapped" and (original := self.ownerships.get(event.nodes[0])):
             self._record_reclaim(event.nodes[1:], original.end_reason)
             self._record_reclaim(event.nodes[:1], None)
@@ -140,6 +143,12 @@ class History:
             self.apply_work(owner, user, event.work)
             if event.kind == "deleted":  # The totals of the next pilot of this name start at 0.
                 self.work.pop(owner, None)
+
+    def apply_expiries(self, event: Event, time: float) -> None:
+        """End the ownerships of `event` that had expired by `time`, during an outage of the scheduler."""
+        for name, overdue_s in event.overdue_s.items():
+            if (end_time := round(event.time - overdue_s, 3)) <= time:
+                self._end_ownerships([name], None, end_time)
 
     def apply_work(self, owner: str, user: str, work: Work) -> None:
         """A new leader may know smaller totals than its predecessor has recorded; they are ignored."""
@@ -172,15 +181,16 @@ class History:
         for ownership, group in self._group_open_nodes(names).items():
             self.ownerships |= dict.fromkeys(group, replace(ownership, end_reason=reason))
 
-    def _end_ownerships(self, names: Iterable[str], reason: str | None) -> None:
+    def _end_ownerships(self, names: Iterable[str], reason: str | None, time: float | None = None) -> None:
         for ownership, group in self._group_open_nodes(names).items():
+            end_time = self.time if time is None else max(time, ownership.start_time)
             limit = "loan" if ownership.start_reason.startswith("loan") else "walltime"
             end_reason = reason or ownership.end_reason or f"the {limit} ended"
             self.ownerships |= dict.fromkeys(
-                group, replace(ownership, end_time=self.time, end_reason=end_reason)
+                group, replace(ownership, end_time=end_time, end_reason=end_reason)
             )
             usage = _get_usage(self._usage, ownership.owner, ownership.user)
-            usage.node_s += len(group) * (self.time - ownership.start_time)
+            usage.node_s += len(group) * (end_time - ownership.start_time)
 
 
 def _group_names(groups: dict[Ownership, list[str]], ownerships: Iterable[tuple[str, Ownership]]) -> None:

@@ -6,7 +6,9 @@ import itertools
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
@@ -31,6 +33,8 @@ MOVE_INTERVAL_S = 10.0  # Between attempts to move segments from the store to `a
 WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed slot-seconds.
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
 SEGMENT_NODE_NAME_COUNT = 200_000
+EXPIRY_LOOKAHEAD_S = 60.0  # After an outage, the next leader ends the expired grants within this time.
+HISTORY_EVENT_COUNT = 100  # The newest events of a node, which its history covers at least.
 
 ValueDecoder = Callable[[Mapping[str, bytes]], list[Record]]
 
@@ -210,11 +214,20 @@ class EventLog:
 
     async def _replay_events(self, unix_time: float | None) -> History:
         history, events = await self._open_log_at(unix_time)
+        stop_time = math.inf
         async for event in events:
-            if unix_time is not None and event.time > unix_time:
+            if unix_time is None or (event.time <= unix_time and stop_time == math.inf):
+                history.apply_event(event)
+            elif event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
+                history.apply_expiries(event, unix_time)
+            else:
                 break
-            history.apply_event(event)
         return history
+
+    @property
+    def has_archive(self) -> bool:
+        """Whether older events than the ledger's may exist."""
+        return bool(self._checkpoint) and self.is_sealed(0)
 
     def is_sealed(self, after: int) -> bool:
         """Return whether events that follow sequence number `after` may be in the archive."""
@@ -222,7 +235,7 @@ class EventLog:
         return bool(events) and after < events[0].sequence - 1
 
     async def list_events(self, after: int, limit: int, node: str | None) -> list[Event]:
-        _, events = await self._open_log(lambda sequence, _: sequence > after, skips_gaps=True)
+        _, events = await self._open_log(partial(_is_after, after), skips_gaps=True)
         matches: list[Event] = []
         async for event in events:
             if len(matches) >= limit:
@@ -231,9 +244,32 @@ class EventLog:
                 matches.append(event)
         return matches
 
-    async def get_node_history(self, node: str, at: float | None) -> NodeHistory:
-        """Return the ownerships of the ledger's events, or the last that started by `at` and the next."""
-        history, events = await self._open_log_at(at)
+    async def list_newest_events(self, limit: int, node: str | None) -> list[Event]:
+        """Read ever further into the archive, until it has `limit` events."""
+        records = self._ledger.events
+        newest_sequence, span = (records[-1].sequence if records else 0), max(1, len(records))
+        matches = deque(self._create_view().list_events(None, limit, node), limit)
+        after = records[0].sequence - 1 if records else 0
+        while len(matches) < limit and after > 0:
+            span *= 4
+            after = max(0, newest_sequence - span) if newest_sequence - span < after else after
+            matches.clear()
+            _, events = await self._open_log(partial(_is_after, after), skips_gaps=True)
+            async for event in events:
+                if node is None or node in event.nodes:
+                    matches.append(event)
+        return list(matches)
+
+    async def get_node_history(
+        self, node: str, at: float | None, *, with_archive: bool = True
+    ) -> NodeHistory:
+        """Return the ownerships of the newest events, or the last that started by `at` and the next."""
+        is_searched = at is None and with_archive and self.has_archive and node in self._ledger.nodes
+        if is_searched and (newest := await self.list_newest_events(HISTORY_EVENT_COUNT, node)):
+            is_needed = partial(_is_after, newest[0].sequence - 1)
+            history, events = await self._open_log(is_needed, skips_gaps=True)
+        else:
+            history, events = await self._open_log_at(at)
         unix_time = time.time() if at is None else at
         ownerships = [history.ownerships[node]] if node in history.ownerships else []
         async for event in events:
@@ -276,6 +312,10 @@ class EventLog:
         if start_time > history.start_time:
             before = (await self._replay_events(start_time)).compute_usage(start_time)
         return build_usage_report(start_time, end_time, before, after if start_time < end_time else {})
+
+
+def _is_after(after: int, last_sequence: int, _: float) -> bool:
+    return last_sequence > after
 
 
 def _get_work(pilot: Pilot) -> Work:

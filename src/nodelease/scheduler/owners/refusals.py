@@ -37,7 +37,8 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
     """Return what the plan would do if `run`, which is not in the ledger, were added now."""
     demand = create_urgent_demand(ledger.config, run, run.deadline_time_s, is_dry_run=True)
     assignment = compute_plan(ledger, Scope.URGENT, [demand]).assignments.get(demand.id)
-    if assignment is None:
+    # A new leader keeps an assignment without nodes for a request that unreported nodes could serve.
+    if assignment is None or not (assignment.node_count or demand.is_held):
         schedule = create_schedule(ledger, Scope.URGENT, [demand])
         with schedule.lift_reservations(demand):
             count = schedule.count_obtainable_nodes(demand)

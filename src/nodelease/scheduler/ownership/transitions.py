@@ -21,6 +21,7 @@ from nodelease.scheduler.ownership.states import (
 )
 
 SIGTERM = 15
+MIN_OVERDUE_S = 1.0  # A leader that runs ends an expired grant sooner.
 
 
 class Event(Struct, frozen=True, gc=False):
@@ -153,6 +154,8 @@ def _remove_from_owner(ledger: Ledger, node: Node, grant: Granted) -> None:
     del owner.nodes[node.name]
     node.cost = None
     ledger.outbox.revoked_nodes[node.name] = grant.owner
+    if (overdue_s := ledger.now_s - grant.end_time_s) > MIN_OVERDUE_S:
+        ledger.outbox.overdue_s[node.name] = round(overdue_s, 3)
     if isinstance(owner, Pilot):
         ledger.mark_removed_grant(owner, node)
         if owner.loaned_nodes.pop(node.name, None):

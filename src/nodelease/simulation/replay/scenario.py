@@ -134,11 +134,14 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
         BatchJob(job.submit_time_s, _get_run_time(job), job.walltime_s, count_groups(size, group_limit))
         for job, size in zip(trace_jobs, sizes, strict=True)
     ]
-    duration_s = max(jobs[-1].submit_time_s, *(job.run_time_s for job in jobs))
+    # No job arrives after `duration_s`, so a longer job must not extend the measured period.
+    max_time_s = parameters.duration_s or math.inf
+    duration_s = min(max_time_s, max(jobs[-1].submit_time_s, *(job.run_time_s for job in jobs)))
     run_times_s = list(map(_get_run_time, trace_jobs))
     exact_sizes = [job.processor_count / cores_per_node for job in trace_jobs]
 
     def compute_load(node_counts: Iterable[float], times_s: Iterable[float]) -> float:
+        times_s = (min(time_s, max_time_s) for time_s in times_s)
         return math.fsum(map(operator.mul, node_counts, times_s)) / (node_count * duration_s)
 
     summary = TraceSummary(
@@ -151,7 +154,8 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
         load_after_time_limits=compute_load(exact_sizes, run_times_s),
         load_after_node_rounding=compute_load(sizes, run_times_s),
         load_after_clipping=compute_load((min(size, size_limit) for size in sizes), run_times_s),
-        batch_load=sum(job.node_count * job.run_time_s for job in jobs) / (group_count * duration_s),
+        batch_load=sum(job.node_count * min(job.run_time_s, max_time_s) for job in jobs)
+        / (group_count * duration_s),
         skipped_line_count=trace.skipped_line_counts.total(),
         skipped_line_counts=dict(trace.skipped_line_counts),
         unlimited_job_count=sum(job.requested_time_s is None for job in trace_jobs),

@@ -39,7 +39,7 @@ export function renderNodeList({ query }) {
 
 export function renderNodePage({ segments: [, name] }) {
   const path = createPath("nodes", name);
-  const eventsPath = `events?${new URLSearchParams({ node: name, limit: EVENT_COUNT })}`;
+  const eventsPath = `events?${new URLSearchParams({ node: name, limit: EVENT_COUNT, with_archive: false })}`;
   return renderResource(path, NODE_MAX_AGE_MS, (node) => [
     createSection(
       `Node ${node.name}`,
@@ -56,8 +56,11 @@ export function renderNodePage({ segments: [, name] }) {
         "Agent version": node.version,
       }),
     ),
-    createSection("Owners", renderResource(`${path}/history`, LIST_MAX_AGE_MS, createOwnershipTable)),
-    createSection("Events", renderResource(eventsPath, LIST_MAX_AGE_MS, createEventTable)),
+    createSection(
+      "Recent owners",
+      renderResource(`${path}/history?with_archive=false`, LIST_MAX_AGE_MS, createOwnershipTable),
+    ),
+    createSection("Recent events", renderResource(eventsPath, LIST_MAX_AGE_MS, createEventTable)),
   ]);
 }
 
