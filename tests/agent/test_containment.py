@@ -102,6 +102,7 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     assert environment == {
         "USER": site.agent_user,
         "A": "b c",
+        "PWD": str(site.work_directory),
         "CUDA_VISIBLE_DEVICES": "0,1",
         "NODELEASE_NODE": "node1",
         "NODELEASE_OWNER": "pilot:p",
@@ -295,10 +296,7 @@ async def test_task_that_ended_unreaped_before_the_signal_is_exited(site, grace_
     os.kill(init_pid, signal.SIGSTOP)
     (site.work_directory / "finish").touch()
     await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
-    revocation = asyncio.create_task(site.revoke(2, grace_s))
-    await site.scheduler.receive(NodeReport, state="draining")
-    os.kill(init_pid, signal.SIGCONT)
-    await revocation
+    await site.revoke(2, grace_s)
     outcome = await pilot.receive_outcome(1)
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 

@@ -199,7 +199,17 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
     "past_exit_estimate": ([GRANT, REVOKE, ExitProgress(1.0), 2.0, Probe()], {"exit_estimate_s": None}),
     "no_estimate_when_clean": ([GRANT, REVOKE, ExitProgress(40.0), EMPTY], {"exit_estimate_s": None}),
     "lease_before_walltime": ([GRANT, 500.0, EMPTY], {"state": "ended", "end_reason": "lease_expired"}),
-    "walltime": ([RANK_GRANT, True, 100.0, TIMER], {"end_reason": "end_time", "exit_code": None}),
+    "walltime": ([RANK_GRANT, True, 100.0, TIMER, EMPTY], {"end_reason": "end_time", "exit_code": None}),
+    "walltime_with_slow_exit": ([RANK_GRANT, True, 100.0, TIMER, 102.0, Probe()], {"end_reason": "end_time"}),
+    "walltime_before_the_answer": ([RANK_GRANT, True, 100.0, TIMER], {"end_reason": None, "version": 0}),
+    "exit_read_after_walltime": (
+        [RANK_GRANT, True, 100.0, TIMER, Outcome(RANK_ATTEMPT_ID, 5, "exited", 0, 1.0)],
+        {"exit_code": 0, "command_epoch": 5},
+    ),
+    "expired_rank_grant": (
+        [5.0, replace(RANK_GRANT, rank_command=replace(RANK_GRANT.rank_command, valid_until_s=5.0))],
+        {"epoch": 0, "state": "clean"},
+    ),
     "rank_not_yet_started": ([RANK_GRANT], {"is_started": False, "lease_until_s": None}),
     "rank_started": ([RANK_GRANT, True], {"is_started": True, "state": "owned"}),
     "rank_exited": ([RANK_GRANT, True, Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0)], {"exit_code": 3}),
@@ -423,6 +433,14 @@ def test_delayed_grant_keeps_its_walltime(now_s, expected_kill_at_s, expected_de
     assert SetKillTimer(expected_kill_at_s) in effects
     [report] = [e.report for e in fence.handle_rank_start(True, now_s) if isinstance(e, SendReport)]
     assert (report.state, report.start_delay_s) == ("owned", expected_delay_s)
+
+
+def test_late_spawn_keeps_its_walltime():
+    rank = RankCommand(COMMAND, 60.0, "", granted_at_s=0.0, walltime_s=7.0)
+    fence = Driver([replace(RANK_GRANT, end_by_s=7.0, rank_command=rank)]).fence
+    effects = fence.handle_rank_start(True, 2.0, 1.5)
+    assert SetKillTimer(8.5) in effects
+    assert [effect.report.start_delay_s for effect in effects if isinstance(effect, SendReport)] == [1.5]
 
 
 def test_attempt_with_unsaved_files_runs_for_its_pilot_but_delays_no_handoff():

@@ -25,6 +25,6 @@ def test_unexpected_error_in_the_first_spare_is_raised(monkeypatch):
         raise AttributeError("missing function")
 
     monkeypatch.setattr(init_handle, "KeeperHandle", raise_error)
-    pool = ContainmentPool(ContainmentSettings(0, None, ""), None, None, lambda _: None)
+    pool = ContainmentPool(ContainmentSettings(0, None, ""), None, None, lambda _: None, None)
     with pytest.raises(AttributeError, match="missing function"):
         asyncio.run(pool.create_first_spare())

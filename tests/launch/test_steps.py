@@ -148,15 +148,34 @@ def test_terminal_in_a_job(client):
 @pytest.mark.parametrize(("signal_number", "exit_code"), [(signal.SIGTERM, 143), (signal.SIGKILL, -9)])
 def test_step_ends_with_its_client(client, signal_number, exit_code):
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
-    argv = [NODELEASE, "urgent", "exec", request.id, "--", "sh", "-c", "touch started; exec sleep 600"]
+    script = "exec 9> lock; flock 9; touch started; exec sleep 600"
+    argv = [NODELEASE, "urgent", "exec", request.id, "--", "sh", "-c", script]
     with subprocess.Popen(argv, stdin=subprocess.DEVNULL) as process:
         wait_for_file("started")
-        Path("stop").touch()
-        with pytest.raises(TimeoutError):  # The step holds the node.
-            client.wait_for_urgent(request.id, timeout_s=1)
         process.send_signal(signal_number)
     assert process.returncode == exit_code
+    assert subprocess.run(["flock", "-w", str(TIMEOUT_S), "lock", "true"]).returncode == 0
+    assert client.get_urgent(request.id).state == "running"
+    Path("stop").touch()
     assert client.wait_for_urgent(request.id).state == "succeeded"
+
+
+def test_step_from_outside_does_not_hold_a_finished_node(client):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1, walltime_s=10 * TIMEOUT_S)
+    access = client.get_urgent_access(request.id)
+    step = start_thread(lambda: client.run_step(access, ["sh", "-c", "touch started; exec sleep 6000"]))
+    wait_for_file("started")
+    Path("stop").touch()
+    assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    assert "the run has ended" in step.result(TIMEOUT_S).failure
+
+
+def test_step_of_another_rank_outlives_the_rank_of_its_node(client):
+    step = "touch started.$NODELEASE_RANK; until test -e exited; do sleep 0.05; done; sleep 0.5"
+    script = f"test $NODELEASE_RANK = 1 || exec {NODELEASE} exec --all -- sh -c '{step}'; "
+    script += "until test -e started.1; do sleep 0.05; done; touch exited"
+    request, output = run_request(client, ["sh", "-c", script], 2)
+    assert request.state == "succeeded", output
 
 
 def test_step_does_not_outlive_its_epoch(client):

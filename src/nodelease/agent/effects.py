@@ -1,5 +1,6 @@
 """What the fence asks its caller to do. The caller applies effects in order, before the next event."""
 
+import math
 from collections.abc import Hashable
 
 from msgspec import Struct
@@ -63,12 +64,13 @@ class StartProcess(Message):
     attempt_id: AttemptId
     command: Command
     start_by_s: float | None = None
-    spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it for a task.
+    spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it.
     stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
     cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
     run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
     is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
+    time_out_at_s: float = math.inf  # The init kills it then, also while the agent is stopped.
     optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
     result_target: ResultTarget | None = None
 
@@ -87,6 +89,7 @@ class SignalProcesses(Message):
     target: SignalTarget = "all"
     # Nothing starts any more, so the init closes after its last attempt. The fence's caller sets it.
     is_final: bool = False
+    is_warning: bool = False  # It announces a run's walltime, so the ranks that then exit stay `exited`.
 
 
 class CloseContainment(Message):

@@ -104,6 +104,10 @@ class Fence:
         return self._ownership.grant if self._ownership is not None and self._ownership.is_active else None
 
     @property
+    def is_starting_command(self) -> bool:
+        return (ownership := self._get_live_ownership()) is not None and not ownership.is_started
+
+    @property
     def has_unconfirmed_outcomes(self) -> bool:
         return self._delivery.has_outcomes
 
@@ -171,10 +175,14 @@ class Fence:
         self._delivery.remove_peer(peer)
         self._early_attaches = {key: attach for key, attach in self._early_attaches.items() if key[0] != peer}
 
-    def handle_rank_start(self, is_started: bool, now_s: float) -> list[Effect]:
-        """The Grant's command was executed, or its `start_by_s` had passed."""
+    def handle_rank_start(
+        self, is_started: bool, now_s: float, started_at_s: float = -math.inf
+    ) -> list[Effect]:
+        """The Grant's command was executed at `started_at_s`, or its `start_by_s` had passed."""
         if (ownership := self._get_live_ownership()) is not None:
-            ownership.is_started = is_started
+            ownership.is_started, rank = is_started, ownership.grant.rank_command
+            if is_started and rank is not None and ownership.is_active and now_s < ownership.end_at_s:
+                ownership.apply_start_delay(rank, started_at_s)
             if not is_started:
                 ownership.running.clear()
                 self._end_grant(ownership, "start_missed", now_s)
@@ -306,10 +314,12 @@ class Fence:
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
             return
+        rank = grant.rank_command
+        if rank is not None and rank.valid_until_s is not None and now_s >= rank.valid_until_s:
+            return  # The leader sends it again if the rank is still open.
         self.epoch = grant.epoch
         ownership = Ownership(grant, self._name, self._description, self._timeouts.return_margin_s)
         self._ownership = ownership
-        rank = grant.rank_command
         is_late = rank is not None and now_s > rank.start_by_s
         if rank is not None and not is_late:
             ownership.apply_start_delay(rank, now_s)
@@ -334,9 +344,7 @@ class Fence:
         if (ownership := self._ownership) is not None:
             ownership.is_revoked = True
             ownership.kill_at_s = min(ownership.kill_at_s, max(revoke.kill_at_s, now_s))
-            if revoke.signal_at_s < min(revoke.kill_at_s, ownership.signal_at_s):
-                ownership.revoke_signal_at_s = revoke.signal_at_s
-                ownership.signal_number = revoke.signal_number
+            ownership.apply_revoke_signal(revoke)
 
     def _attach(self, peer: Hashable, attach: Attach, now_s: float) -> None:
         epoch = attach.authority.epoch
@@ -430,7 +438,11 @@ class Fence:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
             if now_s >= ownership.signal_at_s and not ownership.is_signalled:
                 ownership.is_signalled = True
-                self._effects.append(SignalProcesses(ownership.signal_number, ownership.grant.signal_target))
+                grant = ownership.grant
+                is_warning = not grant.queue_id and not ownership.is_revoked
+                self._effects.append(
+                    SignalProcesses(ownership.signal_number, grant.signal_target, is_warning=is_warning)
+                )
 
     def _end_grant(self, ownership: Ownership, reason: EndReason, now_s: float) -> None:
         if ownership.is_active:

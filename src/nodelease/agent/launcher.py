@@ -14,7 +14,7 @@ import secrets
 import socket
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,7 @@ import msgspec
 from nodelease import linux
 from nodelease.agent.containment.channel import AgentToInit, AttemptEnded, InitToAgent, RankStarted
 from nodelease.agent.effects import StartProcess
+from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.ranks import RankGroup
 from nodelease.launch import control
 from nodelease.launch.control import AgentToServer, ConnectionKind, ContextFile, NewConnection
@@ -32,6 +33,7 @@ from nodelease.launch.environment import (
     create_run_variables,
 )
 from nodelease.launch.layout import COMMAND_STEP_ID, RunContext, Step, expand_node_list, read_cores
+from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.node import Grant, NodeReport
@@ -92,6 +94,7 @@ class Launcher:
         self._idle_peer_timeouts: list[asyncio.Timeout] = []  # Oldest first.
         self._sent_exit_count = 0
         self._reported_state = (False, "")
+        self._unsaved_log: UnsavedFiles | None = None  # Up to the latest exit of a process of `_group`.
 
     @functools.cached_property
     def _loop(self) -> asyncio.AbstractEventLoop:
@@ -135,7 +138,7 @@ class Launcher:
         self._write_hostfiles(step, is_once=rank.is_once)
         self._group = group = RankGroup(context, grant.epoch)
         self._tags.append(control.derive_run_tag(secret))
-        self._reported_state = (False, "")
+        self._reported_state, self._unsaved_log = (False, ""), None
         group.start_ranks(start.start_by_s)
         if rank.is_once:
             self._start_server(group)
@@ -152,20 +155,34 @@ class Launcher:
             if isinstance(message, AttemptEnded):
                 has_waiting_rank = any(packet == NewConnection("pmi") for packet, _ in self._packets)
                 is_server = message.outcome.attempt_id == group.server_id
+                self._unsaved_log = message.unsaved or self._unsaved_log
                 outcome = group.handle_outcome(
                     message.outcome,
                     is_granted=self._get_grant() is not None,
                     has_waiting_rank=has_waiting_rank,
                 )
                 if outcome is not None:
-                    unsaved = message.unsaved if outcome.kind == "exited" else None
-                    folded_messages.append(AttemptEnded(outcome, unsaved))
+                    folded_messages.append(self._create_ending(outcome))
                 if outcome is not None or (is_server and not has_waiting_rank):
                     self._close_server()
             elif not isinstance(message, RankStarted) or not message.is_started or group.handle_rank_start():
                 folded_messages.append(message)
         self._apply_changes(group)
         return folded_messages
+
+    def conclude_ranks(self, spooled_endings: Sequence[AttemptEnded] = ()) -> list[AttemptEnded]:
+        """The containment ends. Return the command's end if only its step server has outlived the ranks."""
+        if (group := self._group) is None or group.is_ended:
+            return []
+        messages = self.fold_messages(
+            [end for end in spooled_endings if group.is_running(end.outcome.attempt_id)]
+        )
+        if (outcome := group.conclude_ranks()) is not None:
+            messages.append(self._create_ending(outcome))
+        return [message for message in messages if isinstance(message, AttemptEnded)]
+
+    def _create_ending(self, outcome: Outcome) -> AttemptEnded:
+        return AttemptEnded(outcome, self._unsaved_log if outcome.kind == "exited" else None)
 
     def handle_containment_end(self) -> None:
         if self._group is not None:
@@ -176,6 +193,9 @@ class Launcher:
         if (group := self._group) is not None and group.epoch == report.epoch:
             report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
             report.step_count = group.step_count  # A change waits for the next heartbeat.
+            if group.failed_at_s is None and (report.failure or report.exit_code or report.end_reason):
+                group.failed_at_s = report.clock_s
+            report.failed_at_s = group.failed_at_s
 
     def _write_hostfiles(self, step: Step, *, is_once: bool) -> None:
         """Hydra and Dask read one line for each rank. Open MPI gives a name without `slots` all its cores."""

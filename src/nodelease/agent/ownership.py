@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from nodelease.agent.effects import PENDING_COPY_ERROR, RANK_ATTEMPT_ID, ResourceLimits, StartProcess
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import EndReason, Grant, NodeDescription, NodeReport, RankCommand
+from nodelease.protocol.node import EndReason, Grant, NodeDescription, NodeReport, RankCommand, Revoke
 from nodelease.protocol.packed_lists import unpack_host_list
 from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
 
@@ -89,6 +89,8 @@ class Ownership:
     def signal_at_s(self) -> float:
         """The start of the notice period of a Revoke, or of the one before `end_at_s`."""
         notice_s = self.grant.notice_s
+        if not self.grant.queue_id and self.revoke_signal_at_s < math.inf:
+            return self.revoke_signal_at_s
         return min(self.revoke_signal_at_s, self.end_at_s - notice_s if notice_s else math.inf)
 
     @property
@@ -109,17 +111,26 @@ class Ownership:
         # The result of the Grant's command stays in the report until the next Grant.
         report.is_started, report.exit_code = self.is_started, self.exit_code
         report.output_error, report.start_delay_s = self.output_error, self.start_delay_s
+        report.command_epoch = self.grant.epoch
         if not self.is_empty and now_s <= self.expected_empty_at_s:
             report.exit_estimate_s = self.expected_empty_at_s - now_s
         if not self.is_revoked:
             report.version, report.end_reason = self.version, self.end_reason
         if self.log_sync_count and self.is_revoked:
             report.output_error = report.output_error or PENDING_COPY_ERROR
-        elif self.log_sync_count:  # The leader reads no report after the one that ends the rank.
+        elif self.log_sync_count or self._may_have_exited(now_s):
+            # The leader reads no report after the one that ends the rank.
             report.state, report.exit_code, report.end_reason = "owned", None, None
+            if self.end_reason is not None:
+                report.version = 0  # It confirms no extension.
         if report.state != "clean":
             report.detail = self.detail
             report.lease_until_s = self.lease_until_s if self.lease_until_s < math.inf else None
+
+    def _may_have_exited(self, now_s: float) -> bool:
+        """Return whether the init has yet to tell if the command exited before its walltime."""
+        is_closing = self.end_reason == "end_time" and not self.is_revoked
+        return is_closing and RANK_ATTEMPT_ID in self.running and now_s < self.kill_at_s + CLOSE_TIMEOUT_S
 
     def raise_incarnation(self, incarnation: int) -> None:
         if incarnation > self._incarnation:
@@ -171,10 +182,18 @@ class Ownership:
             limits=limits,
             optional_directories=launch.optional_directories,
             result_target=launch.result_target,
+            time_out_at_s=attempt.time_out_at_s,
         )
 
+    def apply_revoke_signal(self, revoke: Revoke) -> None:
+        """A pilot's tasks get one signal. A run's command gets that of a Revoke also after its notice."""
+        is_first_for_run = not self.grant.queue_id and self.revoke_signal_at_s == math.inf
+        if revoke.signal_at_s < min(revoke.kill_at_s, math.inf if is_first_for_run else self.signal_at_s):
+            self.revoke_signal_at_s, self.signal_number = revoke.signal_at_s, revoke.signal_number
+            self.is_signalled &= not is_first_for_run
+
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
-        """Give a command its whole walltime if an outage has delayed its Grant."""
+        """Give a command that starts at `now_s` its whole walltime, if its Grant or its spawn is late."""
         max_delay_s = min(MAX_CHARGED_START_DELAY_S, rank.walltime_s / 2)
         if rank.granted_at_s is not None and now_s > rank.granted_at_s + max_delay_s:
             self.start_delay_s = now_s - rank.granted_at_s

@@ -1,7 +1,8 @@
 """Attribution of processes through RLIMIT_LOCKS, which Linux inherits but does not enforce.
 
 The limit survives fork, exec, setsid and an emptied environment. Its hard value is the *daemon tag*, which
-names the node or the service host. Its soft value is the *attempt tag*.
+names the node or the service host. Its soft value is the *attempt tag*. A command may raise its soft limits,
+so an init also lowers the hard value by one for each start.
 """
 
 import hashlib
@@ -13,6 +14,7 @@ from nodelease.transport.tls import Identity
 
 RLIMIT_LOCKS = 10
 FIRST_ATTEMPT_TAG = 2**32  # Above any limit that a task would set for itself.
+MAX_DAEMON_TAG_OFFSET = 2**24  # A hard value that is at most this much lower counts as the daemon tag.
 _MIN_DAEMON_TAG = 2**40  # Above every attempt tag.
 _MAX_DAEMON_TAG = 2**62
 
@@ -36,6 +38,13 @@ def set_attempt_tag(tag: int) -> None:
     resource.setrlimit(RLIMIT_LOCKS, (tag, resource.getrlimit(RLIMIT_LOCKS)[1]))
 
 
+def lower_hard_tag() -> int:
+    """Return the new hard value, which no earlier child of this process has."""
+    soft_limit, hard_limit = resource.getrlimit(RLIMIT_LOCKS)
+    resource.setrlimit(RLIMIT_LOCKS, (soft_limit, hard_limit - 1))
+    return hard_limit - 1
+
+
 def read_tags(pid: int) -> tuple[int, int] | None:
     """Return (attempt tag, daemon tag) from /proc, which also shows them for processes of other users."""
     try:
@@ -52,9 +61,10 @@ def read_attempt_tag(pid: int) -> int | None:
 
 def has_daemon_tag(pid: int, tag: int) -> bool:
     try:
-        return resource.prlimit(pid, RLIMIT_LOCKS)[1] == tag
+        tags: tuple[int, int] | None = resource.prlimit(pid, RLIMIT_LOCKS)
     except ProcessLookupError:
         return False
     except PermissionError:
         # Only a root agent has processes of other users; it gets here if it lacks CAP_SYS_RESOURCE.
-        return os.geteuid() == 0 and (tags := read_tags(pid)) is not None and tags[1] == tag
+        tags = read_tags(pid) if os.geteuid() == 0 else None
+    return tags is not None and 0 <= tag - tags[1] <= MAX_DAEMON_TAG_OFFSET

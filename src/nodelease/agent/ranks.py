@@ -30,6 +30,7 @@ class RankGroup:
         self.server_id: AttemptId | None = None  # While the step server runs.
         self.step_count = 0
         self.is_ended = False
+        self.failed_at_s: float | None = None  # As in `NodeReport`.
         self.commands: list[StartProcess | KillAttempt] = []  # For the init. The caller sends them.
         step = context.command_step
         self._rank_count = step.ranks_per_node if not context.is_once else int(step.node_index == 0)
@@ -98,7 +99,14 @@ class RankGroup:
             self._outcome = self._outcome or replace(outcome, kind="exited")
         else:
             self._outcome = outcome
-        if self._running or self.server_id is not None or self._outcome is None:
+        return self.conclude_ranks() if self.server_id is None else None
+
+    def is_running(self, attempt_id: AttemptId) -> bool:
+        return attempt_id.task_id != _SERVER_TASK_ID and attempt_id.attempt in self._running
+
+    def conclude_ranks(self) -> Outcome | None:
+        """Return the outcome for the fence if every rank has ended, without waiting for the step server."""
+        if self._running or self._outcome is None or self.is_ended:
             return None
         self.is_ended = True
         exit_code = self._exit_code or int(bool(self.failure))

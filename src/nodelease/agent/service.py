@@ -13,6 +13,7 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import (
+    AgentToInit,
     AttemptEnded,
     CheckpointReported,
     InitToAgent,
@@ -50,6 +51,7 @@ from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.program_queries import ProgramQueries
+from nodelease.agent.rank_spool import RankSpool
 from nodelease.agent.sentinel import KILLED_OUTCOME_DELAY_S, Sentinel, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import (
@@ -102,6 +104,8 @@ class AgentService:
         self._spool = settings.spool
         self._spool.claim_file(name)
         records = self._spool.load_outcomes()
+        self._rank_spool = RankSpool(self._spool, [record for record in records if not record.queue_id])
+        records = [record for record in records if record.queue_id]
         saved_outcomes = [(record.queue_id, record.outcome) for record in records if record.unsaved is None]
         self._fence = Fence(
             name, boot_id, description, timeouts, saved_outcomes, has_hooks=bool(hooks or logins)
@@ -110,25 +114,30 @@ class AgentService:
         self._saver = OutputSaver(self._spool.run_directory, self._handle_rank_error, self._finish_task)
         self._empty_memory_kib = 0  # At the start of the latest grant.
         self._exit_timer: asyncio.TimerHandle | None = None
+        self._start_timer: asyncio.TimerHandle | None = None
         self.launcher = Launcher(
             name,
             description.gpus,
             listeners,
             lambda: self._fence.active_grant,
-            lambda command: self._containment.send(command) if self._containment else None,
-            lambda: self._handle_scheduler(Probe()),
+            self._send_run_command,
+            self._request_report,
         )
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
         self._former_owner_file = FormerOwnerFile(self._spool.run_directory) if hooks else None
         self._logins = logins
-        self._health = HealthMonitor(health_hooks, self._hook_runner, lambda: self._handle_scheduler(Probe()))
+        self._health = HealthMonitor(health_hooks, self._hook_runner, self._request_report)
         self._health_task: asyncio.Task[None] | None = None
         self._hook_task: asyncio.Task[None] | None = None
         self._loop = asyncio.get_running_loop()
         self._containment: Containment | None = None  # Of `_grant`, until it is proven empty.
         self._grant: OpenContainment | None = None
         self._pool = ContainmentPool(
-            settings, self._handle_init_messages, self._handle_containment_end, self._finish_task
+            settings,
+            self._handle_init_messages,
+            self._handle_containment_end,
+            self._finish_task,
+            self._request_report,
         )
         self._output_requests: dict[int, tuple[Connection, int]] = {}
         self._request_ids = itertools.count()
@@ -150,6 +159,10 @@ class AgentService:
             queue_id, outcome, unsaved, _ = self._unsaved_records.pop()
             assert unsaved is not None
             self._save_outcome(queue_id, outcome, unsaved)
+        if (former_exit := self._rank_spool.former_exit) is not None and former_exit.unsaved is not None:
+            log_error: asyncio.Future[str] = self._loop.create_future()
+            self._saver.sync_rank_log(former_exit.unsaved, log_error.set_result)
+            self._rank_spool.record_log_error(await asyncio.shield(log_error))
         self._close_abandoned_streams()
         self._handle_timer()
         self._health_task = self._loop.create_task(self._health.run())
@@ -162,6 +175,8 @@ class AgentService:
         self._deferral.end()
         if self._holder_exit is not None:
             self._holder_exit.advance_leave_time(read_clock_s())
+        self._receive_pending_outcomes()
+        self._apply_endings(self.launcher.conclude_ranks())
         self._apply_effects(self._fence.handle_shutdown(read_clock_s()))
         for task in filter(None, (self._hook_task, self._health_task)):
             task.cancel()
@@ -177,10 +192,13 @@ class AgentService:
     async def wait_for_holder_exit(self, holder_exit: HolderExit) -> None:
         def handle_notice() -> None:
             holder_exit.handle_notice()
-            self._handle_scheduler(Probe())
+            self._request_report()
 
         self._loop.add_signal_handler(NOTICE_SIGNAL, handle_notice)
         await holder_exit.wait_until_due(lambda: self._fence.state == "clean")
+
+    def _request_report(self) -> None:
+        self._handle_scheduler(Probe())
 
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
         if isinstance(message, Probe) and message.program_query is not None:
@@ -248,7 +266,9 @@ class AgentService:
             elif isinstance(message, OutputStaged):
                 self._saver.follow_stream(message.job)
             elif isinstance(message, RankStarted):
-                self._apply_effects(self._fence.handle_rank_start(message.is_started, read_clock_s()))
+                self._apply_effects(
+                    self._fence.handle_rank_start(message.is_started, read_clock_s(), message.time_s)
+                )
             elif isinstance(message, RankOutputFailed):
                 self._apply_effects(self._fence.handle_rank_output_error(message.error, read_clock_s()))
             else:
@@ -326,20 +346,50 @@ class AgentService:
         if containment is not self._containment or (grant := self._grant) is None:
             return
         self._containment = None
-        if self._exit_timer is not None:
-            self._exit_timer.cancel()
+        for timer in filter(None, (self._exit_timer, self._start_timer)):
+            timer.cancel()
         if self._logins is not None:
             self._logins.start_sweep()
-        self.launcher.handle_containment_end()
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
-        is_running = partial(self._fence.is_running, grant.queue_id)
-        records = self._spool.read_outcomes(grant.epoch, is_running)
-        self._apply_endings([AttemptEnded(record.outcome, record.unsaved) for record in records])
+        self._apply_endings(self._read_spooled_endings(grant))
+        self.launcher.handle_containment_end()
         self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
         self._deferral.submit_call(partial(self._saver.close_streams, grant.epoch))
         self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
+
+    def _read_spooled_endings(self, grant: OpenContainment) -> list[AttemptEnded]:
+        """Return what the init of `grant` did not live to send."""
+        is_selected = partial(self._fence.is_running, grant.queue_id) if grant.queue_id else lambda _: True
+        records = self._spool.read_outcomes(grant.epoch, is_selected)
+        endings = [AttemptEnded(record.outcome, record.unsaved) for record in records]
+        if grant.queue_id:
+            return endings
+        return self.launcher.conclude_ranks([each for each in endings if each.outcome.kind == "exited"])
+
+    def _start_command(self, containment: Containment, start: StartProcess) -> None:
+        if (grant := self._fence.active_grant) is not None and (rank := grant.rank_command) is not None:
+            self._rank_spool.reserve_cells(grant.epoch, 1 if rank.is_once else rank.ranks_per_node)
+            delay_s = rank.start_by_s - read_clock_s()
+            self._start_timer = self._loop.call_later(delay_s, self._prevent_late_start, containment)
+        containment.on_timer_applied = self._request_report
+        if not self.launcher.start_command(start):
+            self._loop.call_soon(lambda: self._handle_init_messages([RankStarted(True)]))
+
+    def _prevent_late_start(self, containment: Containment) -> None:
+        """An init that is stopped after its check of `start_by_s` would start the command later."""
+        is_stopped_and_empty = containment.is_stopped_and_empty
+        containment.receive_messages()
+        if is_stopped_and_empty and self._fence.is_starting_command:
+            containment.kill()
+            self._handle_init_messages([RankStarted(False)])
+
+    def _send_run_command(self, command: AgentToInit) -> None:
+        if isinstance(command, StartProcess):
+            command.spool_offset = self._rank_spool.get_offset(command.attempt_id)
+        if self._containment is not None:
+            self._containment.send(command)
 
     def _apply_effects(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -361,8 +411,8 @@ class AgentService:
                     if self._former_owner_file is not None:
                         request = RunHooks(self._fence.latest_owner or "", effect.user)
                         self._former_owner_file.save_request(request)
-                    if effect.queue_id:
-                        self._spool.open_file()  # The init opens the same file, even if it was deleted.
+                    self._spool.open_file()  # The init opens the same file, even if it was deleted.
+                    self._rank_spool.clear()
                     self._containment.send(effect)
                     self._deferral.submit_call(self._record_empty_memory)
                     if self._logins is not None:
@@ -375,8 +425,7 @@ class AgentService:
                     effect.spool_offset = self._spool.reserve_cell(self._grant.epoch, effect.attempt_id)
                     self._containment.send(effect)
                 case StartProcess():
-                    if not self.launcher.start_command(effect):
-                        self._loop.call_soon(lambda: self._handle_init_messages([RankStarted(True)]))
+                    self._start_command(self._containment, effect)
                 case CloseContainment():
                     self._containment.send(effect)
                     self._exit_timer = self._loop.call_later(
@@ -420,7 +469,16 @@ class AgentService:
     def _send_report(self, report: NodeReport) -> None:
         if self._holder_exit is not None:
             report.leave_at_s = self._holder_exit.leave_at_s
-        report.health_error = self._health.error
+        # A present owner's processes need no new containment, so that error does not drain them.
+        report.health_error = self._health.error or (self._pool.error if self._grant is None else "")
+        if (
+            self._containment
+            and self._grant
+            and not (self._grant.queue_id or self._containment.is_timer_applied)
+        ):
+            report.version = 0  # It confirms no extension.
+        self._rank_spool.complete_report(report)
+        self._rank_spool.save_exit(report)
         report.teardown_ms = 0 if self._containment is None else self._containment.teardown_ms
         self.launcher.complete_report(report)
         self.link.send(report, "report")

@@ -28,7 +28,7 @@ _logger = logging.getLogger(__name__)
 
 
 class SpoolRecord(NamedTuple):
-    queue_id: str
+    queue_id: str  # Empty for a rank; see rank_spool.py.
     outcome: Outcome
     unsaved: UnsavedFiles | None = None
     kernel_boot_id: str = ""  # Set with `unsaved`, because those files do not outlast a reboot.
@@ -125,7 +125,9 @@ class Spool:
         return offset
 
     def create_record(self, queue_id: str, outcome: Outcome, unsaved: UnsavedFiles | None) -> SpoolRecord:
-        return SpoolRecord(queue_id, outcome, unsaved, "" if unsaved is None else self._kernel_boot_id)
+        """A rank's record is valid only with those of the other ranks, which a power loss may destroy."""
+        outlasts_reboot = unsaved is None and queue_id
+        return SpoolRecord(queue_id, outcome, unsaved, "" if outlasts_reboot else self._kernel_boot_id)
 
     def add_outcome(self, queue_id: str, outcome: Outcome) -> bool:
         offset = self.reserve_cell(outcome.epoch, outcome.attempt_id)

@@ -1,7 +1,7 @@
 """The step server: one process of the run's user in its containment, which serves PMI and starts steps.
 
 The agent starts it at the first connection for the run, and passes it every such connection. It exits when
-the command's ranks and all steps on the node have ended.
+the command's ranks have ended, and so have the steps that the ranks of other nodes may wait for.
 """
 
 import asyncio
@@ -71,6 +71,7 @@ class StepServer:
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._services: dict[str, WorldService] = {}  # By step id, until the step has ended here.
+        self._external_step_ids: set[str] = set()
         self._pmi1_servers: dict[str, pmi1.Pmi1Server] = {}
         self._step_started: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._pmix_server = pmix.PmixServer(context.node_name)
@@ -89,7 +90,7 @@ class StepServer:
         async with self._tasks:
             self._loop.add_reader(self._control, self._receive_packet)
             await self._run_step(self._command_service, self._command_service.run())
-            while self._services:
+            while not self._context.is_once and self._services.keys() - self._external_step_ids:
                 self._step_ended.clear()
                 await self._step_ended.wait()
             self._pmix_server.close()
@@ -158,7 +159,10 @@ class StepServer:
                 case StartStep() if request.step.id not in self._services:
                     step = StepProcesses(self._context, self._account_environment, request, channel)
                     self._change_step_count(1)
+                    if request.is_external:
+                        self._external_step_ids.add(request.step.id)
                     await self._run_step(step.service, step.run())
+                    self._external_step_ids.discard(request.step.id)
                     self._change_step_count(-1)
                 case JoinWorld() if service := await self._wait_for_step(request.step_id):
                     await service.serve_link(request.node_index, channel)

@@ -136,7 +136,8 @@ class StepClient:
             await self._connect_nodes(stack)
             for channel, step in zip(self._channels, self._create_steps(), strict=True):
                 has_input = read_input is not None and step.node_index == 0
-                channel.send(StartStep(step, command, has_input, terminal_size, is_remote_shell))
+                is_external = SOCKET_VARIABLE not in os.environ
+                channel.send(StartStep(step, command, has_input, terminal_size, is_remote_shell, is_external))
             if read_input is not None:
                 stack.callback(asyncio.create_task(self._copy_input(read_input)).cancel)
             await asyncio.gather(*map(self._follow_node, self._names, self._channels))

@@ -135,6 +135,8 @@ class AgentProcess(Process):
         self._receive_messages()
         if self._node.containment is not None and self._node.containment.is_empty:
             self._node.containment = None
+            outcomes = [ending.outcome for ending in self._launcher.conclude_ranks()]
+            self._apply_effects(self._fence.handle_outcomes(outcomes, self.machine.read_clock_s()))
             self._launcher.handle_containment_end()
             self._apply_effects(self._fence.handle_containment_end(self.machine.read_clock_s()))
 

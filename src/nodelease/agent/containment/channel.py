@@ -1,5 +1,6 @@
 """The messages between an agent and an init, and the non-blocking socket that carries them."""
 
+import math
 import socket
 import struct
 from typing import Any, Literal
@@ -30,6 +31,7 @@ class LookUpAccount(Message):
 
 class RankStarted(Message):
     is_started: bool  # False if `start_by_s` had passed.
+    time_s: float = -math.inf
 
 
 class RankOutputFailed(Message):

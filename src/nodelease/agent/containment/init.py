@@ -134,6 +134,9 @@ class _Init:
         supervisor, channel, timeout_ms = self._supervisor, self._channel, None
         if self._batch_end_s or self._notice or self._starter.timed_starts or self._pipes.paused_readers:
             timeout_ms = self._apply_deadlines()
+        if (now_s := read_clock_s()) >= supervisor.time_out_at_s:
+            supervisor.apply_time_limits(now_s)
+        limit_timeout_ms = 1000 * min(supervisor.time_out_at_s - now_s, _MAX_POLL_TIMEOUT_S)
         is_batching = self._batch_end_s is not None
         if supervisor.ending:
             supervisor.finish_attempts(may_postpone=is_batching)
@@ -153,8 +156,9 @@ class _Init:
             self._channel_events = events
             self._poller.register(self._channel_descriptor, events)
         if timeout_ms is not None or not self._threads.unused_standby or not supervisor.running:
+            timeout_ms = limit_timeout_ms if timeout_ms is None else min(timeout_ms, limit_timeout_ms)
             self._handle_events(self._poller.poll(timeout_ms))
-        elif ready_events := self._poller.poll(_STANDBY_TIMEOUT_MS):
+        elif ready_events := self._poller.poll(min(_STANDBY_TIMEOUT_MS, limit_timeout_ms)):
             self._handle_events(ready_events)
         else:
             self._threads.stop_unused_standby()

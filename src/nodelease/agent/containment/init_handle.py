@@ -13,8 +13,15 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper_handle import KeeperHandle
+from nodelease.agent.containment.process_table import is_stopped, list_children
 from nodelease.agent.containment.settings import ContainmentSettings
-from nodelease.agent.effects import CloseContainment, OpenContainment, StartProcess
+from nodelease.agent.effects import (
+    CloseContainment,
+    KillAttempt,
+    OpenContainment,
+    SignalProcesses,
+    StartProcess,
+)
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 
@@ -38,6 +45,7 @@ class Containment:
         self._teardown = TeardownManager(
             settings.teardown, lambda: self.init_pid, self._send_now, on_messages
         )
+        self.on_timer_applied: Callable[[], None] = lambda: None  # When `is_timer_applied` becomes true.
         self._on_end = on_end
         self._loop = asyncio.get_running_loop()
         self._keeper = keeper
@@ -59,6 +67,15 @@ class Containment:
     def teardown_ms(self) -> int:
         return self._teardown.predicted_ms
 
+    @property
+    def is_timer_applied(self) -> bool:
+        """Whether no former time of `set_kill_timer` can still kill a command."""
+        return self._keeper is None or not self._keeper.unapplied_deadline_count
+
+    @property
+    def is_stopped_and_empty(self) -> bool:
+        return is_stopped(self.init_pid) and not list_children(self.init_pid)
+
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
             self._is_closing = True
@@ -70,6 +87,8 @@ class Containment:
             self._early_commands.append(command)
             return
         self._channel.enqueue(command)
+        if self._keeper is not None and isinstance(command, KillAttempt | SignalProcesses | CloseContainment):
+            self._keeper.resume_init()  # Only the init can tell which attempts have already exited.
         if isinstance(command, OpenContainment) or (
             isinstance(command, StartProcess) and command.start_by_s is None
         ):
@@ -144,14 +163,24 @@ class Containment:
         self._loop.add_reader(init_socket.fileno(), self.receive_messages)
         # The kernel lets an init exit only after every other process of its namespace.
         self._loop.add_reader(init_pidfd, self._is_empty.set)
+        keeper = self._keeper
+        assert keeper is not None
+        self._loop.add_reader(keeper.fileno(), self._receive_acknowledgement, keeper)
         try:
             await self._is_empty.wait()
             self.receive_messages()
         finally:
             self._channel = None
+            self._loop.remove_reader(keeper.fileno())
             self._loop.remove_reader(init_pidfd)
             self._loop.remove_reader(init_socket.fileno())
             self._loop.remove_writer(init_socket.fileno())
+
+    def _receive_acknowledgement(self, keeper: KeeperHandle) -> None:
+        if not keeper.receive_acknowledgement():
+            self._loop.remove_reader(keeper.fileno())
+        elif self.is_timer_applied:
+            self.on_timer_applied()
 
     def _flush_commands(self) -> None:
         if self._channel is None:

@@ -19,7 +19,9 @@ from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
 
 # The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
-# the latter with the init's pid in decimal, or with an error message.
+# the latter with the init's pid in decimal, or with an error message. It answers each deadline but the
+# first of a containment with `DEADLINE_APPLIED`.
+DEADLINE_APPLIED = b"\0"
 CONTAINMENT_ID_LENGTH = 16
 DEADLINE_FORMAT = struct.Struct("d")
 
@@ -62,6 +64,8 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
                 if init_socket is not None and not is_armed:
                     is_armed = True
                     init_socket.send(b"\0")
+                else:
+                    agent_socket.send(DEADLINE_APPLIED)
     except OSError as error:
         with contextlib.suppress(ConnectionError):
             agent_socket.send(str(error).encode())

@@ -8,12 +8,19 @@ import socket
 
 from nodelease.agent.containment.keeper import (
     CONTAINMENT_ID_LENGTH,
+    DEADLINE_APPLIED,
     DEADLINE_FORMAT,
     fork_keeper,
 )
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.succession import wait_until_readable
 from nodelease.linux import P_PIDFD, open_pidfd, signal_pidfd
+
+
+def _send_signal(pidfd: int | None, signal_number: int) -> None:
+    if pidfd is not None:
+        with contextlib.suppress(ProcessLookupError):
+            signal_pidfd(pidfd, signal_number)
 
 
 class KeeperHandle:
@@ -29,6 +36,8 @@ class KeeperHandle:
                 raise
         self._socket.setblocking(False)
         self._is_killed = False
+        self._is_armed = False  # It was sent a deadline for its present init.
+        self.unapplied_deadline_count = 0
         self.init_pid = 0
         self._init_pidfd: int | None = None
         self._settings = settings
@@ -50,10 +59,11 @@ class KeeperHandle:
         try:
             with init_end, contextlib.suppress(ConnectionError):
                 socket.send_fds(self._socket, [containment_id.encode()], [init_end.fileno()])
-            await wait_until_readable(self._socket.fileno())
-            answer = b""
-            with contextlib.suppress(ConnectionError):
-                answer = self._socket.recv(1024)
+            answer = DEADLINE_APPLIED
+            while answer == DEADLINE_APPLIED:
+                await wait_until_readable(self._socket.fileno())
+                answer = self._receive_packet()
+            self._is_armed, self.unapplied_deadline_count = False, 0
             if not answer.isdigit():
                 raise OSError(answer.decode() or "the keeper was killed")
             self.init_pid = int(answer)
@@ -77,17 +87,37 @@ class KeeperHandle:
             self.kill()  # The keeper has been stopped for hundreds of updates.
         except ConnectionError:
             pass
+        if self._is_armed:
+            self.unapplied_deadline_count += 1
+            _send_signal(
+                self.pidfd, signal.SIGCONT
+            )  # Otherwise a stopped keeper dies at the former deadline.
+        self._is_armed = True
+
+    def fileno(self) -> int:
+        return self._socket.fileno()
+
+    def receive_acknowledgement(self) -> bool:
+        """Call it when `fileno` is readable. Return False if the keeper has ended."""
+        is_applied = self._receive_packet() == DEADLINE_APPLIED
+        self.unapplied_deadline_count -= is_applied
+        return is_applied
+
+    def _receive_packet(self) -> bytes:
+        with contextlib.suppress(ConnectionError):
+            return self._socket.recv(1024)
+        return b""
+
+    def resume_init(self) -> None:
+        _send_signal(self._init_pidfd, signal.SIGCONT)
 
     def kill(self) -> None:
         self._is_killed = True
-        with contextlib.suppress(ProcessLookupError):
-            signal_pidfd(self.pidfd, signal.SIGKILL)
+        _send_signal(self.pidfd, signal.SIGKILL)
         self.kill_init()
 
     def kill_init(self) -> None:
-        if self._init_pidfd is not None:
-            with contextlib.suppress(ProcessLookupError):
-                signal_pidfd(self._init_pidfd, signal.SIGKILL)
+        _send_signal(self._init_pidfd, signal.SIGKILL)
 
     async def close(self) -> None:
         """Kill and reap the keeper, and then its init, which has become our child."""

@@ -18,7 +18,7 @@ from nodelease.agent.containment.process_table import (
 )
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
-from nodelease.agent.process_tags import read_attempt_tag
+from nodelease.protocol.attempts import OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 STOP_TIMEOUT_S = 0.1
@@ -36,6 +36,7 @@ class Notice:
     def __init__(self, command: SignalProcesses, supervisor: Supervisor, table: ProcessTable) -> None:
         self.stopping_pids: set[int] = set()  # Main processes that have been sent SIGSTOP, and no signal yet.
         self._signal_number = command.signal_number
+        self._signal_kind: OutcomeKind | None = None if command.is_warning else "reclaimed"
         self._supervisor = supervisor
         self._process_table = table
         for attempt in list(supervisor.attempts.values()):
@@ -67,7 +68,7 @@ class Notice:
         running = self._supervisor.running
         for process in self._process_table.list_processes():
             attempt = running.get(process.pid) or running.get(process.group_id)
-            tag = read_attempt_tag(process.proc_pid) if attempt is None else attempt.tag
+            tag = self._process_table.get_attempt_tag(process.proc_pid) if attempt is None else attempt.tag
             processes.setdefault(tag, []).append(process)
         return processes
 
@@ -77,7 +78,7 @@ class Notice:
         if attempt is None or attempt.kill_kind or self._supervisor.collect_answer(attempt):
             send_signal(main_pid, signal.SIGCONT)  # A worker that has answered.
             return
-        attempt.signal_kind, signal_number = "reclaimed", self._signal_number
+        attempt.signal_kind, signal_number = self._signal_kind, self._signal_number
         processes = self._processes.get(attempt.tag, [])
         if len(processes) > 1:
             signalled_pids, awaited_pids = _select_processes(main_pid, processes, signal_number)

@@ -40,13 +40,13 @@ class OutcomeWriter:
     def open_grant(self, grant: OpenContainment, poller: "select.poll") -> None:
         """It needs the agent's privileges. No failure is fatal."""
         self._grant = grant
-        if grant.queue_id:
-            try:
-                self._spool_descriptor = self._spool.open_writer()
+        try:
+            self._spool_descriptor = self._spool.open_writer()
+            if grant.queue_id:
                 self.checkpoint_pipe = CheckpointPipe(self._spool.run_directory)
                 poller.register(self.checkpoint_pipe.descriptor, select.POLLIN)
-            except OSError as error:
-                _logger.warning("cannot use the run directory: %s", error, extra={"epoch": grant.epoch})
+        except OSError as error:
+            _logger.warning("cannot use the run directory: %s", error, extra={"epoch": grant.epoch})
 
     def close(self) -> None:
         if self._spool_descriptor is not None:

@@ -9,9 +9,14 @@ from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.holder_exit import poll_until
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 
+_RETRY_INTERVAL_S = 1.0
+
 
 class ContainmentPool:
-    """`on_end` is called for each containment that `take_containment` has returned."""
+    """`on_end` is called for each containment that `take_containment` has returned.
+
+    `on_error_change` follows `error`.
+    """
 
     def __init__(
         self,
@@ -19,7 +24,11 @@ class ContainmentPool:
         on_messages: Callable[[list[InitToAgent]], None],
         on_end: Callable[[Containment], None],
         on_task_done: Callable[[asyncio.Task[None]], None],
+        on_error_change: Callable[[], None],
     ) -> None:
+        self.error = ""  # Why the creation of a containment keeps failing.
+        self._on_error_change = on_error_change
+        self._retry_task: asyncio.Task[None] | None = None
         self._settings = settings
         self._on_messages = on_messages
         self._on_end = on_end
@@ -55,6 +64,8 @@ class ContainmentPool:
     async def close(self) -> None:
         """Kill the spare and the unused keepers, and wait for the containment that is closing."""
         self._is_closed = True
+        if self._retry_task is not None:
+            self._retry_task.cancel()
         for containment in (self._spare, *self._ended):
             if containment is not None:
                 containment.kill()
@@ -64,8 +75,19 @@ class ContainmentPool:
         await poll_until(lambda: not deletions.is_pending, CLOSE_TIMEOUT_S)
 
     def _create_spare(self) -> None:
-        if not self._is_closed:
+        if not self._is_closed and self._spare is None:
             self._spare = self._create_containment()
+
+    async def _retry_spare(self) -> None:
+        while True:
+            self._spare = spare = self._spare or self._create_containment()
+            await spare.is_settled.wait()
+            if spare.error != self.error:
+                self.error = spare.error
+                self._on_error_change()
+            if not spare.error:
+                return
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     def _create_containment(self) -> Containment:
         keeper = None
@@ -78,6 +100,13 @@ class ContainmentPool:
         return containment
 
     def _handle_end(self, containment: Containment) -> None:
+        if (
+            containment.error
+            and not self._is_closed
+            and (self._retry_task is None or self._retry_task.done())
+        ):
+            self._retry_task = asyncio.create_task(self._retry_spare())
+            self._retry_task.add_done_callback(self._on_task_done)
         if containment is self._spare:
             self._spare = None
             return

@@ -8,7 +8,13 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from nodelease.agent.process_tags import read_attempt_tag
+from nodelease.agent.process_tags import (
+    MAX_DAEMON_TAG_OFFSET,
+    lower_hard_tag,
+    read_attempt_tag,
+    read_tags,
+    set_attempt_tag,
+)
 from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_proc_file, read_process_stat
 
 _READ_BYTES = 2**14
@@ -48,6 +54,10 @@ def has_ended(proc_pid: int) -> bool:
         return False
     paths = (f"{proc_pid}/task/{thread_id}/status" for thread_id in list_thread_ids(proc_pid))
     return not any(b"\nVmSize:" in read_proc_file(path) for path in paths)
+
+
+def is_stopped(proc_pid: int) -> bool:
+    return get_status_field(read_proc_file(f"{proc_pid}/status"), b"State")[:1] == [b"T"]
 
 
 def has_executed(proc_pid: int) -> bool:
@@ -93,6 +103,24 @@ class ProcessTable:
         self._own_proc_pid = int(os.readlink("/proc/self"))
         self._is_proc_private = self._own_proc_pid == 1
         self._depth = len(get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
+        self._attempt_tags: dict[int, int] = {}  # By the hard value of the attempt's RLIMIT_LOCKS.
+        self._start_count = 0
+
+    def tag_children(self, tag: int) -> None:
+        """Give the attempt tag `tag` to the children that are started from now on."""
+        set_attempt_tag(tag)
+        self._start_count += 1
+        if self._start_count < MAX_DAEMON_TAG_OFFSET:
+            self._attempt_tags[lower_hard_tag()] = tag
+        elif self._start_count == MAX_DAEMON_TAG_OFFSET:
+            lower_hard_tag()  # All further attempts share this value.
+
+    def get_attempt_tag(self, proc_pid: int) -> int | None:
+        """Return the tag with which the process's attempt started, even if its soft limit has changed."""
+        return None if (tags := read_tags(proc_pid)) is None else self._attempt_tags.get(tags[1], tags[0])
+
+    def remove_unused_tags(self, used_tags: set[int]) -> None:
+        self._attempt_tags = {limit: tag for limit, tag in self._attempt_tags.items() if tag in used_tags}
 
     def add_current_thread(self) -> None:
         """A thread must call it before it starts a process. It may raise OSError."""

@@ -21,7 +21,6 @@ from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.containment.revalidations import OptionalRevalidations, Revalidation
 from nodelease.agent.descriptor_limit import DescriptorLimit
 from nodelease.agent.effects import StartProcess
-from nodelease.agent.process_tags import set_attempt_tag
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.result_directories import revalidate_directories
@@ -111,7 +110,7 @@ class Spawner:
             spawn.on_end(StartMissedError())
             return False
         self._process_table.add_current_thread()
-        set_attempt_tag(spawn.tag)
+        self._process_table.tag_children(spawn.tag)
         if self._cgroups:
             self._cgroup_context.enter_context(self._cgroups.enter_attempt(spawn.tag, spawn.start.limits))
         spawn.descriptors = self._descriptor_limit.apply_inherited_limit(spawn.descriptors)

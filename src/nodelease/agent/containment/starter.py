@@ -51,6 +51,7 @@ class Starter:
     def start_attempt(self, start: StartProcess) -> None:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
         self._supervisor.attempts[start.attempt_id] = attempt
+        self._supervisor.time_out_at_s = min(self._supervisor.time_out_at_s, start.time_out_at_s)
         if start.start_by_s is not None:
             self.timed_starts.append(attempt)
         self._accounts.require_account(self._grant.user, partial(self._spawn_command, attempt))

@@ -1,6 +1,7 @@
 """Kills and reaps the processes of an init's attempts, and decides when an attempt has ended."""
 
 import contextlib
+import math
 import os
 import select
 import signal
@@ -15,7 +16,6 @@ from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.process_table import ProcessTable, has_executed, read_exit_code, send_signal
 from nodelease.agent.containment.workers import Worker, WorkerCache
-from nodelease.agent.process_tags import read_attempt_tag
 from nodelease.agent.spool import Spool
 from nodelease.launch.output_filters import FilterWait
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
@@ -43,6 +43,7 @@ class Supervisor:
         self.workers = WorkerCache()
         self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts, directories)
         self.is_closed = False
+        self.time_out_at_s = math.inf  # No time limit of an attempt ends earlier.
         # Gets the pid of each child that has stopped or exited, and whether it has stopped.
         self.on_child_change: Callable[[int, bool], None] | None = None
         self._channel = channel
@@ -74,7 +75,7 @@ class Supervisor:
     def report_start(self, attempt: Attempt, *, is_started: bool) -> None:
         if attempt.start_by_s is not None:
             attempt.start_by_s = None
-            self._channel.enqueue(RankStarted(is_started))
+            self._channel.enqueue(RankStarted(is_started, read_clock_s()))
 
     def collect_answer(self, attempt: Attempt) -> bool:
         """End `attempt` if its worker has answered before any signal, and return whether it has."""
@@ -132,6 +133,14 @@ class Supervisor:
             if attempt.spawn is not None:
                 attempt.spawn.is_abandoned = True
             self.end_main_process(attempt)
+
+    def apply_time_limits(self, now_s: float) -> None:
+        self.time_out_at_s = math.inf
+        for attempt in list(self.attempts.values()):
+            if now_s >= attempt.start.time_out_at_s:
+                self.kill_attempt(attempt, "timed_out")
+            else:
+                self.time_out_at_s = min(self.time_out_at_s, attempt.start.time_out_at_s)
 
     def kill_all_attempts(self, kind: OutcomeKind) -> None:
         self.is_closed = True
@@ -209,7 +218,9 @@ class Supervisor:
         """Return whether `attempt`, which has no main process any more, still waits for its filters."""
         if attempt.filter_wait is None or attempt.filter_wait.is_ended:
             return False
-        own_orphans = [orphan for orphan in orphans if read_attempt_tag(orphan[1]) == attempt.tag]
+        own_orphans = [
+            orphan for orphan in orphans if self._process_table.get_attempt_tag(orphan[1]) == attempt.tag
+        ]
         attempt.filter_wait.check_orphans(own_orphans)
         if attempt.filter_wait.is_ended and own_orphans:
             send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
@@ -222,8 +233,12 @@ class Supervisor:
         children ours, and its SIGCHLD brings the next pass.
         """
         orphan_tags: set[int | None] = set()
+        known_tags = {attempt.tag for attempt in self.attempts.values()}
         for pid, proc_pid in orphans:
-            if (tag := read_attempt_tag(proc_pid)) not in spared_tags:
+            tag = self._process_table.get_attempt_tag(proc_pid)
+            if tag not in known_tags and (leader := self.running.get(os.getpgid(pid))) is not None:
+                tag = leader.tag  # It has changed its hard limit too, but not its process group.
+            if tag not in spared_tags:
                 orphan_tags.add(tag)
                 send_signal(pid, signal.SIGKILL)
         return orphan_tags
@@ -236,6 +251,9 @@ class Supervisor:
 
     def _publish_outcomes(self, attempts: list[Attempt]) -> None:
         self.outcomes.publish_outcomes(attempts)
-        if self._cgroups and not self.is_closed:  # After the close, the agent removes them.
-            tags = {attempt.tag for attempt in self.attempts.values()}
-            self._cgroups.remove_unused(tags | {worker.tag for worker in self.workers.idle_workers.values()})
+        if not self.is_closed:  # After the close, the agent removes the cgroups.
+            tags = {each.tag for each in self.attempts.values()}
+            tags.update(worker.tag for worker in self.workers.idle_workers.values())
+            self._process_table.remove_unused_tags(tags)
+            if self._cgroups:
+                self._cgroups.remove_unused(tags)

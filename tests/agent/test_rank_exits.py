@@ -1,0 +1,172 @@
+"""The start and the end of a run's command on a real agent whose processes are stopped or restarted."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from nodelease.agent.containment.process_table import is_stopped, read_proc_file
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import Grant, NodeReport, RankCommand
+from tests.agent.harness import (
+    CURRENT_USER,
+    list_children,
+    open_patched_site,
+    open_site,
+    wait_until,
+)
+
+WAIT_FOR_FINISH = "until test -e finish; do sleep 0.01; done; "
+
+
+def grant_command(site, script, *, start_within_s=60, **fields):
+    command = Command(("sh", "-c", script), str(site.work_directory))
+    log_path = str(site.directory / "output/runs/job/0.log")
+    rank = RankCommand(command, read_clock_s() + start_within_s, log_path, node_list="node1", **fields)
+    site.send_grant(1, queue_id="", rank_command=rank)
+
+
+def list_processes(pid, name):
+    return [each for each in list_children(pid) if read_proc_file(f"{each}/comm").strip() == name]
+
+
+def list_inits(site):
+    return [
+        pid for keeper in list_processes(site.process.pid, b"nodelease-keep") for pid in list_children(keeper)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("last_command", "expected_exit_code"), [("exit 0", 0), ("exit 3", 3), ("exec sleep 600", None)]
+)
+def test_restarted_agent_reports_the_exit_only_of_all_ranks(last_command, expected_exit_code):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon()
+            script = f"{WAIT_FOR_FINISH}echo done; test $NODELEASE_RANK = 0 || {last_command}"
+            grant_command(site, script, ranks_per_node=2)
+            await site.scheduler.receive(NodeReport, is_started=True)
+            site.process.send_signal(signal.SIGSTOP)
+            (site.work_directory / "finish").touch()
+            spool_path, exit_count = (
+                site.directory / "run/spool/outcomes",
+                1 if expected_exit_code is None else 2,
+            )
+            await wait_until(lambda: spool_path.read_bytes().count(b"exited") == exit_count)
+            for _ in range(2):  # The second agent may die before a leader has stored its report.
+                site.process.kill()
+                site.process.wait()
+                await site.start_daemon()
+                report = await site.scheduler.receive(NodeReport, epoch=0)
+                assert report.exit_code == expected_exit_code
+                if expected_exit_code is not None:
+                    assert (report.command_epoch, report.output_error) == (1, "")
+                    assert (site.directory / "output/runs/job/0.log").read_text() == "done\ndone\n"
+
+    asyncio.run(run_test())
+
+
+def test_extension_is_confirmed_only_once_the_keeper_has_applied_it():
+    prologue = """
+import os, sys, time
+from nodelease import linux
+def set_deadline(self, kill_at_s, original=linux.KillTimer.set_deadline):
+    while os.path.exists(sys.argv[1] + "/work/block"):
+        time.sleep(0.01)
+    original(self, kill_at_s)
+linux.KillTimer.set_deadline = set_deadline
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            grant_command(site, "sleep 600")
+            await site.scheduler.receive(NodeReport, is_started=True)
+            (site.work_directory / "block").touch()
+            site.scheduler.messages.clear()
+            site.scheduler.send(Grant(1, 2, site.hello.boot_id, "job:j", CURRENT_USER, read_clock_s() + 900))
+            assert (await site.scheduler.receive(NodeReport)).version != 2
+            (site.work_directory / "block").unlink()
+            await site.scheduler.receive(NodeReport, version=2, state="owned")
+
+    asyncio.run(run_test())
+
+
+def test_init_that_is_stopped_after_its_check_starts_nothing_late():
+    prologue = """
+import pathlib, sys, time
+from nodelease.agent.containment import spawner
+def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
+    is_in_time, path = original(self, spawn), pathlib.Path(sys.argv[1], "work/checked")
+    path.touch()
+    while path.exists():
+        time.sleep(0.01)
+    return is_in_time
+spawner.Spawner._prepare_spawn = prepare_spawn
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            [init_pid] = list_inits(site)
+            grant_command(site, "touch started", start_within_s=4)
+            await site.wait_for_files("checked")
+            os.kill(init_pid, signal.SIGSTOP)
+            await wait_until(lambda: is_stopped(init_pid))
+            (site.work_directory / "checked").unlink()
+            await site.scheduler.receive(NodeReport, end_reason="start_missed")
+            await site.revoke(2)
+            assert not (site.work_directory / "started").exists()
+
+    asyncio.run(run_test())
+
+
+def test_agent_that_cannot_create_a_containment_reports_it_until_it_can():
+    prologue = """
+import os, sys
+from nodelease.agent.containment import keeper
+def unshare_pid_namespace(original=keeper._unshare_pid_namespace):
+    if os.path.exists(sys.argv[1] + "/work/broken"):
+        raise OSError("No space left on device")
+    original()
+keeper._unshare_pid_namespace = unshare_pid_namespace
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            (site.work_directory / "broken").touch()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "sleep 0.2")
+            assert (await pilot.receive_outcome(1)).exit_code == 0
+            await site.revoke(2)
+            error = "cannot create a PID namespace: No space left on device"
+            await site.scheduler.receive(NodeReport, state="clean", health_error=error)
+            reports = (message for message in site.scheduler.messages if isinstance(message, NodeReport))
+            assert not any(report.health_error for report in reports if report.state == "owned")
+            site.scheduler.messages.clear()
+            (site.work_directory / "broken").unlink()
+            await site.scheduler.receive(NodeReport, state="clean", health_error="")
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("limit_command", "launcher"),
+    [("ulimit -Sx hard", "setsid"), ("ulimit -Sx 9", "setsid"), ("ulimit -x 9", "")],
+)
+def test_orphan_with_changed_limits_ends_with_its_own_task(limit_command, launcher):
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            start_orphan = f"{limit_command}; pid=$({launcher} sleep 600 > /dev/null 2>&1 & echo $!); "
+            pilot.launch(1, ("bash", "-c", f"{start_orphan}echo $pid > pid; {WAIT_FOR_FINISH}kill -0 $pid"))
+            await site.wait_for_files("pid")
+            pilot.launch(2, "true")
+            await pilot.receive_outcome(2)
+            (site.work_directory / "finish").touch()
+            assert (await pilot.receive_outcome(1)).exit_code == 0
+            pilot.launch(3, "kill -0 $(cat pid)")
+            assert (await pilot.receive_outcome(3)).exit_code == 1
+
+    asyncio.run(run_test())
