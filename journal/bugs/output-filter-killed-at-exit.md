@@ -13,8 +13,7 @@ examined again. A filter that is killed after 10 s, or by a cancellation or a ha
 incomplete.
 
 **Cost.** A leftover that reads a pipe and ignores its end delays the result by 10 s, or a rank's failure by 0.5 s. It
-never delays a handoff beyond the grace. A reader of a named pipe is still killed at once, because telling it from the
-reader of a file takes a call that can block on a file system.
+never delays a handoff beyond the grace.
 
 **Tests.** `tests/reproductions/usage/output_filter_killed_at_exit.py`, `tests/agent/test_output_filters.py`, and
 `test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed` in `tests/launch/test_steps.py`.

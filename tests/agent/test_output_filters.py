@@ -61,3 +61,13 @@ async def test_cancel_and_revoke_do_not_wait_for_a_filter(site):
         outcome = await asyncio.wait_for(pilot.receive_outcome(task_id), 8)
         assert (outcome.kind, outcome.stdout) == ("exited", Output(b"result\n", error=KILLED_FILTER_ERROR))
         assert not is_alive(site, "filter")
+
+
+@with_agent
+async def test_reader_of_a_named_pipe_finishes_and_a_reader_of_a_file_is_killed(site):
+    pilot = await site.grant_to_pilot(1)
+    script = (
+        "mkfifo pipe; touch file; sleep 600 <file & (exec 3<pipe; sleep 0.3; cat <&3) & echo result >pipe"
+    )
+    pilot.launch(1, script)
+    assert (await pilot.receive_outcome(1)).stdout == Output(b"result\n")

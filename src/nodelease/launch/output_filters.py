@@ -1,14 +1,21 @@
 """Lets a command's filters finish after its main process has exited, and kills whatever else it has left.
 
-A *filter* is an orphan whose standard input is a pipe, such as the `tee` of `exec > >(tee log)`. A shell does
-not wait for it, so it may still hold output that the command has already written.
+A *filter* is an orphan that reads a named pipe, or whose standard input is a pipe, as in `exec > >(tee log)`.
+A shell does not wait for it, so it may still hold output that the command has already written.
 """
 
 import contextlib
 import os
 import signal
+import stat
 
-from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_proc_file, read_process_stat
+from nodelease.linux import (
+    STAT_FLAGS,
+    get_status_field,
+    read_file_identity,
+    read_proc_file,
+    read_process_stat,
+)
 from nodelease.protocol.clock import read_clock_s
 
 FILTER_TIMEOUT_S = 10.0
@@ -59,9 +66,21 @@ class FilterWait:
         self.is_ended, self.error = True, KILLED_FILTER_ERROR if self._filter_pids else ""
 
     def _is_filter(self, proc_pid: int) -> bool:
+        directory = f"/proc/{proc_pid}/fd"
         with contextlib.suppress(OSError):
-            target = os.readlink(f"/proc/{proc_pid}/fd/0")
-            return target.startswith("pipe:") and target != self._input_pipe
+            return any(self._is_input_pipe(f"{directory}/{name}") for name in os.listdir(directory))
+        return False
+
+    def _is_input_pipe(self, path: str) -> bool:
+        """Many daemons hold anonymous pipes, so one of those counts only as the standard input."""
+        with contextlib.suppress(OSError):
+            if os.lstat(path).st_mode & stat.S_IWUSR:  # The link has the descriptor's access mode.
+                return False
+            if (target := os.readlink(path)).startswith("pipe:"):
+                return path.endswith("/0") and target != self._input_pipe
+            identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+            os.close(descriptor)
+            return identity is not None and identity.file_type == stat.S_IFIFO
         return False
 
 
@@ -80,10 +99,10 @@ def list_group_orphans(group_id: int) -> list[tuple[int, int]]:
 
 
 def _is_starting(proc_pid: int) -> bool:
-    """Return whether the process has only just been forked, and so may not have its standard input yet."""
+    """Return whether the process has only just started, and so may not have opened its input yet."""
     fields = read_process_stat(str(proc_pid))
     return (
-        bool(fields and int(fields[STAT_FLAGS]) & PF_FORKNOEXEC)
+        bool(fields)
         and fields[_STAT_STATE] in (b"R", b"D")
         and int(fields[_STAT_USER_TICKS]) + int(fields[_STAT_SYSTEM_TICKS]) <= _MAX_STARTUP_TICK_COUNT
     )

@@ -6,6 +6,7 @@ import fcntl
 import os
 import resource
 import signal
+import stat
 import subprocess
 import termios
 from collections.abc import Callable
@@ -233,6 +234,8 @@ class StepProcesses:
 
 def _call_init(request: DirectoryRequest) -> DirectoryReply:
     """Only the init can mount and see the machine's temporary files. Its event loop never blocks."""
+    if not stat.S_ISSOCK(os.fstat(0).st_mode):  # An agent of 0.4.0 runs on after the upgrade of its files.
+        return DirectoryReply()
     with open(0, "wb", closefd=False) as writer:
         writer.write(msgspec.json.encode(request) + b"\n")
     with open(0, "rb", closefd=False) as reader:
