@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 
 IDLE_TIMEOUT_S = 600.0
 MAX_IDLE_CONNECTION_COUNT = 4096
+MAX_IDLE_BODY_BYTES = 64 * 2**20  # aiohttp keeps the body of each connection's last call.
 SWEEP_INTERVAL_S = 1.0
 
 
@@ -19,7 +20,7 @@ class IdleConnections:
     def __init__(self) -> None:
         self.server: web.Server | None = None
         self._busy_connections: set[web.RequestHandler] = set()
-        self._idle_connections: dict[web.RequestHandler, None] = {}  # Oldest first.
+        self._idle_connections: dict[web.RequestHandler, int] = {}  # Their bodies' bytes, oldest first.
 
     @web.middleware
     async def track_call(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -30,6 +31,7 @@ class IdleConnections:
             return await handler(request)
         finally:
             self._busy_connections.discard(connection)
+            self._idle_connections[connection] = request.content.total_bytes
 
     async def run_with_application(self, _: web.Application) -> AsyncIterator[None]:
         task = asyncio.create_task(self._close_excess_connections())
@@ -48,6 +50,14 @@ class IdleConnections:
                 if connection in open_connections and connection not in self._busy_connections
             ]
             max_count = min(MAX_IDLE_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+            body_bytes = {connection: self._idle_connections.get(connection, 0) for connection in connections}
             for connection in connections[:-max_count]:
                 connection.force_close()
-            self._idle_connections = dict.fromkeys(connections[-max_count:])
+                del body_bytes[connection]
+            total_bytes = sum(body_bytes.values())
+            for connection in sorted(body_bytes, key=body_bytes.__getitem__, reverse=True):
+                if total_bytes <= MAX_IDLE_BODY_BYTES:
+                    break
+                connection.force_close()
+                total_bytes -= body_bytes.pop(connection)
+            self._idle_connections = body_bytes

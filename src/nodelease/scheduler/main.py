@@ -12,6 +12,7 @@ from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.scheduler.api.admission import LightCallAdmission
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.leader_relay import LeaderRelay
@@ -59,7 +60,9 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         http_context = create_api_context(config.tls_directory, identity)
         relay = LeaderRelay(replica)
         stack.push_async_callback(relay.close)
-        runner = await create_runner(routes, authenticator, middlewares=[relay.relay_call])
+        runner = await create_runner(
+            routes, authenticator, middlewares=[LightCallAdmission().admit_call, relay.relay_call]
+        )
         stack.push_async_callback(runner.cleanup)
         async with asyncio.TaskGroup() as group:
             create_connection = functools.partial(Connection, replica.select_handler)

@@ -13,6 +13,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.limits import count_urgent_nodes
 from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
+from nodelease.scheduler.owners.run_history import truncate_argv
 from nodelease.scheduler.ownership.states import Owned
 from nodelease.scheduler.planning.backfill import list_head_nodes
 from nodelease.scheduler.planning.plan import count_urgent_available_nodes
@@ -148,10 +149,10 @@ class LedgerView:
             state=record.state,
             requested_node_count=spec.nodes,
             nodes=record.nodes,
-            argv=spec.command.argv,
+            argv=spec.command.argv if with_ranks else truncate_argv(spec.command.argv),
             walltime_s=spec.walltime_s,
             reason=self._get_reason(run),
-            submit_time=self._convert_time(record.submit_time_s),
+            submit_time=max(0.0, self._convert_time(record.submit_time_s)),  # 0.4.0 stored any send time.
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
             ranks=list(itertools.starmap(resources.Rank, ranks)) if with_ranks else [],
@@ -165,7 +166,7 @@ class LedgerView:
                 **fields,
                 status="granted" if record.nodes else _STATUSES_WITHOUT_NODES.get(record.state, "refused"),
                 secured_node_count=urgent.secured_node_count,
-                deadline_time=self._convert_time(run.deadline_time_s),
+                deadline_time=max(0.0, self._convert_time(run.deadline_time_s)),
                 reclaimed_node_counts=dict(urgent.reclaimed_node_counts),
                 estimated_waste_slot_s=round(urgent.estimated_waste_slot_s, 3),
                 lost_slot_s={name: round(slot_s, 3) for name, slot_s in urgent.lost_slot_s.items()},

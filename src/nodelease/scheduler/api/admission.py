@@ -6,6 +6,10 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from nodelease.api.endpoints import PRINCIPAL
 from nodelease.protocol.errors import UnavailableError
 
 CPU_SHARE = 0.25
@@ -14,6 +18,7 @@ FIXED_COST_S = 0.0003  # TLS, parsing and the commit, which happen outside the m
 MAX_DELAY_S = 0.25  # After one call, so that a garbage collection inside it does not stall the others.
 MAX_WAITING_CALL_COUNT = 2048  # Of one user, as is the next.
 MAX_WAITING_BODY_BYTES = 64 * 2**20
+LIGHT_PATHS = frozenset(("/v1/clock", "/v1/leader", "/metrics", "/v1/openapi.json"))
 
 ValueT = TypeVar("ValueT")
 
@@ -34,7 +39,7 @@ class AdmissionQueue:
         self._next_start_s = 0.0
 
     async def wait_for_admission(
-        self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]]
+        self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]] | None
     ) -> None:
         """The body is received first, so that the call does not suspend before it is decoded."""
         queue = self._user_queues.setdefault(user, _UserQueue())
@@ -47,7 +52,8 @@ class AdmissionQueue:
                     f"{MAX_WAITING_CALL_COUNT=} or {MAX_WAITING_BODY_BYTES=}; retry later"
                 )
             try:
-                await receive_body()
+                if receive_body is not None:
+                    await receive_body()
             except OSError as error:  # Routine, because a client abandons a slow server for another.
                 raise UnavailableError(f"the connection ended within the request body: {error}") from None
             async with queue.lock, self._lock:
@@ -75,3 +81,18 @@ class AdmissionQueue:
     def _charge_cost(self, cost_s: float) -> None:
         start_s = max(self._next_start_s, time.monotonic() - BURST_S)
         self._next_start_s = start_s + min(cost_s / CPU_SHARE, MAX_DELAY_S)
+
+
+class LightCallAdmission:
+    """Has its own queue, so that the clock reading before an urgent request waits for no long call."""
+
+    def __init__(self) -> None:
+        self._queue = AdmissionQueue()
+
+    @web.middleware
+    async def admit_call(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path not in LIGHT_PATHS:
+            return await handler(request)
+        user = request[PRINCIPAL].user if PRINCIPAL in request else ""
+        await self._queue.wait_for_admission(user, 0, None)
+        return await self._queue.run_call(handler(request))

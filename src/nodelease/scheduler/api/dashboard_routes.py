@@ -1,5 +1,7 @@
 """The dashboard's files, and the gateway through which its page reads the API. Every replica serves both."""
 
+import asyncio
+from collections import defaultdict
 from importlib import resources
 from pathlib import Path
 
@@ -17,6 +19,7 @@ from nodelease.scheduler.service.replica import Replica
 
 GATEWAY_PREFIX = "/dashboard"
 FORWARD_TIMEOUT_S = 4.0
+MAX_USER_CONNECTION_COUNT = 100  # So that one user leaves connections of the pool to the others.
 MAX_REDIRECT_COUNT = 3  # To a newer leader, and on to a pilot.
 MAX_INLINE_COMPRESSION_BYTES = 2**14  # A larger body is compressed in a thread.
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
@@ -37,6 +40,9 @@ class DashboardRoutes:
         files = (file for file in directory.iterdir() if Path(file.name).suffix in CONTENT_TYPES)
         self._files = {file.name: file.read_text(encoding="utf-8") for file in files}
         self._session = create_forwarding_session(replica.config, FORWARD_TIMEOUT_S)
+        self._user_slots: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_USER_CONNECTION_COUNT)
+        )
 
     async def close(self) -> None:
         await self._session.close()
@@ -63,10 +69,12 @@ class DashboardRoutes:
         """It authenticates by itself, so that a page of another origin can read that error too."""
         authorization = request.headers.get(hdrs.AUTHORIZATION, "")
         try:
-            await self._authenticator.authenticate(authorization.partition(" ")[2].strip())
-            response = await self._forward_request(
-                request.raw_path.removeprefix(GATEWAY_PREFIX), authorization
-            )
+            principal = await self._authenticator.authenticate(authorization.partition(" ")[2].strip())
+            async with self._user_slots[principal.user]:
+                if request.transport is None:
+                    raise UnavailableError("the client disconnected while its call was waiting")
+                target = request.raw_path.removeprefix(GATEWAY_PREFIX)
+                response = await self._forward_request(target, authorization)
         except NodeleaseError as error:
             response = create_response(ErrorBody(error.code, str(error)), error.http_status)
         response.headers.update({**CORS_HEADERS, "Cache-Control": "no-store"})

@@ -22,12 +22,10 @@ _REQUEST_HEADERS = (hdrs.AUTHORIZATION, hdrs.CONTENT_TYPE)
 _RESPONSE_HEADERS = (hdrs.CONTENT_TYPE, hdrs.LOCATION)
 
 
-def create_forwarding_session(
-    config: SiteConfig, timeout_s: float, max_connection_count: int = 100
-) -> aiohttp.ClientSession:
+def create_forwarding_session(config: SiteConfig, timeout_s: float) -> aiohttp.ClientSession:
     context = ssl.create_default_context(cafile=Path(config.tls_directory, "ca.pem"))
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=max_connection_count),
+        connector=aiohttp.TCPConnector(ssl=context, limit=MAX_CONNECTION_COUNT),
         timeout=aiohttp.ClientTimeout(timeout_s),
     )
 
@@ -36,7 +34,7 @@ class LeaderRelay:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._names = {other.http_address: other.name for other in replica.config.scheduler}
-        self._session = create_forwarding_session(replica.config, RELAY_TIMEOUT_S, MAX_CONNECTION_COUNT)
+        self._session = create_forwarding_session(replica.config, RELAY_TIMEOUT_S)
 
     async def close(self) -> None:
         await self._session.close()

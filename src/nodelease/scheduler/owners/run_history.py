@@ -100,7 +100,7 @@ def archive_run(ledger: Ledger, run: Run) -> None:
     """Add `run`, whose record is final, to the history. It keeps no environment, and a bounded argv."""
     record = run.record
     record.content_digest, record.secret = _get_content_digest(record), b""
-    command = Command(_truncate_argv(record.spec.command.argv), record.spec.command.working_directory)
+    command = Command(truncate_argv(record.spec.command.argv), record.spec.command.working_directory)
     record.spec = replace(record.spec, command=command)
     if record.urgent:
         record.urgent.spec = replace(record.urgent.spec, command=command)
@@ -113,7 +113,7 @@ def archive_run(ledger: Ledger, run: Run) -> None:
         _add_summary(ledger, oldest.record)
 
 
-def _truncate_argv(argv: tuple[str, ...]) -> tuple[str, ...]:
+def truncate_argv(argv: tuple[str, ...]) -> tuple[str, ...]:
     remaining_length = MAX_ENDED_ARGV_LENGTH
     for index, argument in enumerate(argv):
         if len(argument) > remaining_length:

@@ -3,6 +3,7 @@
 import msgspec
 
 from nodelease.protocol.commands import validate_arguments, validate_context
+from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.inheritance import validate_inheritance
@@ -95,6 +96,11 @@ def create_urgent_run(
     """Return the run of `spec`, which is not yet in the ledger."""
     validate_urgent_spec(spec)
     sent_time_s = ledger.now_s if spec.sent_cluster_time_s is None else spec.sent_cluster_time_s
+    if sent_time_s < ledger.now_s - MAX_DURATION_S:
+        raise InvalidInputError(
+            "$sent_cluster_time_s is over 10 years ago; derive it from /v1/clock",
+            sent_cluster_time_s=sent_time_s,
+        )
     job_spec = JobSpec(**{name: getattr(spec, name) for name in RunSpec.__struct_fields__})
     urgent = UrgentRecord(msgspec.structs.replace(spec, sent_cluster_time_s=None))
     urgent.clock_id = ledger.clock_id if clock_id is None else clock_id
