@@ -93,7 +93,16 @@ linux.KillTimer.set_deadline = set_deadline
     asyncio.run(run_test())
 
 
-def test_init_that_is_stopped_after_its_check_starts_nothing_late():
+@pytest.mark.parametrize(
+    "is_agent_stopped",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="no system call starts a process only before a deadline")
+        ),
+    ],
+)
+def test_init_that_is_stopped_after_its_check_starts_nothing_late(is_agent_stopped):
     prologue = """
 import pathlib, sys, time
 from nodelease.agent.containment import spawner
@@ -114,8 +123,14 @@ spawner.Spawner._prepare_spawn = prepare_spawn
             os.kill(init_pid, signal.SIGSTOP)
             await wait_until(lambda: is_stopped(init_pid))
             (site.work_directory / "checked").unlink()
-            await site.scheduler.receive(NodeReport, end_reason="start_missed")
-            await site.revoke(2)
+            if is_agent_stopped:
+                site.process.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(4)
+                os.kill(init_pid, signal.SIGCONT)
+                await asyncio.sleep(1)
+            else:
+                await site.scheduler.receive(NodeReport, end_reason="start_missed")
+                await site.revoke(2)
             assert not (site.work_directory / "started").exists()
 
     asyncio.run(run_test())

@@ -59,7 +59,9 @@ class TimeModel:
         self.replicas = {name: Replica(name, self.time) for name in "ab"}
         self.term, self.leader_name = 1, "a"
         self.has_wrong_wall_clock = False
-        self.earlier_error_s = 0.0  # Of verified elections. A replica that has missed one undoes its error.
+        self.earlier_error_s = (
+            0.0  # Of verified elections. A replica that has missed one may be that far ahead.
+        )
         clock = self.replicas["a"].clock
         clock.start_term(Leadership(None, b"", 0.0, False))
         self._start_leading(clock)
@@ -154,7 +156,7 @@ class TimeModel:
         is_monotonic = clock.read_time_s() >= self.payload_time_s + self.offset_s
         require(is_monotonic, "clock_reversal", f"{error_s=:.2f}")
         if is_verified:
-            min_error_s = -MAX_BACKWARD_ERROR_S - self.earlier_error_s
+            min_error_s = -MAX_BACKWARD_ERROR_S
             max_error_s = MAX_FORWARD_ERROR_S + self.earlier_error_s
             require(min_error_s <= error_s <= max_error_s, "clock_error", f"{error_s=:.2f}")
             self.earlier_error_s += abs(error_s)

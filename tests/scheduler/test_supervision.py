@@ -325,6 +325,16 @@ def test_restart_replaces_a_lost_node(cluster, kind, has_failover):
     assert cluster.get_run(run_id).state == "succeeded"
 
 
+@pytest.mark.xfail(
+    strict=True, reason="a node that is cut off cannot tell that from an outage of the schedulers"
+)
+def test_lost_rank_does_not_run_beside_its_replacement(cluster):
+    run_id, [name] = cluster.start_run("job", 1, restarts=1)
+    cluster.agents[name].is_muted = True
+    cluster.run_for(TIMEOUTS.node_timeout_s + 2)
+    assert len(cluster.list_nodes_of(f"job:{run_id}")) == 1
+
+
 def test_exit_code_causes_no_restart(cluster):
     run_id, nodes = cluster.start_run("urgent", 2, restarts=1, kill_on_failure=True)
     cluster.report_fields(nodes[0], exit_code=1)

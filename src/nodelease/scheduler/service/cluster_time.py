@@ -23,6 +23,7 @@ TRACKING_INTERVAL_S = 0.37  # Not a multiple of the commit interval, so that som
 # one observed change bounds its age only loosely. The second change was stamped after the first committed.
 MAX_LAG_AFTER_ONE_CHANGE_S = 5.0
 MAX_LAG_AFTER_TWO_CHANGES_S = 3 * TRACKING_INTERVAL_S
+MAX_ADVANCE_COUNT = 8  # In a heartbeat.
 
 
 class Heartbeat(msgspec.Struct, array_like=True):
@@ -33,6 +34,8 @@ class Heartbeat(msgspec.Struct, array_like=True):
     clock_id: int = 0
     term: int = 0
     min_witness_term: int | None = None  # None stands for `clock_id`.
+    # (term, seconds) of the latest verified elections that moved time beyond its known lower bound.
+    advances: tuple[tuple[int, float], ...] = ()
 
 
 _decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
@@ -58,6 +61,8 @@ class ClusterClock:
         # The latest such term that may have moved time ahead, so that earlier witnesses verify nothing.
         self._min_witness_term = 0
         self._term = 0  # Of the latest heartbeat.
+        self._followed_term = 0  # The latest one of which `_estimate` has a fresh reading.
+        self._advances: tuple[tuple[int, float], ...] = ()
         self._term_confirmed_at_s = -math.inf  # No later term was claimed before this time.
         self._witness_term, self._witness_estimate = 0, PeerClock()
         self._first_agent_hello_at_s = math.inf
@@ -109,7 +114,9 @@ class ClusterClock:
         now_s = self._read_clock_s()
         self._estimate.record_reading(now_s + self._offset_s, now_s)
         times = (now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
-        return msgspec.msgpack.encode(Heartbeat(*times, self.clock_id, self._term, self._min_witness_term))
+        return msgspec.msgpack.encode(
+            Heartbeat(*times, self.clock_id, self._term, self._min_witness_term, self._advances)
+        )
 
     async def track_leader(self, client: StoreClient) -> None:
         """Follow the leader's heartbeats, so that a store outage before a failover loses no time."""
@@ -146,6 +153,7 @@ class ClusterClock:
             )
             self._term = leadership.writer.term
             self._apply_downtime(self._estimate_by_wall_clock(heartbeat), now_s)
+            self._followed_term = self._term
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
@@ -165,16 +173,30 @@ class ClusterClock:
             self._estimate.record_reading(self._witness_estimate.convert_time(now_s), now_s)
         max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
         may_be_ahead = has_witness and self._witness_term < self._min_witness_term
+        lower_bound_s = self._estimate.convert_time(now_s)
         if 0 < wall_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
             self._estimate.record_reading(wall_estimate_s, now_s)
             may_be_ahead = True
-        if not is_verified:
-            self.clock_id = self._term
+        if is_verified:
+            self._repeat_missed_advances(
+                lower_bound_s, self._followed_term if is_warm else self._witness_term, now_s
+            )
+        else:
+            self.clock_id, self._advances = self._term, ()
             self._min_witness_term = self._term if may_be_ahead else self._min_witness_term
+
+    def _repeat_missed_advances(self, lower_bound_s: float, known_term: int, now_s: float) -> None:
+        """Deadlines from terms after `known_term` include advances that `lower_bound_s` may lack."""
+        missed_s = sum(advance_s for term, advance_s in self._advances if term > known_term)
+        self._estimate.record_reading(lower_bound_s + missed_s, now_s)
+        if (advance_s := self._estimate.convert_time(now_s) - lower_bound_s) > 0:
+            self._advances = (*self._advances, (self._term, advance_s))[-MAX_ADVANCE_COUNT:]
 
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = _decode_heartbeat(payload)
-        min_witness_term = heartbeat.min_witness_term
+        min_witness_term, self._advances = heartbeat.min_witness_term, heartbeat.advances
+        if is_live or heartbeat.kernel_boot_id == self._kernel_boot_id:
+            self._followed_term = heartbeat.term
         self._min_witness_term = heartbeat.clock_id if min_witness_term is None else min_witness_term
         if heartbeat.clock_id != self.clock_id:  # Its writer's time may be behind the earlier heartbeats.
             if self._max_lag_s < math.inf:
@@ -191,5 +213,6 @@ class ClusterClock:
             self._term = heartbeat.term
             if received_at_s - self._term_confirmed_at_s <= MAX_LAG_AFTER_TWO_CHANGES_S:
                 self._max_lag_s = min(self._max_lag_s, MAX_LAG_AFTER_TWO_CHANGES_S)
+                self._followed_term = heartbeat.term
         self._estimate.record_reading(heartbeat.cluster_time_s, received_at_s)
         return heartbeat
