@@ -142,3 +142,21 @@ def test_retried_calls_to_the_scheduler_undo_no_later_call(cluster, client, drop
     request = client.request_urgent(["sleep", "3600"], nodes=1, deadline_s=60, walltime_s=600)
     drop_answer("extend", lambda: client.extend_urgent(request.id, 800))
     assert client.extend_urgent(request.id, 700).state == "running"
+
+
+def test_retried_submission_adds_nothing_after_a_purge(cluster, client, drop_answer):
+    def purge_tasks():
+        client.wait_for_tasks("p", timeout_s=TIMEOUT_S)
+        client.purge_tasks("p", None)
+
+    client.start_pilot("p", 1)
+    drop_answer("tasks", purge_tasks, lambda: kill_process(cluster, "pilot"))
+    receipt = client.submit_tasks("p", [["true"]], key="scan")
+    assert (receipt.id_ranges, receipt.is_duplicate, list_states(client)) == ([(1, 1)], False, {})
+
+
+def test_retry_of_an_accepted_submission_does_not_check_its_result_directory(client, drop_answer, tmp_path):
+    client.start_pilot("p", 1)
+    client.submit_tasks("p", [["sleep", "3600"]])
+    drop_answer("tasks", (tmp_path / "out").touch)
+    assert client.submit_tasks("p", [["true"]], result_directory=tmp_path / "out").id_ranges == [(2, 2)]

@@ -64,7 +64,7 @@ def test_entry_key_is_idempotent_across_submissions():
     queue = TaskQueue()
     submit_tasks(queue, create_task(1, key="a"), key="first")
     receipt = submit_tasks(queue, create_task(2, key="b"), create_task(1, key="a"), key="second")
-    assert receipt == Receipt(2, [(2, 2), (1, 1)], False)
+    assert receipt == Receipt(2, [(2, 2), (1, 1)], False, known_task_count=1)
     with pytest.raises(ConflictError, match=r"tasks\[1\].key='a'"):
         submit_tasks(queue, create_task(1), create_task(5, key="a"), key="third")
     assert queue.counts["queued"] == 2

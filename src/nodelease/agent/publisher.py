@@ -44,6 +44,7 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
         try:
             require_writable_staging_directory(request.checked_directory)
         except NodeleaseError as error:
+            reply.check_error = str(error)
             reply.errors.append(str(error))
     return reply
 

@@ -111,7 +111,7 @@ def resubmit_tasks(
     wait: WaitOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Submit a copy of each failed task, among these or among all, that has no copy yet."""
+    """Submit a copy of each failed task, among these or among all, that has no live or successful copy."""
     id_ranges = _parse_selection(task_ids, is_all=not task_ids)
     with open_client(config) as client:
         receipt = client.resubmit_failed_tasks(pilot, id_ranges, includes_dependents=includes_dependents)

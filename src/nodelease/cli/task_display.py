@@ -23,17 +23,29 @@ PUBLICATION_TIMEOUT_S = 10.0  # For the pilot to confirm the renames that the cl
 PUBLICATION_POLL_INTERVAL_S = 0.2
 
 
-def _merge_id_ranges(receipt: Receipt) -> list[tuple[int, int]]:
+def _merge_id_ranges(id_ranges: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
     ranges: list[tuple[int, int]] = []
-    for first, last in receipt.id_ranges:
+    for first, last in id_ranges:
         ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] + 1 == first else first, last))
     return ranges
 
 
+def _format_ids(id_ranges: Iterable[tuple[int, int]]) -> str:
+    ranges = _merge_id_ranges(id_ranges)
+    return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+
+
 def _describe_receipt(receipt: Receipt) -> str:
-    if not (ranges := _merge_id_ranges(receipt)):
-        return "no task to resubmit"
-    ids = ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+    text = _describe_accepted_tasks(receipt) if receipt.id_ranges else "no task to resubmit"
+    if receipt.earlier_id_ranges:
+        text += f"; earlier copies are unfinished: {_format_ids(sorted(receipt.earlier_id_ranges))}"
+    if receipt.skipped_id_ranges:
+        text += f"; not copied, because a dependency was purged: {_format_ids(receipt.skipped_id_ranges)}"
+    return text
+
+
+def _describe_accepted_tasks(receipt: Receipt) -> str:
+    ids = _format_ids(receipt.id_ranges)
     if receipt.known_task_count:
         ids += f"; {receipt.known_task_count} of them had already been accepted"
     verb = "already accepted" if receipt.is_duplicate else "accepted"
@@ -62,7 +74,8 @@ def report_receipt(
 ) -> None:
     if wait:
         print(_describe_receipt(receipt), file=sys.stderr)
-        wait_and_report(client, pilot, None, result_directory, _merge_id_ranges(receipt))
+        id_ranges = sorted([*receipt.id_ranges, *receipt.earlier_id_ranges, *receipt.skipped_id_ranges])
+        wait_and_report(client, pilot, None, result_directory, _merge_id_ranges(id_ranges))
     else:
         print_result(receipt, _describe_receipt(receipt))
 

@@ -1,5 +1,6 @@
 """`nodelease task submit`."""
 
+import os
 import re
 from array import array as create_array
 from collections.abc import Iterable, Iterator, MutableSequence, Sequence
@@ -20,13 +21,16 @@ from nodelease.cli.connection import (
     parse_duration_option,
 )
 from nodelease.cli.task_display import report_receipt
+from nodelease.client.client import Client
 from nodelease.client.specs import create_spec, parse_ranges, validate_command
 from nodelease.client.task_file import iterate_task_lines
 from nodelease.client.task_template import expand_lines, expand_rows
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError, RefusedError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, RefusedError, UnavailableError
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_DEPENDENCY_IDS = 100_000
+
+_ID_PATTERN = re.compile(r"[1-9][0-9]*(-[1-9][0-9]*)?")  # With a leading zero, it is a key.
 
 WaitOption = Annotated[bool, typer.Option("--wait", help="Then wait for these tasks like `task wait`.")]
 
@@ -57,7 +61,7 @@ def submit_tasks(
     gpus: Annotated[int, typer.Option(min=0, metavar="N", help="GPUs for each task.")] = 0,
     after: Annotated[
         list[str] | None,
-        typer.Option(metavar="ID", help="Task ids (7, 1-100) or a row key to succeed first."),
+        typer.Option(metavar="ID", help="Task ids (7, 1-100) or a key to succeed first."),
     ] = None,
     environment: EnvironmentOption = None,
     export: ExportOption = "ALL",
@@ -98,8 +102,9 @@ def submit_tasks(
         }
         if "{" in str(working_directory):
             fields["working_directory"], working_directory = str(working_directory), None
-    line_numbers = create_array("Q")
+    line_numbers, key = create_array("Q"), os.urandom(16).hex() if key is None else key
     with open_client(config) as client:
+        _reject_ambiguous_ids(client, pilot, after or [])
         lines: Iterable[tuple[int, TaskSpec]]
         if file is not None:
             lines = iterate_task_lines(file, fields)
@@ -124,7 +129,12 @@ def submit_tasks(
             )
         except (InvalidInputError, RefusedError) as error:
             raise _locate_entry(error, file, line_numbers) from None
-        report_receipt(client, pilot, receipt, result_directory, wait=wait)
+        try:
+            report_receipt(client, pilot, receipt, result_directory, wait=wait)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"{error}; the tasks are accepted, so repeat only with $key", key=key
+            ) from None
 
 
 def _record_line_numbers(
@@ -135,17 +145,32 @@ def _record_line_numbers(
         yield task
 
 
+def _split_items(texts: list[str]) -> list[str]:
+    return [item.strip() for text in texts for item in text.split(",")]
+
+
+def _reject_ambiguous_ids(client: Client, pilot: str, texts: list[str]) -> None:
+    if items := list(filter(_ID_PATTERN.fullmatch, _split_items(texts))):
+        for item, (first, last) in client.find_task_keys(pilot, items).items():
+            ((first_id, last_id, _),) = parse_ranges("--after", item)
+            if (first_id, last_id) != (first, last):
+                raise InvalidInputError(
+                    f"--after={item!r} reads as ids, but is also the key of tasks {first}-{last}; write that "
+                    f"range for the key, or name the ids in the `after` of a task file"
+                )
+
+
 def _parse_dependencies(texts: list[str]) -> list[int | str]:
     dependencies: list[int | str] = []
-    for item in (item.strip() for text in texts for item in text.split(",")):
-        if not re.fullmatch(r"[0-9]+(-[0-9]+)?", item):
+    for item in _split_items(texts):
+        if not _ID_PATTERN.fullmatch(item):
             dependencies.append(item)
             continue
         ((first, last, _),) = parse_ranges("--after", item)
         if len(dependencies) + last - first >= MAX_DEPENDENCY_IDS:
             raise InvalidInputError(
-                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS} ids; submit the array as a row of --file "
-                "with a key, and name that key"
+                f"--after={item!r} exceeds {MAX_DEPENDENCY_IDS} ids; submit those tasks with --key, "
+                "and name that key"
             )
         dependencies += range(first, last + 1)
     return dependencies

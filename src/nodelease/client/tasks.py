@@ -11,6 +11,7 @@ import msgspec
 from nodelease.client import result_directories
 from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.pilots import PilotMethods
+from nodelease.client.session import RESPONSE_TIMEOUT_S
 from nodelease.client.specs import (
     DurationLike,
     PathLike,
@@ -20,6 +21,7 @@ from nodelease.client.specs import (
     resolve_directory,
 )
 from nodelease.client.waiting import wait_until
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import (
     InvalidInputError,
     NodeleaseError,
@@ -30,6 +32,7 @@ from nodelease.protocol.errors import (
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
     MAX_SUBMISSION_ENTRIES,
+    KeySelection,
     Receipt,
     Resubmission,
     ResultPage,
@@ -46,6 +49,7 @@ from nodelease.protocol.tasks import (
 )
 
 PAGE_SIZE = 10_000
+RESUBMISSION_TIMEOUT_PER_TASK_S = 0.0005
 
 OutputStream = Literal["stdout", "stderr"]
 
@@ -111,21 +115,24 @@ class TaskMethods(PilotMethods):
     ) -> Receipt:
         """Add a copy, with a new id, of each failed task among `task_ids` that has no copy yet.
 
-        `task_ids` is as for `cancel_tasks`. `includes_dependents` also copies the tasks that those failures
-        cancelled. They wait for the copies.
+        A copy that has failed or was cancelled is copied again. `task_ids` is as for `cancel_tasks`.
+        `includes_dependents` also copies the tasks that those failures cancelled. They wait for the copies.
         """
-        if task_ids is None:
-            selected_ids = [task.id async for task in self.iterate_tasks(pilot, state="failed")]
-        else:
-            selected_ids = await self._list_failed_ids(pilot, list(task_ids))
-        if includes_dependents:
-            selected_ids += [task.id async for task in self.iterate_tasks(pilot, state="cancelled")]
-        id_ranges = []
-        for start in range(0, len(selected_ids), PAGE_SIZE):
-            body = Resubmission(key=os.urandom(16).hex(), task_ids=selected_ids[start : start + PAGE_SIZE])
-            receipt = await self._send_submission(pilot, "/resubmit", body, is_new=True)
-            id_ranges += receipt.id_ranges
-        return Receipt(sum(last - first + 1 for first, last in id_ranges), id_ranges, is_duplicate=False)
+        body = Resubmission(
+            key=os.urandom(16).hex(),
+            selection=_select_tasks(task_ids),
+            includes_dependents=includes_dependents,
+        )
+        counts = (await self.get_task_summary(pilot)).counts
+        task_count = min(counts.get("failed", 0) + counts.get("cancelled", 0), MAX_SUBMISSION_ENTRIES)
+        return await self._send_submission(
+            pilot, "/resubmit", body, is_new=True, work_s=task_count * RESUBMISSION_TIMEOUT_PER_TASK_S
+        )
+
+    async def find_task_keys(self, pilot: str, keys: Iterable[str]) -> dict[str, tuple[int, int]]:
+        """Return the first and last id that each of `keys` names in `after`. Unknown keys are omitted."""
+        body = create_spec(KeySelection, keys=list(keys))
+        return await self._session.request("POST", "/keys", dict[str, tuple[int, int]], body, pilot=pilot)
 
     async def iterate_tasks(
         self,
@@ -281,22 +288,6 @@ class TaskMethods(PilotMethods):
         """Return the `queue_ids` for the requests of one method, which must all reach the same queue."""
         return {} if self._session.queue_ids is None else self._session.queue_ids
 
-    async def _list_failed_ids(self, pilot: str, task_ids: list[int | tuple[int, int]]) -> list[int]:
-        ranges = _select_tasks(task_ids).id_ranges or []
-        failed_ids, index = [], 0
-        async for task in self.iterate_tasks(
-            pilot, state="failed", after=max(0, ranges[0][0] - 1) if ranges else None
-        ):
-            while index < len(ranges) and ranges[index][1] < task.id:
-                index += 1
-            if index == len(ranges):
-                break
-            if ranges[index][0] <= task.id:
-                failed_ids.append(task.id)
-        if task_ids and not failed_ids:
-            raise InvalidInputError("none of these tasks has failed, and only a failed task is resubmitted")
-        return failed_ids
-
     async def _send_submission(
         self,
         pilot: str,
@@ -305,10 +296,22 @@ class TaskMethods(PilotMethods):
         query: Mapping[str, str] = {},
         *,
         is_new: bool,
+        work_s: float = 0.0,
     ) -> Receipt:
-        """`is_new` states that no earlier call can have added these tasks, but only a copy of this one."""
+        """`is_new` states that no earlier call can have added these tasks, but only a copy of this one.
+
+        `work_s` is added to the timeouts.
+        """
         receipt = await self._session.request(
-            "POST", path, Receipt, body, query=query, pilot=pilot, is_ordered=True
+            "POST",
+            path,
+            Receipt,
+            body,
+            query=query,
+            pilot=pilot,
+            is_ordered=True,
+            response_timeout_s=RESPONSE_TIMEOUT_S + work_s,
+            deadline_s=read_clock_s() + self._session.timeout_s + work_s if work_s else None,
         )
         receipt.is_duplicate &= not is_new
         if not receipt.is_pilot_active and receipt.task_count and not receipt.is_duplicate:

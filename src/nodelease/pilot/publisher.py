@@ -71,11 +71,14 @@ class Publisher:
 
     async def require_writable_directory(self, staging_directory: str) -> None:
         request = PublicationRequest(checked_directory=staging_directory)
-        if errors := (await self._process.send_request(staging_directory, request)).errors:
+        reply = await self._process.send_request(staging_directory, request)
+        if error := reply.check_error:
             raise InvalidInputError(
-                f"$result_directory must be writable on the pilot's service host too, where {errors[0]}",
+                f"$result_directory must be writable on the pilot's service host too, where {error}",
                 result_directory=os.path.dirname(staging_directory),
             )
+        if reply.errors:
+            raise UnavailableError(f"cannot check the result directory: {reply.errors[0]}")
 
     async def run_publications(self, wait_for_commit: CommitWaiter) -> None:
         retry_at_s = read_clock_s() + RETRY_INTERVAL_S

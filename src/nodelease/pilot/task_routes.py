@@ -16,6 +16,7 @@ from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableE
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
+    KeySelection,
     Receipt,
     Resubmission,
     ResultPage,
@@ -68,6 +69,7 @@ class TaskRoutes:
             self._create_route("GET", "/summary", self._summarize_tasks),
             self._create_route("POST", "/summary", self._summarize_selection),
             self._create_route("GET", "/results", self._list_results),
+            self._create_route("POST", "/keys", self._find_keys),
             self._create_route("POST", "/resubmit", self._resubmit_tasks),
             self._create_route("POST", "/cancel", self._cancel_tasks),
             self._create_route("POST", "/purge", self._purge_tasks),
@@ -113,10 +115,10 @@ class TaskRoutes:
             self._open_body_bytes -= body_bytes
 
     async def _submit_tasks(
-        self, _: web.Request, body: Submission, staging_directory: StagingDirectory = ""
+        self, request: web.Request, body: Submission, staging_directory: StagingDirectory = ""
     ) -> Receipt:
         async with self._service.admit_submission():
-            return await self._tasks.submit_tasks(body, staging_directory)
+            return await self._tasks.submit_tasks(body, staging_directory, _get_call_id(request))
 
     async def _list_tasks(
         self,
@@ -141,9 +143,13 @@ class TaskRoutes:
     ) -> ResultPage:
         return await self._tasks.wait_for_results(cursor, wait)
 
-    async def _resubmit_tasks(self, _: web.Request, body: Resubmission) -> Receipt:
+    async def _find_keys(self, _: web.Request, body: KeySelection) -> dict[str, tuple[int, int]]:
+        """Return the first and last id that each known key names in `after`."""
+        return await self._tasks.find_keys(body.keys)
+
+    async def _resubmit_tasks(self, request: web.Request, body: Resubmission) -> Receipt:
         async with self._service.admit_submission():
-            return await self._tasks.resubmit_tasks(body)
+            return await self._tasks.resubmit_tasks(body, _get_call_id(request))
 
     async def _cancel_tasks(self, request: web.Request, body: TaskSelection) -> TaskSummary:
         return await self._tasks.cancel_tasks(body, _get_call_id(request))

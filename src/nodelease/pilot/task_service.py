@@ -12,7 +12,7 @@ from nodelease.pilot import views
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.output import delete_outputs, read_output
 from nodelease.pilot.queue import resubmissions, selections, submissions
-from nodelease.pilot.queue.entries import Shape
+from nodelease.pilot.queue.entries import IdRange, Shape
 from nodelease.pilot.queue.node_sizes import find_oversized_task
 from nodelease.pilot.queue.records import CallLimited
 from nodelease.pilot.queue.task_queue import TaskQueue
@@ -56,20 +56,35 @@ class TaskService:
         async with self.read_queue() as dispatcher:
             return views.summarize_tasks(dispatcher)
 
-    async def submit_tasks(self, submission: Submission, staging_directory: str) -> Receipt:
+    async def submit_tasks(self, submission: Submission, staging_directory: str, call_id: str) -> Receipt:
         validated = await validate_submission(submission, self._service.get_dispatcher().queue.source)
-        if staging_directory:
-            await self._service.publisher.require_writable_directory(staging_directory)
+        validated.call_id = call_id
         conditions = await self._read_conditions(validated.shapes)
         lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
-        async with self.read_queue() as dispatcher, lock:
-            receipt = await submissions.submit_tasks(dispatcher.queue, validated, conditions)
+        async with self.read_queue() as dispatcher:
+            # A retry of an accepted submission gets its receipt, whatever has become of the directory.
+            if staging_directory and not (
+                submissions.find_call(dispatcher.queue, call_id, validated.key)
+                or await submissions.find_receipt(dispatcher.queue, validated.key)
+            ):
+                await self._service.publisher.require_writable_directory(staging_directory)
+            async with lock:
+                receipt = await submissions.submit_tasks(dispatcher.queue, validated, conditions)
         return replace(receipt, is_pilot_active=dispatcher.is_active)
 
-    async def resubmit_tasks(self, request: Resubmission) -> Receipt:
+    async def find_keys(self, keys: list[str]) -> dict[str, IdRange]:
+        id_ranges = {}
+        async with self.read_queue() as dispatcher:
+            for key in keys:
+                if ids := await submissions.find_key_ids(dispatcher.queue, key):
+                    id_ranges[key] = (ids.start, ids[-1])
+                await dispatcher.queue.source.yield_control()
+        return id_ranges
+
+    async def resubmit_tasks(self, request: Resubmission, call_id: str) -> Receipt:
         conditions = await self._read_conditions({})
         async with self.read_queue() as dispatcher, self._reference_lock:
-            receipt = await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions)
+            receipt = await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions, call_id)
         return replace(receipt, is_pilot_active=dispatcher.is_active)
 
     async def cancel_tasks(self, selection: TaskSelection, call_id: str) -> TaskSummary:

@@ -27,3 +27,4 @@ class PublicationReply(Struct):
     settled_task_ids: set[int] = set()  # Of `attempts`: published and synced.
     rename_errors: dict[int, str] = {}  # By task id. They are in `errors` too.
     missing_task_ids: set[int] = set()  # Of those: the staging directory exists, and lacks the attempt's.
+    check_error: str = ""  # Why `checked_directory` is not writable. It is in `errors` too.

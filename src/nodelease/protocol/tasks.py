@@ -55,6 +55,10 @@ class Receipt(Struct, omit_defaults=True):
     is_duplicate: bool
     is_pilot_active: bool = True  # As in `TaskSummary`.
     known_task_count: int = 0  # Unless `is_duplicate`: the tasks that their `key` had already added.
+    # Of a resubmission: unfinished copies that earlier calls have added, and dependents that get no copy
+    # because an unsuccessful dependency was purged.
+    earlier_id_ranges: list[tuple[int, int]] = []
+    skipped_id_ranges: list[tuple[int, int]] = []
 
 
 class TaskSelection(Spec, frozen=True, kw_only=True):
@@ -64,12 +68,19 @@ class TaskSelection(Spec, frozen=True, kw_only=True):
 class Resubmission(Spec, frozen=True, kw_only=True):
     """Adds a copy of each of these failed tasks that has none yet. A retry with the same `key` adds none.
 
+    A copy that has failed or was cancelled is copied again.
     A task that a dependency cancelled is copied with its entry, if each unsuccessful dependency has a copy by
     then. Other cancelled tasks are skipped.
     """
 
     key: str
-    task_ids: Annotated[list[int], Meta(max_length=10_000)]
+    task_ids: Annotated[list[int], Meta(max_length=10_000)] | None = None  # Each is failed or cancelled.
+    selection: TaskSelection | None = None  # Its failed tasks are added to `task_ids`.
+    includes_dependents: bool = False  # So is every task that a dependency cancelled.
+
+
+class KeySelection(Spec, frozen=True, kw_only=True):
+    keys: Annotated[list[str], Meta(max_length=100_000)]
 
 
 class StdoutDeletion(Spec, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from nodelease.pilot.queue import states
+from nodelease.pilot.queue.accepted_calls import AcceptedCall
 from nodelease.pilot.queue.blocks import (
     BLOCK_DECODER,
     Block,
@@ -51,7 +52,8 @@ class _State(Struct):
     restored_stop_id: int = 0
     skipped_ranges: list[tuple[int, int]] = []  # Half-open.
     may_have_unlogged_attempts: bool = False
-    call_stop_ids: list[tuple[str, int]] = []  # Oldest first.
+    call_stop_ids: list[tuple[str, int]] = []  # Oldest first, as is the next.
+    accepted_calls: list[AcceptedCall] = []
 
 
 class _SavedList(Struct, array_like=True):
@@ -119,6 +121,7 @@ class SnapshotWriter:
         state.skipped_ranges = [(ids.start, ids.stop) for ids in queue.states.skipped_ranges]
         state.may_have_unlogged_attempts = queue.may_have_unlogged_attempts
         state.call_stop_ids = list(queue.call_stop_ids.items())
+        state.accepted_calls = list(queue.accepted_calls.by_call_id.values())
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -222,6 +225,8 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.states.skipped_ranges = [range(*bounds) for bounds in state.skipped_ranges]
     queue.may_have_unlogged_attempts = state.may_have_unlogged_attempts
     queue.call_stop_ids = dict(state.call_stop_ids)
+    for call in state.accepted_calls:
+        queue.accepted_calls.add_call(call)
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

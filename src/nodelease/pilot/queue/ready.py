@@ -6,7 +6,6 @@ All of it derives from the blocks and the states. It is never stored, and long u
 import heapq
 import struct
 from array import array
-from bisect import bisect_left, bisect_right, insort
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -15,6 +14,7 @@ from msgspec import Struct
 
 from nodelease.pilot.queue.blocks import Block, resolve_dependencies, unpack_lanes
 from nodelease.pilot.queue.entries import IdRange, Rank, Shape, TaskStatus
+from nodelease.pilot.queue.range_index import RangeIndex
 from nodelease.pilot.queue.records import Abandoned
 from nodelease.pilot.queue.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
 
@@ -65,9 +65,8 @@ class TaskGroup:
 
 
 class _Dependency(Struct, gc=False):
-    """One task, or the tasks of one entry, and the lanes that wait for it. Most have only one."""
+    """One task, or a range of tasks, and the lanes that wait for it. Most have only one."""
 
-    last_id: int
     unfinished_count: int
     lane: Lane
     index: int  # Of this dependency in `lane`.
@@ -84,12 +83,11 @@ class ReadyIndex:
         self._states, self._jobs, self._append = states, jobs, append
         self._lanes: dict[Block, list[Lane]] = {}
         self._task_dependencies: dict[int, _Dependency] = {}
-        self._array_dependencies: dict[int, _Dependency] = {}  # By first id.
-        self._array_first_ids: list[int] = []
+        self._range_dependencies: RangeIndex[_Dependency] = RangeIndex()
 
     @property
     def has_dependencies(self) -> bool:
-        return bool(self._task_dependencies or self._array_dependencies)
+        return bool(self._task_dependencies or self._range_dependencies.values)
 
     def get_group(self, shape: Shape) -> TaskGroup:
         return self.groups.get(shape) or self.groups.setdefault(shape, TaskGroup(shape))
@@ -152,30 +150,22 @@ class ReadyIndex:
     def record_success(self, task: TaskStatus) -> None:
         if dependency := self._task_dependencies.pop(task.id, None):
             self._jobs.appendleft(self._unblock_lanes(dependency))
-        if dependency := self._array_dependencies.get(task.entry.ids.start):
-            dependency.unfinished_count -= 1
-            if dependency.unfinished_count == 0:
-                del self._array_dependencies[task.entry.ids.start]
-                del self._array_first_ids[bisect_left(self._array_first_ids, task.entry.ids.start)]
-                self._jobs.appendleft(self._unblock_lanes(dependency))
+        if (by_range := self._range_dependencies).values:
+            for id_range in by_range.list_overlapping_ranges(task.id, task.id):
+                by_range.values[id_range].unfinished_count -= 1
+                if by_range.values[id_range].unfinished_count == 0:
+                    self._jobs.appendleft(self._unblock_lanes(by_range.pop_value(id_range)))
 
     def record_failure(self, ids: range) -> None:
         """The tasks `ids` will never succeed."""
-        by_task, by_array, first_ids = (
-            self._task_dependencies,
-            self._array_dependencies,
-            self._array_first_ids,
-        )
+        by_task, by_range = self._task_dependencies, self._range_dependencies
         task_ids = (
             filter(by_task.__contains__, ids)
             if len(ids) < len(by_task)
             else filter(ids.__contains__, by_task)
         )
         failed = [by_task.pop(task_id) for task_id in sorted(task_ids)]
-        start = bisect_right(first_ids, ids.start, key=lambda first_id: by_array[first_id].last_id + 1)
-        stop = bisect_left(first_ids, ids.stop)
-        failed += [by_array.pop(first_id) for first_id in first_ids[start:stop]]
-        del first_ids[start:stop]
+        failed += map(by_range.pop_value, by_range.list_overlapping_ranges(ids.start, ids[-1]))
         if failed:
             self._jobs.appendleft(
                 self._abandon_lanes(item for each in failed for item in each.iterate_lanes())
@@ -183,19 +173,18 @@ class ReadyIndex:
 
     def _add_dependencies(self, lane: Lane, id_ranges: tuple[IdRange, ...]) -> None:
         for index, (first, last) in enumerate(id_ranges):
-            ids, table = (
-                range(first, last + 1),
-                self._task_dependencies if first == last else self._array_dependencies,
-            )
-            if (dependency := table.get(first)) is None:
+            ids, by_task, by_range = range(first, last + 1), self._task_dependencies, self._range_dependencies
+            dependency = by_task.get(first) if first == last else by_range.values.get((first, last))
+            if dependency is None:
                 if self._states.find_id(ids, IS_UNSUCCESSFUL) is not None:
                     self._jobs.appendleft(self._abandon_lanes(iter([(lane, index)])))
                     return
                 if not (unfinished_count := self._states.count_ids(ids, IS_UNFINISHED)):
                     continue
-                table[first] = _Dependency(last, unfinished_count, lane, index)
-                if first != last:
-                    insort(self._array_first_ids, first)
+                if first == last:
+                    by_task[first] = _Dependency(unfinished_count, lane, index)
+                else:
+                    by_range.add_value((first, last), _Dependency(unfinished_count, lane, index))
             else:
                 dependency.other_lanes = dependency.other_lanes or []
                 dependency.other_lanes.append((lane, index))

@@ -80,6 +80,8 @@ class StoredReceipt(Struct, array_like=True, frozen=True, gc=False):
     key: str
     digest: bytes
     runs: list[tuple[int, int, int]]  # (first id, tasks in each entry, entry count), in the entries' order.
+    earlier_id_ranges: list[IdRange] = []  # Of a resubmission's `Receipt`, as is the next.
+    skipped_id_ranges: list[IdRange] = []
 
     def get_ids(self) -> range:
         """Return the smallest range that contains the submission's tasks."""
@@ -91,6 +93,7 @@ class Accepted(BaseRecord, frozen=True, tag=9):
 
     receipt: StoredReceipt
     blocks: list[tuple[PackedBlock, bytes]]  # With the `KeyBatch.items` of each.
+    call_id: str = ""
 
 
 class Abandoned(BaseRecord, frozen=True, tag=10):

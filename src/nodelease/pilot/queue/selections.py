@@ -21,7 +21,7 @@ _SUMMARY_MASKS: dict[TaskState, bytes] = {"queued": states.IS_UNFINISHED, **FINI
 
 def limit_selection(queue: TaskQueue, selection: TaskSelection, call_id: str) -> TaskSelection:
     """Return the tasks of `selection` that existed when the first copy of the call was applied."""
-    id_ranges = _merge_ranges(queue, selection)
+    id_ranges = merge_ranges(queue, selection)
     if call_id and call_id not in queue.call_stop_ids:
         queue.append(CallLimited(call_id, queue.next_id))
     stop_id = queue.call_stop_ids.get(call_id, queue.next_id)
@@ -35,7 +35,7 @@ def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancel
     start_ids = [block.ids.start for block in queue.blocks.resident[::CANCELLATION_BLOCK_COUNT]]
     start_ids = [1, *start_ids[1:], queue.next_id]
     ranges_by_record: dict[int, list[IdRange]] = defaultdict(list)
-    for first, last in _merge_ranges(queue, selection):
+    for first, last in merge_ranges(queue, selection):
         for index in range(bisect_right(start_ids, first) - 1, bisect_right(start_ids, last)):
             ranges_by_record[index].append(
                 (max(first, start_ids[index]), min(last, start_ids[index + 1] - 1))
@@ -46,7 +46,7 @@ def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancel
 def _plan_purge(queue: TaskQueue, selection: TaskSelection) -> Iterator[Purged]:
     """Yield records that are each quick to apply, with the tasks that have finished by then, if any."""
     parts_by_record: dict[int, list[range]] = defaultdict(list)
-    for first, last in _merge_ranges(queue, selection):
+    for first, last in merge_ranges(queue, selection):
         for index in range(first // PURGE_ID_COUNT, last // PURGE_ID_COUNT + 1):
             start = index * PURGE_ID_COUNT
             parts_by_record[index].append(range(max(first, start), min(last + 1, start + PURGE_ID_COUNT)))
@@ -93,7 +93,7 @@ def create_finish_check(queue: TaskQueue, selection: TaskSelection) -> Callable[
         if first <= last and (first < 1 or last >= queue.next_id):
             task_id = first if first < 1 else max(first, queue.next_id)
             raise NotFoundError(f"{task_id=} does not exist; the highest task id is {queue.next_id - 1}")
-    remaining = [range(first, last + 1) for first, last in reversed(_merge_ranges(queue, selection))]
+    remaining = [range(first, last + 1) for first, last in reversed(merge_ranges(queue, selection))]
 
     def is_finished() -> bool:
         while remaining:
@@ -107,7 +107,7 @@ def create_finish_check(queue: TaskQueue, selection: TaskSelection) -> Callable[
 
 
 def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_active: bool) -> TaskSummary:
-    id_ranges = _merge_ranges(queue, selection)
+    id_ranges = merge_ranges(queue, selection)
     counts = {
         state: sum(queue.states.count_ids(range(first, last + 1), mask) for first, last in id_ranges)
         for state, mask in _SUMMARY_MASKS.items()
@@ -124,7 +124,7 @@ def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_
 
 
 def filter_task_ids(queue: TaskQueue, selection: TaskSelection, task_ids: Iterable[int]) -> list[int]:
-    id_ranges = _merge_ranges(queue, selection)
+    id_ranges = merge_ranges(queue, selection)
     first_ids = [first for first, _ in id_ranges]
     return [
         task_id
@@ -133,7 +133,7 @@ def filter_task_ids(queue: TaskQueue, selection: TaskSelection, task_ids: Iterab
     ]
 
 
-def _merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
+def merge_ranges(queue: TaskQueue, selection: TaskSelection) -> list[IdRange]:
     """Ids in a range that no task has are ignored, unless the range has no task."""
     last_id = queue.next_id - 1
     id_ranges = [(1, last_id)] if selection.id_ranges is None and last_id else selection.id_ranges or []

@@ -8,6 +8,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from nodelease.pilot.queue import states
+from nodelease.pilot.queue.accepted_calls import AcceptedCall
 from nodelease.pilot.queue.blocks import SPEC_DECODER, NewEntry, PackedBlock, StoredDependency, pack_block
 from nodelease.pilot.queue.entries import Entry, IdRange, create_command
 from nodelease.pilot.queue.keys import KeyIndex, create_item
@@ -45,7 +46,11 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
     Calls whose submission `has_references` must not overlap.
     """
     is_duplicate, known_task_count = True, 0
-    if (stored := await find_receipt(queue, validated.key)) is None:
+    stored: StoredReceipt | None
+    if call := find_call(queue, validated.call_id, validated.key):  # The answer is that of its first copy.
+        stored, is_duplicate = call.receipt, not call.new_task_count
+        known_task_count = 0 if is_duplicate else validated.task_count - call.new_task_count
+    elif (stored := await find_receipt(queue, validated.key)) is None:
         _check_limits(queue, validated, conditions)
         plan = await plan_submission(queue, validated)
         if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
@@ -123,7 +128,11 @@ class SubmissionPlan:
         """The caller appends it before its next `await`."""
         next_id = self._queue.next_id
         runs = [(first + next_id * is_new, size, count) for first, size, count, is_new in self._runs]
-        return Accepted(StoredReceipt(self.validated.key, self.validated.digest, runs), self._blocks)
+        validated = self.validated
+        receipt = StoredReceipt(
+            validated.key, validated.digest, runs, validated.earlier_id_ranges, validated.skipped_id_ranges
+        )
+        return Accepted(receipt, self._blocks, validated.call_id)
 
     async def _resolve_dependency(self, dependency: int | str, block_offset: int) -> StoredDependency:
         if isinstance(dependency, int):
@@ -134,11 +143,13 @@ class SubmissionPlan:
             expected = "a task's id"
         elif (new := self._new_keys.get(dependency)) is not None:
             return (new[0] - block_offset, new[1] - block_offset, True)
-        elif entry := await find_entry(self._queue, dependency):
+        elif id_range := self.validated.dependency_ranges.get(dependency):
+            return (*id_range, False)
+        elif ids := await find_key_ids(self._queue, dependency):
             await self._queue.source.yield_control()
-            return (entry.ids.start, entry.ids[-1], False)
+            return (ids.start, ids[-1], False)
         else:
-            expected = "the key of an earlier entry"
+            expected = "the key of an earlier entry, or of an earlier submission with consecutive ids"
         name = f"tasks[{self._entry_count}].after"
         raise InvalidInputError(f"${name} is not {expected}", **{name: dependency})
 
@@ -210,6 +221,26 @@ async def find_entry(queue: TaskQueue, key: str) -> Entry | None:
     return None
 
 
+async def find_key_ids(queue: TaskQueue, key: str) -> range | None:
+    """Return the tasks of the entry with `key`, or else those of the submission if they are consecutive."""
+    if entry := await find_entry(queue, key):
+        return entry.ids
+    if (stored := await find_receipt(queue, key)) is None:
+        return None
+    stop_id = (ids := stored.get_ids()).start
+    for first, size, count in sorted(stored.runs):
+        if first > stop_id:
+            return None
+        stop_id = max(stop_id, first + size * count)
+    return ids
+
+
+def find_call(queue: TaskQueue, call_id: str, key: str) -> AcceptedCall | None:
+    """Return what an earlier copy of this call has added, even if it is purged."""
+    call = queue.accepted_calls.by_call_id.get(call_id)
+    return call if call is not None and call.receipt.key == key else None
+
+
 async def find_receipt(queue: TaskQueue, key: str) -> StoredReceipt | None:
     """None is current until the caller's next `await`. A purge of all its tasks releases a receipt's key."""
     checked_indexes: set[int] = set()
@@ -230,4 +261,6 @@ async def expand_receipt(queue: TaskQueue, stored: StoredReceipt, *, is_duplicat
             first_ids = range(first, first + size * count, size)[start : start + ENTRIES_PER_STEP]
             id_ranges += [(first_id, first_id + size - 1) for first_id in first_ids]
             await queue.source.yield_control()
-    return Receipt(sum(size * count for _, size, count in stored.runs), id_ranges, is_duplicate)
+    receipt = Receipt(sum(size * count for _, size, count in stored.runs), id_ranges, is_duplicate)
+    receipt.earlier_id_ranges, receipt.skipped_id_ranges = stored.earlier_id_ranges, stored.skipped_id_ranges
+    return receipt

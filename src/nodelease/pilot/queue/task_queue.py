@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import Any, assert_never, get_args
 
 from nodelease.pilot.queue import states
+from nodelease.pilot.queue.accepted_calls import AcceptedCall, AcceptedCalls
 from nodelease.pilot.queue.attempt_limits import explain_exhausted_attempts
 from nodelease.pilot.queue.blocks import Block, BlockTable
 from nodelease.pilot.queue.durations import KILLED_DURATION_FACTOR, DurationModel
@@ -105,6 +106,7 @@ class TaskQueue:
         self.array_durations: dict[range, DurationModel] = {}
         self.is_cleanup_requested = False  # The next snapshot deletes what purges have left unused.
         self.next_id = 1
+        self.accepted_calls = AcceptedCalls()
         self.call_stop_ids: dict[str, int] = {}  # Of the latest `CallLimited` records, by call id.
         self.node_losses = NodeLosses()
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
@@ -336,6 +338,9 @@ class TaskQueue:
             if items:
                 key_batches.append(KeyBatch(False, ids.start, items, ids.start, ids.stop))
         self.key_batches.tail += key_batches
+        if record.call_id:
+            task_count = sum(len(block.ids) for block in blocks)
+            self.accepted_calls.add_call(AcceptedCall(record.call_id, record.receipt, task_count))
         if blocks:
             self.ready.add_block(blocks[0])  # So the tasks of a small submission can be admitted at once.
             self.jobs.append(self._index_blocks(blocks[1:]))

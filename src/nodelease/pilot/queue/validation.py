@@ -17,6 +17,7 @@ from nodelease.pilot.queue.blocks import (
     pack_block,
 )
 from nodelease.pilot.queue.entries import (
+    IdRange,
     Shape,
     SubmissionContext,
     compute_shape,
@@ -69,6 +70,11 @@ class ValidatedSubmission:
     chunks: list[Chunk] = field(default_factory=list)
     shapes: dict[Shape, int] = field(default_factory=dict)  # With the index of the first entry of each.
     task_count: int = 0
+    call_id: str = ""  # Of the client's call, if it has one.
+    # Of a resubmission: the items of `after` that name a range, and two fields of its `Receipt`.
+    dependency_ranges: dict[str, IdRange] = field(default_factory=dict)
+    earlier_id_ranges: list[IdRange] = field(default_factory=list)
+    skipped_id_ranges: list[IdRange] = field(default_factory=list)
 
     def get_context(self, spec: TaskSpec) -> SubmissionContext:
         if spec.key is None or spec.key not in self.inheritances:
@@ -80,7 +86,9 @@ class ValidatedSubmission:
         return any(chunk.packed is None for chunk in self.chunks)
 
 
-async def validate_submission(submission: Submission, source: PageSource) -> ValidatedSubmission:
+async def validate_submission(
+    submission: Submission, source: PageSource, max_dependency_count: int = MAX_ENTRY_DEPENDENCIES
+) -> ValidatedSubmission:
     _validate_key("key", submission.key)
     if not submission.tasks:
         raise InvalidInputError("tasks=[] is empty; submit at least one task")
@@ -97,7 +105,7 @@ async def validate_submission(submission: Submission, source: PageSource) -> Val
     environments = (submission.environment, context.convert_to_legacy().environment)
     frames = [_encode_frame(submission, environment) for environment in environments]
     digests = [(hashlib.sha256(head), tail) for head, tail in frames]
-    for entries in _split_entries(submission, validated):
+    for entries in _split_entries(submission, validated, max_dependency_count):
         await source.yield_control()
         encoded_specs = b"".join(entry.encoded_spec for entry in entries)
         sizes = [count_tasks(entry.spec) for entry in entries]
@@ -135,7 +143,9 @@ def _encode_frame(submission: Submission, environment: dict[str, str]) -> tuple[
     return empty[:1] + head + array_header, empty[len(head) + 2 :]
 
 
-def _split_entries(submission: Submission, validated: ValidatedSubmission) -> Iterator[list[NewEntry]]:
+def _split_entries(
+    submission: Submission, validated: ValidatedSubmission, max_dependency_count: int
+) -> Iterator[list[NewEntry]]:
     """Validate the entries, record their shapes, and yield them block by block."""
     shared_length = validate_context("", submission.working_directory, submission.environment)
     shared_length += validate_inheritance(submission.inheritance)
@@ -143,7 +153,7 @@ def _split_entries(submission: Submission, validated: ValidatedSubmission) -> It
     size = BlockSize()
     for index, item in enumerate(submission.tasks):
         spec = item if isinstance(item, TaskSpec) else _decode_value(f"tasks[{index}]", item, TaskSpec)
-        _validate_spec(f"tasks[{index}].", spec, shared_length)
+        _validate_spec(f"tasks[{index}].", spec, shared_length, max_dependency_count)
         if (shape := compute_shape(spec)) not in validated.shapes:
             validated.shapes[shape] = index
             require_few_shapes(len(validated.shapes))
@@ -179,7 +189,7 @@ def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT
         raise InvalidInputError(f"{parameter} is not valid JSON: {error}") from None
 
 
-def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
+def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int, max_dependency_count: int) -> None:
     _require_few_variables(prefix, spec.environment)
     length = shared_length + validate_arguments(prefix, spec.command) + len(spec.command)
     length += validate_context(prefix, spec.working_directory, spec.environment)
@@ -189,7 +199,7 @@ def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int) -> None:
         raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
     if spec.key is not None:
         _validate_key(f"{prefix}key", spec.key)
-    if (count := len(spec.after)) > MAX_ENTRY_DEPENDENCIES:
+    if (count := len(spec.after)) > max_dependency_count:
         raise RefusedError(
             f"{prefix}after has {count} items, above {MAX_ENTRY_DEPENDENCIES=}; name the key of an array"
         )

@@ -286,6 +286,11 @@ def _admit_run(call: Call, spec: UrgentSpec | JobSpec) -> None:
 
 
 async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
+    if receipt := call.find_receipt():
+        known = call.scheduler.ledger.pilots.get(body.name)
+        if known is None or known.record.is_deleted or known.record.queue_id != receipt.queue_id:
+            return msgspec.json.decode(receipt.result, type=resources.Pilot)
+        return call.view.build_pilot(known)
     validate_labels(body.labels)
     if body.name not in call.scheduler.ledger.pilots:
         _require_queue_space(call)
@@ -297,7 +302,8 @@ async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
         is_admin=call.principal.role == "admin",
         call_id=call.request.query.get("call_id", ""),
     )
-    return call.view.build_pilot(pilot)
+    call.save_receipt(result := call.view.build_pilot(pilot), pilot.record.queue_id)
+    return result
 
 
 async def _get_pilot(call: Call) -> resources.Pilot:
