@@ -11,8 +11,7 @@ before it had written the outcomes.
 **Fix.** It reads the private and the machine's directory in turns, stops at the end of the shorter, and compares only
 that one's names. The 8 tasks start in 0.1 s.
 
-**Cost.** The comparison still takes time if both directories are large, about 5 ms for each 1,000 entries of the
-smaller.
+**Cost.** The comparison still blocks the init if both directories are large, in proportion to the smaller.
 
 **Rejected.** inotify allows a user 128 instances by default, and a local cluster needs one for each node.
 

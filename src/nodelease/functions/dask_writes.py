@@ -10,12 +10,13 @@ from typing import Any
 
 import cloudpickle
 
+from nodelease.functions.named_paths import CallPickler, pickle_with_paths
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 
 _APPENDING_FUNCTION_NAMES = ("_pd_to_hdf", "_to_sql_chunk")
 
 
-class _TaskPickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _TaskPickler(CallPickler):
     """Inspects each object of a batch of Dask's tasks, however deeply Dask has fused them."""
 
     has_append = False
@@ -42,8 +43,7 @@ def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
         if not pickler.has_append:
             return buffer.getvalue()
         call = (_run_first_attempt, (function, *args), kwargs)
-    data: bytes = cloudpickle.dumps(call)
-    return data
+    return pickle_with_paths(call)
 
 
 def _refuse_process_local_lock(task: Any) -> None:

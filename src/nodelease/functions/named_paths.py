@@ -1,0 +1,57 @@
+"""Makes the paths among a call's arguments visible to the node, which searches the request's bytes."""
+
+import io
+import os
+import re
+from collections import ChainMap
+from pathlib import PosixPath, PurePosixPath
+from typing import Any
+
+import cloudpickle
+
+from nodelease.protocol.errors import InvalidInputError
+
+MAX_EXCERPT_BYTES = 48 * 2**10  # With the path of the call's file, it fits a worker's request.
+
+# An entry of a directory that is private by default. Its name ends at the first byte that is not UTF-8.
+_ENTRY_PATTERN = re.compile(
+    rb"/(?:tmp|var/tmp|dev/shm)/+"
+    rb"(?:[^/\0\x80-\xff]|[\xc2-\xdf][\x80-\xbf]|[\xe0-\xef][\x80-\xbf]{2}|[\xf0-\xf4][\x80-\xbf]{3}){1,255}"
+)
+_CONTEXT_BYTES = 2  # By the preceding bytes, the node tells a path from the suffix of another.
+
+
+def _reduce_path(path: PurePosixPath) -> tuple[type, tuple[str]]:
+    return type(path), (str(path),)
+
+
+class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickles a path as one string. Before Python 3.13, the default is its parts."""
+
+    dispatch_table = ChainMap(
+        dict.fromkeys((PosixPath, PurePosixPath), _reduce_path), cloudpickle.Pickler.dispatch_table
+    )
+
+
+def pickle_with_paths(value: Any) -> bytes:
+    CallPickler(buffer := io.BytesIO()).dump(value)
+    return buffer.getvalue()
+
+
+def create_path_excerpts(data: bytes) -> bytes:
+    """Return the parts of `data` that name temporary entries, each after a null byte.
+
+    If they exceed `MAX_EXCERPT_BYTES`, only the entries that exist on this host are returned.
+    """
+    paths_by_excerpt = {
+        b"\0" + data[max(0, match.start() - _CONTEXT_BYTES) : match.end()]: match[0]
+        for match in _ENTRY_PATTERN.finditer(data)
+    }
+    if len(excerpts := b"".join(paths_by_excerpt)) > MAX_EXCERPT_BYTES:
+        excerpts = b"".join(excerpt for excerpt, path in paths_by_excerpt.items() if os.path.lexists(path))
+    if (byte_count := len(excerpts)) > MAX_EXCERPT_BYTES:
+        raise InvalidInputError(
+            f"the call's paths directly in /tmp, /var/tmp and /dev/shm have {byte_count=}, above "
+            f"{MAX_EXCERPT_BYTES=}; move the files into one subdirectory"
+        )
+    return excerpts
