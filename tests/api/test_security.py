@@ -31,6 +31,21 @@ def test_revocation_reaches_a_server_that_gets_no_call_before_an_outage():
     asyncio.run(run_test())
 
 
+def test_server_that_is_cut_off_from_the_store_accepts_no_revoked_token():
+    async def run_test():
+        config, store = Cluster(1).config, MemoryStore()
+        issuer, server = Authenticator(config, store), Authenticator(config, store)
+        token = await issuer.create_token(TokenSpec(sha256=hash_token("secret"), user="u", role="user"))
+        await server.authenticate("secret")
+        store.get = lambda _: asyncio.Event().wait()
+        await issuer.revoke_token(token.id)
+        await asyncio.sleep(5)
+        with pytest.raises(UnavailableError):
+            await server.authenticate("secret")
+
+    asyncio.run(run_test())
+
+
 @pytest.mark.parametrize(
     "prefix",
     ["bash -ce", "bash -Eeuc", "sh -c -e", "sh -c --", "bash -eo pipefail -c", "python -W error -Ic"],

@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock
 import pytest
 from aiohttp import web
 
-from nodelease import ForbiddenError, InvalidInputError, NotFoundError, UnauthenticatedError
+from nodelease import ForbiddenError, InvalidInputError, NotFoundError, UnauthenticatedError, UnavailableError
 from nodelease.api import authentication, endpoints
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
@@ -108,7 +108,9 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
     assert admin.list_tokens() == [token]
     assert secret not in repr(mock_api.store.records)
 
-    user = mock_api.create_client(mock_api.start_server(web.get("/v1/nodes", list_nothing)), token=secret)
+    user = mock_api.create_client(
+        mock_api.start_server(web.get("/v1/nodes", list_nothing)), token=secret, timeout_s=3
+    )
     assert user.list_nodes() == []
     with pytest.raises(ForbiddenError, match="has the role urgent"):
         user.create_token("alice", "admin")
@@ -117,8 +119,10 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
         admin.create_token("root")
 
     mock_api.store.is_available = False
-    assert user.list_nodes() == []
+    with pytest.raises(UnavailableError):  # The server cannot rule out a revocation.
+        user.list_nodes()
     mock_api.store.is_available = True
+    assert user.list_nodes() == []
 
     with pytest.raises(NotFoundError):
         admin.revoke_token(token.id[:4])

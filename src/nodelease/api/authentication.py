@@ -30,10 +30,9 @@ from nodelease.protocol.tokens import (
     hash_token,
 )
 
-CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time while the store answers.
+CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time.
 REFRESH_INTERVAL_S = 2.0  # Of each cached token, also while no call uses it.
-# A cached token stays valid once the store has not answered for this long, so an outage locks nobody out.
-OUTAGE_TIMEOUT_S = 3.0
+LOOKUP_TIMEOUT_S = 3.0  # Of a token whose cache entry has expired.
 MAX_CONCURRENT_LOOKUPS = 4  # Of tokens that are not cached, so that wrong ones cannot overload the store.
 
 _ROLE_ORDER = get_args(Role)
@@ -55,7 +54,6 @@ class Authenticator:
         self._store = store_client
         self._cache: dict[str, tuple[Principal, float]] = {}  # By digest, with the time of expiry.
         self._refreshers: dict[str, asyncio.Task[None]] = {}
-        self._unanswered_since_s: dict[str, float] = {}  # By digest, the start of the first open refresh.
         self._lookup_semaphore = asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS)
 
     async def authenticate(self, secret: str) -> Principal:
@@ -78,25 +76,22 @@ class Authenticator:
         principal, expires_at_s = self._cache[digest]
         if read_clock_s() < expires_at_s:
             return principal
-        now_s = read_clock_s()
-        timeout_s = self._unanswered_since_s.get(digest, now_s) + OUTAGE_TIMEOUT_S - now_s
-        if timeout_s > 0:
-            with contextlib.suppress(TimeoutError, UnavailableError):
-                async with asyncio.timeout(timeout_s):
-                    return await self._load_principal(digest)
-        # Another lookup may have found the revocation meanwhile.
-        return principal if digest in self._cache else await self._find_principal(digest)
+        try:
+            async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+                return await self._load_principal(digest)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the store has not confirmed the bearer token within {LOOKUP_TIMEOUT_S=:g}"
+            ) from None
 
     async def _refresh_principal(self, digest: str) -> None:
         try:
             while digest in self._cache:
                 await asyncio.sleep(REFRESH_INTERVAL_S)
-                self._unanswered_since_s.setdefault(digest, read_clock_s())
                 with contextlib.suppress(UnauthenticatedError, UnavailableError):
                     await self._load_principal(digest)
         finally:
             del self._refreshers[digest]
-            self._unanswered_since_s.pop(digest, None)
 
     async def create_token(self, spec: TokenSpec) -> Token:
         if spec.user == "root" and self._admin.user != "root":
@@ -143,8 +138,8 @@ class Authenticator:
         raise NotFoundError(f"no token has id={token_id!r}")
 
     async def _load_principal(self, digest: str) -> Principal:
+        expires_at_s = read_clock_s() + CACHE_LIFETIME_S  # The answer can be as old as the lookup.
         value = await self._store.get(TOKEN_PREFIX + digest)
-        self._unanswered_since_s.pop(digest, None)
         if value is None or (record := _decode_record(value)).is_revoked:
             self._cache.pop(digest, None)
             raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
@@ -152,7 +147,7 @@ class Authenticator:
         principal = Principal(
             token.user, token.role, token.urgent_node_quota, token.has_default_quota, token.expiry_time
         )
-        self._cache[digest] = (principal, read_clock_s() + CACHE_LIFETIME_S)
+        self._cache[digest] = (principal, expires_at_s)
         if digest not in self._refreshers:
             self._refreshers[digest] = asyncio.create_task(self._refresh_principal(digest))
         return principal

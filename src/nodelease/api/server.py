@@ -147,7 +147,11 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
     request[PRINCIPAL] = await request.app[_AUTHENTICATOR].authenticate(secret.strip())
     if (encoding := request.headers.get("Content-Encoding", "")).lower() not in ("", "identity"):
         raise InvalidInputError(f"Content-Encoding={encoding!r} is not supported; send the body uncompressed")
-    return await handler(request)
+    response = await handler(request)
+    # A read can outlast a revocation. A change that has taken effect is never answered with a refusal.
+    if request.method == "GET" or request.path.endswith("/tasks/summary"):
+        await request.app[_AUTHENTICATOR].authenticate(secret.strip())
+    return response
 
 
 async def _create_token(request: web.Request, body: TokenSpec) -> Token:
