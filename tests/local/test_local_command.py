@@ -117,6 +117,43 @@ def test_up_resumes_data_and_adds_nodes(run_local, state_directory):
     assert [(task["state"], task["attempt_count"]) for task in tasks] == [("succeeded", 1), ("succeeded", 2)]
 
 
+def test_copy_of_the_state_directory_leaves_the_original_cluster_alone(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, replicas=1)
+    pids = [process.pid for process in cluster.list_processes()]
+    subprocess.run(["cp", "-a", cluster.state_directory, tmp_path / "copy"], check=False)
+    with LocalCluster(tmp_path / "copy") as copy:
+        with pytest.raises(NodeleaseError, match="is a copy"):
+            LocalCluster.create(copy.state_directory)
+        with pytest.raises(NodeleaseError, match="is a copy"):
+            copy.start_processes(["store1"])
+        assert copy.stop(delete_data=True) == 0
+    assert [process.pid for process in cluster.list_processes()] == pids
+
+
+def test_moved_state_directory_stops_and_resumes(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, replicas=1)
+    with Client(cluster.client_config_path) as client:
+        request = client.request_urgent(["echo", "kept"], nodes=1, deadline_s=60, walltime_s=60)
+        client.wait_for_urgent(request.id)
+        assert client.read_urgent_logs(request.id) == b"kept\n"
+    with LocalCluster(cluster.state_directory.rename(tmp_path / "moved")) as moved:
+        assert moved.stop() > 0
+        LocalCluster.create(moved.state_directory)
+        with Client(moved.client_config_path) as client:
+            assert client.read_urgent_logs(request.id) == b"kept\n"
+
+
+def test_interrupted_up_keeps_the_stored_size(start_cluster):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    (cluster := start_cluster(1, 1, replicas=1)).stop()
+    topology = cluster.read_topology()
+    with pytest.raises(KeyboardInterrupt):
+        LocalCluster.create(cluster.state_directory, 30, 2, report_progress=interrupt)
+    assert LocalCluster.create(cluster.state_directory).read_topology() == topology
+
+
 def test_start_restarts_only_killed_daemons(start_cluster):
     cluster = start_cluster(2, 1)
     before = {process.name: process for process in cluster.list_processes()}

@@ -100,7 +100,9 @@ class LocalCluster:
                         f"the local cluster in {state.path} is already running; stop it with `nodelease "
                         "local down`, or restart single processes with `nodelease local start`"
                     )
+                cluster._require_stopped_original()
                 manifest = cluster._plan_manifest(node_count, slots, replicas)
+                stored_manifest = state.read_manifest() if manifest.is_initialized else None
                 try:
                     cluster._kill_processes()
                     sections = {"timeouts": timeouts, "policy": policy, "pool": pool, "node": node}
@@ -109,8 +111,10 @@ class LocalCluster:
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:
                     cluster._kill_processes()
-                    if not manifest.is_initialized:
+                    if stored_manifest is None:
                         delete_paths(cluster._list_entries_without_logs())
+                    else:
+                        state.write_manifest(stored_manifest)
                     raise
         except OSError as error:
             raise InvalidInputError(f"cannot start a local cluster in {state.path}: {error}") from None
@@ -160,6 +164,7 @@ class LocalCluster:
                 raise ConflictError(
                     f"the local cluster in {self._state.path} has never been ready; run `nodelease local up`"
                 )
+            self._require_stopped_original()
             exited = [daemon for daemon in daemons if self._find_pid(daemon.name) is None]
             self._wait_for_exit(exited)
             self._launch_daemons(exited)
@@ -183,6 +188,13 @@ class LocalCluster:
                 with contextlib.suppress(OSError):
                     self._state.path.rmdir()
         return process_count
+
+    def _require_stopped_original(self) -> None:
+        for path in filter(None, map(self._state.find_original_path, self._state.list_recorded_names())):
+            raise ConflictError(
+                f"state directory {self._state.path} is a copy of the running cluster in {path}, and has "
+                "the same addresses; stop that one first"
+            )
 
     def _list_entries_without_logs(self) -> list[Path]:
         return [path for path in self._state.entries if path != self._state.log_directory]
@@ -242,6 +254,7 @@ class LocalCluster:
             configuration.create_config_files(state, topology.list_daemons())
         configuration.update_site_config(state, **{name: table for name, table in sections.items() if table})
         configuration.add_node_defaults(state)
+        configuration.update_client_config(state)
         if not manifest.is_initialized or topology.node_count != self.read_topology().node_count:
             configuration.create_cluster_certificates(state, topology.list_daemons(), external_agent_names)
         state.write_manifest(manifest)

@@ -3,6 +3,7 @@
 import json
 import os
 import pwd
+import re
 import secrets
 import tomllib
 from collections.abc import Mapping, Sequence
@@ -23,6 +24,7 @@ _SOURCE_HOST = "127.0.0.1"
 _ONE_MACHINE_TIMEOUTS = {"store_election_timeout_s": 0.5}
 # The submitter has the same /tmp and /var/tmp as the nodes, and expects a command's files there.
 _ONE_MACHINE_NODE_SETTINGS = {"private_directories": ["/dev/shm"]}
+_CA_FILE_PATTERN = re.compile(r'^ca_file = "/.*/tls/ca\.pem"\n', re.MULTILINE)
 
 
 def create_config_files(state: StateDirectory, daemons: Sequence[Daemon]) -> None:
@@ -75,6 +77,15 @@ def update_site_config(state: StateDirectory, **sections: Mapping[str, object]) 
         cause = str(error).partition(f"{candidate_path}: ")[2]
         raise InvalidInputError(f"invalid settings {settings_text}: {cause}") from None
     candidate_path.replace(state.site_config_path)
+
+
+def update_client_config(state: StateDirectory) -> None:
+    """Adapt the absolute `ca_file` to a state directory that was moved or copied."""
+    if state.client_config_path.exists():
+        text = state.client_config_path.read_text(encoding="utf-8-sig")
+        line = _format_toml({"ca_file": str(state.tls_directory / "ca.pem")})
+        if (new_text := _CA_FILE_PATTERN.sub(lambda _: line, text)) != text:
+            write_private_file(state.client_config_path, new_text.encode())
 
 
 def add_node_defaults(state: StateDirectory) -> None:

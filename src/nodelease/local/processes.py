@@ -100,6 +100,11 @@ def _find_process_trees(roots: set[ProcessId], environment_entry: bytes) -> list
     return list(reversed(dict.fromkeys(reversed(ordered))))  # Keep the deepest occurrence of each.
 
 
+def read_variable(pid: int, name: str) -> str | None:
+    """Return the value with which `pid` has started."""
+    return dict(os.fsdecode(entry).partition("=")[::2] for entry in _read_environment(pid)).get(name)
+
+
 def _read_environment(pid: int) -> list[bytes]:
     try:
         return Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")

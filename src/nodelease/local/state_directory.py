@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from nodelease.files import replace_synced_file
-from nodelease.local.processes import ProcessId
+from nodelease.local.processes import ProcessId, find_status, read_variable
 from nodelease.local.topology import Topology
 from nodelease.protocol.errors import InvalidInputError, NotFoundError
 
@@ -91,6 +91,19 @@ class StateDirectory:
 
     def read_process_id(self, name: str) -> ProcessId | None:
         """Return the latest process of the daemon `name`, which may have exited."""
+        return None if self.find_original_path(name) else self._read_record(name)
+
+    def find_original_path(self, name: str) -> Path | None:
+        """If the record of a live daemon `name` is a copy, return the state directory of that daemon."""
+        if (process_id := self._read_record(name)) is None or not find_status(process_id):
+            return None
+        if (path := read_variable(process_id.pid, MARKER_VARIABLE)) is None or path == str(self.path):
+            return None
+        original = StateDirectory(Path(path))  # After a move, it has no record.
+        is_copy = original._read_record(name) == process_id and not original.path.samefile(self.path)
+        return original.path if is_copy else None
+
+    def _read_record(self, name: str) -> ProcessId | None:
         try:
             return msgspec.json.decode((self.pid_directory / f"{name}.json").read_bytes(), type=ProcessId)
         except (FileNotFoundError, msgspec.DecodeError):
