@@ -188,8 +188,8 @@ def test_process_of_an_unknown_account_keeps_the_node_from_being_clean_after_a_f
             process.kill()
 
 
-@pytest.mark.xfail(reason="a login that PAM has permitted can change its user id after both sweeps")
-def test_slow_login_ends_with_the_grant():
+@pytest.mark.parametrize("module_type", ["account", "session"])
+def test_slow_login_ends_with_the_grant(module_type):
     async def run_test():
         async with open_node() as site:
             await site.grant_to_pilot(1, user="nl-owner")
@@ -200,9 +200,11 @@ def test_slow_login_ends_with_the_grant():
 
     shutil.copy("/etc/pam.d/sshd", "/run/sshd.pam")
     with open("/etc/pam.d/sshd", "a") as file:
-        file.write("session optional pam_exec.so type=open_session /bin/touch /run/permitted\n")
-        file.write("session optional pam_exec.so type=open_session /bin/sleep 2\n")
+        phase = "open_session" if module_type == "session" else module_type
+        file.write(f"{module_type} optional pam_exec.so type={phase} /bin/touch /run/permitted\n")
+        file.write(f"{module_type} optional pam_exec.so type={phase} /bin/sleep 2\n")
     try:
         asyncio.run(run_test())
     finally:
         shutil.copy("/run/sshd.pam", "/etc/pam.d/sshd")
+        os.unlink("/run/permitted")

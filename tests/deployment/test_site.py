@@ -92,6 +92,18 @@ def test_rotation_stages_cannot_be_skipped(site):
     assert run_site(site, "rotate", "retire") == 2
 
 
+@pytest.mark.parametrize("name", ["cn02", "late"])
+def test_unfinished_rotation_does_not_claim_to_revoke_a_deleted_bundle(site, name):
+    assert run_site(site, "rotate", "trust") == run_site(site, "rotate", "issue") == 0
+    assert run_site(site, "enrol", "late") == 0
+    context = create_context(f"{site}/bundles/{name}", Identity("agent", name), is_server=False)
+    shutil.rmtree(site / "bundles" / name)
+    assert run_site(site, "rotate", "issue") == run_site(site, "rotate", "retire") == 2
+    assert is_handshake_accepted(load_contexts(site)[0], context)
+    assert [run_site(site, "rotate", stage) for stage in ("trust", "issue", "retire")] == [0, 0, 0]
+    assert not is_handshake_accepted(load_contexts(site)[0], context)
+
+
 def test_doctor_reports_bad_certificates_and_an_unreachable_scheduler(site, tmp_path):
     tls_directory = tmp_path / "tls"
     shutil.copytree(site / "bundles" / "cn01", tmp_path / "old")

@@ -21,6 +21,7 @@ SWEEP_TIMEOUT_S = 10.0
 # A login that PAM permitted just before the grant ended may become the user's process after the first sweep.
 SECOND_SWEEP_DELAY_S = 1.0
 LOOKUP_RETRY_INTERVAL_S = 1.0
+_LOGIN_PROGRAMS = ([b"sshd"], [b"sshd-session"], [b"atd"], [b"cron"], [b"crond"])
 _NOBODY_USER_ID = 65534  # A system account, although its id is above `min_user_id`.
 
 _logger = logging.getLogger(__name__)
@@ -150,7 +151,7 @@ async def _repeat_sweep(user_id: int) -> None:
 
 
 async def _kill_user_processes(user_id: int) -> None:
-    """Return when no live process has `user_id` as its real, effective or saved user id."""
+    """Return when no live process has `user_id` as its real, effective or saved user id, or is its login."""
     delay_s = 0.001
     while _signal_user_processes(user_id):
         await asyncio.sleep(delay_s)
@@ -185,7 +186,18 @@ def _list_kernel_threads() -> set[int]:
 def _is_live_process_of(pid: int, user_id: int) -> bool:
     status = _read_status(pid)
     is_dead = status[b"State"][0] in (b"Z", b"X") and int(status[b"Threads"][0]) <= 1
-    return not is_dead and b"%d" % user_id in status[b"Uid"][:3]
+    return not is_dead and (b"%d" % user_id in status[b"Uid"][:3] or _is_login_of(pid, status, user_id))
+
+
+def _is_login_of(pid: int, status: dict[bytes, list[bytes]], user_id: int) -> bool:
+    """Return whether a daemon has forked `pid` for a session of `user_id`. It may still be root's."""
+    if status[b"Name"] not in _LOGIN_PROGRAMS:
+        return False
+    try:
+        login_user_id = int(Path(f"/proc/{pid}/loginuid").read_bytes())
+        return login_user_id == user_id and _read_status(int(status[b"PPid"][0]))[b"Name"] in _LOGIN_PROGRAMS
+    except OSError:  # The process has exited, or the kernel has no audit support.
+        return False
 
 
 def _read_status(pid: int) -> dict[bytes, list[bytes]]:

@@ -46,6 +46,7 @@ class _State(msgspec.Struct):
     version: Literal[1]
     trusted_pairs: list[_AuthorityPair]  # Two during a rotation, the older first.
     issuer_index: int = 0
+    issued_names: list[str] = []  # The bundles that the latest rotation has signed.
 
 
 def create_site(config_path: Path, directory: Path) -> list[str]:
@@ -104,6 +105,9 @@ class SiteDirectory:
         hosts_by_name = {
             validate_name("name", name): [*_find_hosts(kind, name, config), *extra_hosts] for name in names
         }
+        if self._state.issuer_index:
+            self._state.issued_names = sorted({*self._state.issued_names, *hosts_by_name})
+            self.save_state()
         for name, hosts in hosts_by_name.items():
             self._issue_certificate(Identity(kind, name), hosts)
             store_path = self.bundles_directory / name / STORE_ROLE / f"{name}.pem"
@@ -116,6 +120,7 @@ class SiteDirectory:
         """Advance the rotation. Daemons of two consecutive stages accept each other. A stage can repeat."""
         state = self._state
         is_rotating = len(state.trusted_pairs) == 2
+        deleted_names = sorted(set(state.issued_names) - set(self.list_bundles()))
         if stage == "trust":
             if state.issuer_index:  # Its authorities have signed the bundles that were deleted since.
                 raise ConflictError(
@@ -127,7 +132,12 @@ class SiteDirectory:
         elif stage == "issue":
             if not is_rotating:
                 raise ConflictError(f"{stage=} must follow the stage 'trust'")
-            state.issuer_index = 1
+            if state.issuer_index and deleted_names:
+                raise ConflictError(
+                    f"{stage=} cannot revoke the bundles {deleted_names}, which this rotation has signed; "
+                    "complete it with the stage 'retire', and then run all three stages"
+                )
+            state.issuer_index, state.issued_names = 1, self.list_bundles()
         elif is_rotating:
             if state.issuer_index == 0:
                 raise ConflictError(f"{stage=} must follow the stage 'issue'")
@@ -140,6 +150,11 @@ class SiteDirectory:
         self.save_state()
         for name in self.list_bundles():
             self._write_trust_files(self.bundles_directory / name)
+        if stage == "retire" and deleted_names:
+            raise ConflictError(
+                f"{stage=} is complete, but has not revoked the bundles {deleted_names}, which were deleted "
+                "after the stage 'issue'; distribute the bundles, restart, and then run all three stages"
+            )
 
     def save_state(self) -> None:
         replace_synced_file(self._directory / _STATE_FILE_NAME, msgspec.json.encode(self._state))
