@@ -14,7 +14,7 @@ It had 10 compute machines, and granted 215 of 220 requests.
 | 4 | The leader was cut from the client only. Nothing replaces such a leader, and the followers kept redirecting to it | A follower relays the call if the client names that leader in `relay_to`. Letting a client depose the leader was rejected: one client's bad route would cause failovers for all. Always relaying would add a hop to every call |
 | 1 | The store had no quorum for 2.6 s. Then a clean node was silent 0.6 s before the cutoff, and its one substitute was slow to empty, while a later request held a clean node and the silent one came back | In the last 3 s a request that has lost a node takes any clean one first, and two spares for each substitute. A drain does not count as a loss: the planner's oracle found that kill for nobody in 1 of 3,000 seeds |
 
-**The lost quorum is not fixed.** A store member had been cut off for 7 s, and 5.3 s after the healing another head was cut. The first member
+**The lost quorum** has [a later fix](bugs/second-partition-loses-quorum.md). A store member had been cut off for 7 s, and 5.3 s after the healing another head was cut. The first member
 rejoined only after 7.9 s. That matches TCP's retransmissions, whose interval doubles, but no packets were traced. So two members were
 unavailable, and the benchmark now waits 9 to 11 s after a store member's partition instead of 4 to 6 s. After a kill or a stop it waits 3 to
 5 s. `net.ipv4.tcp_rto_max_ms` would probably shorten the rejoining, but it changes when every connection of the machine gives up, and was not tried.

@@ -118,6 +118,7 @@ class Timeouts(Section, frozen=True, kw_only=True):
             ("pilot_lease_s", 3, "pilot_renewal_interval_s"),
             ("outage_limit_s", 1, "pilot_lease_s"),
             ("lease_margin_s", 4, "leader_timeout_s"),
+            ("leader_timeout_s", 1, "replica_timeout_s"),
         ):
             value, base = getattr(self, name), getattr(self, base_name)
             if value < factor * base:

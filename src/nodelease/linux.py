@@ -31,7 +31,8 @@ PR_SET_SECCOMP = 22
 PR_SET_CHILD_SUBREAPER = 36
 SECCOMP_MODE_STRICT = 1
 
-_SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434  # The same on x86, Arm, POWER and RISC-V.
+# The same on x86, Arm, POWER and RISC-V.
+_SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 424, 434, 438
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
 _SYS_KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "ppc64": 271, "s390x": 280}
@@ -98,6 +99,11 @@ def get_status_field(status: bytes, name: bytes) -> list[bytes]:
 
 def open_pidfd(pid: int) -> int:
     return call_kernel("pidfd_open", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def duplicate_descriptor(pidfd: int, descriptor: int) -> int:
+    """Needs Linux 5.6, and the permission to trace the process."""
+    return call_kernel("syscall", _SYS_PIDFD_GETFD, pidfd, descriptor, 0)
 
 
 def signal_pidfd(pidfd: int, signal_number: int) -> None:

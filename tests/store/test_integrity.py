@@ -159,3 +159,42 @@ async def test_term_has_the_generation_of_the_majority(store):
     await corrupt_running_member(store, "a", GENERATION_KEY.decode(), b"00000016")
     async with store.create_client("a", "b", "c") as client:
         assert (await acquire_writer(client, "guard", 2)).term >> GENERATION_SHIFT == 17
+
+
+async def resume_lagging_member(store, is_checked):
+    """c is paused for more entries than etcd keeps, and the leader is corrupt. Return c's value."""
+    await commit_values(store, VALUES, 1)
+    await flush_database(store, "c")
+    store.pause_members("c")
+    leader = await store.wait_for_members("a", "b")
+    async with store.create_client() as client:
+        leader_channel = client.channels[store.names.index(leader)]
+        for _ in range(110):
+            await asyncio.gather(*(leader_channel.kv.Put(rpc.PutRequest(key=b"key")) for _ in range(100)))
+        await corrupt_running_member(store, leader)
+        if is_checked:
+            task = asyncio.create_task(maintenance.run_maintenance(client, store.config))
+
+            async def is_removed():
+                return len((await leader_channel.cluster.MemberList(rpc.MemberListRequest())).members) == 2
+
+            await wait_until(is_removed)
+            task.cancel()
+    store.resume_members("c")
+    if is_checked:
+        await asyncio.to_thread(store.processes["c"].wait, WAIT_TIMEOUT_S)
+        store.start_members("c")
+        await store.wait_for_members()
+    async with store.create_client("c") as client:
+        return (await client.get_entry(b"ledger/job", WAIT_TIMEOUT_S)).value
+
+
+async def test_lagging_member_passes_its_gate_once_two_members_differ(store, monkeypatch):
+    monkeypatch.setattr(maintenance, "MAINTENANCE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(maintenance, "FULL_HASH_INTERVAL_COUNT", 1)
+    assert await resume_lagging_member(store, is_checked=True) == COMMAND
+
+
+@pytest.mark.xfail(reason="a member that returns before the next comparison copies a corrupt leader")
+async def test_lagging_member_copies_no_corruption_that_is_not_detected_yet(store):
+    assert await resume_lagging_member(store, is_checked=False) == COMMAND

@@ -125,7 +125,6 @@ class PilotRecord(StoredRecord):
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.
     has_final_counts: bool = False  # Its latest process has confirmed `task_counts` under a seal, and ended.
-    generation_base: int = 0  # Of the generation in which its queue was created.
 
     @property
     def key(self) -> str:

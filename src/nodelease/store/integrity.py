@@ -16,6 +16,7 @@ from aetcd import rpc
 from nodelease.store.client import CALL_TIMEOUT_S, MemberChannel, StoreClient, get_prefix_range
 
 HASH_TIMEOUT_S = 60.0
+MAX_REPLAYED_ENTRIES = 2500  # Half of the entries that a running etcd keeps for a member that lags.
 
 _logger = logging.getLogger(__name__)
 
@@ -36,7 +37,8 @@ async def list_differing_members(client: StoreClient, revision: int | None = Non
 async def _fetch_hashes(channels: Sequence[MemberChannel], revision: int | None) -> dict[MemberChannel, int]:
     """Return the largest group of comparable hashes: those of one minor release and one compaction."""
     statuses = {channel: await channel.get_status() for channel in channels}
-    voters = {channel: status for channel, status in statuses.items() if status and not status.isLearner}
+    # The others may have compacted the revision of a member that is cut off from them.
+    voters = {channel: s for channel, s in statuses.items() if s and s.leader and not s.isLearner}
     if len(voters) < 2:
         return {}
     request = rpc.HashKVRequest(
@@ -94,14 +96,20 @@ def find_healthy_member(differing_entries: Mapping[str, list[Any]], database_pat
     return names[0] if len(names) == 1 else None
 
 
-async def remove_corrupt_member(client: StoreClient, revision: int | None = None) -> None:
-    """A removed member exits. At its next start it moves its data aside, and copies that of the others."""
+async def remove_corrupt_member(
+    client: StoreClient, applied_indexes: Mapping[str, int], revision: int | None = None
+) -> None:
+    """A removed member exits. At its next start it moves its data aside, and copies that of the others.
+
+    `applied_indexes` has the last known Raft index of each member, by name.
+    """
     channels = await list_differing_members(client, revision)
     if channels:  # A second comparison, so that no passing state of a compaction removes a member.
         channels = [channel for channel in await list_differing_members(client) if channel in channels]
     if len(channels) > 1:
         names = ", ".join(channel.member.name for channel in channels)
         _logger.error("the databases of the store members %s differ, and no majority agrees", names)
+        await _remove_lagging_member(client, channels, applied_indexes)
     elif channels:
         name = channels[0].member.name
         _logger.error(
@@ -111,6 +119,19 @@ async def remove_corrupt_member(client: StoreClient, revision: int | None = None
             await _remove_member(client, channels[0])
         except grpc.RpcError as error:
             _logger.warning("cannot remove store member %s yet: %s", name, error.details())
+
+
+async def _remove_lagging_member(
+    client: StoreClient, differing_channels: list[MemberChannel], applied_indexes: Mapping[str, int]
+) -> None:
+    """Make a member pass its start gate, if its return would otherwise get it a possibly corrupt snapshot."""
+    min_index = max(applied_indexes.values(), default=0) - MAX_REPLAYED_ENTRIES
+    names = {channel.member.name for channel in client.channels if channel not in differing_channels}
+    for entry in (await client.call("cluster", "MemberList", rpc.MemberListRequest())).members:
+        if entry.name in names and applied_indexes.get(entry.name, 0) < min_index:
+            _logger.error("removing store member %s, so that it copies no corrupt database", entry.name)
+            await client.call("cluster", "MemberRemove", rpc.MemberRemoveRequest(ID=entry.ID))
+            return
 
 
 async def _remove_member(client: StoreClient, corrupt_channel: MemberChannel) -> None:

@@ -37,15 +37,18 @@ async def run_maintenance(client: StoreClient, config: SiteConfig) -> None:
     """Compact the history, shrink files, clear space alarms and remove a corrupt member until cancelled."""
     revisions: deque[int] = deque(maxlen=RETAINED_INTERVAL_COUNT)
     compacted_revision = 0
+    applied_indexes: dict[str, int] = {}
     for tick in itertools.count():
         revisions.append(client.revision)
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)
         try:
             await clear_space_alarms(client)
+            for channel, status in (await _fetch_connected_statuses(client)).items():
+                applied_indexes[channel.member.name] = status.raftAppliedIndex
             if compacted_revision and await _are_compactions_hashed(client):
-                await remove_corrupt_member(client, compacted_revision)
+                await remove_corrupt_member(client, applied_indexes, compacted_revision)
             elif tick % FULL_HASH_INTERVAL_COUNT == 0:
-                await remove_corrupt_member(client)
+                await remove_corrupt_member(client, applied_indexes)
             usage_fraction = await client.get_usage_fraction()
             if usage_fraction > HIGH_USAGE_FRACTION or len(revisions) == RETAINED_INTERVAL_COUNT:
                 compacted_revision = revisions[-1 if usage_fraction > HIGH_USAGE_FRACTION else 0]

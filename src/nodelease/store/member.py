@@ -16,11 +16,13 @@ from nodelease.daemon import run_daemon
 from nodelease.files import sync_path
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import split_address
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
-from nodelease.store.integrity import fetch_differing_entries, find_healthy_member
+from nodelease.store.integrity import MAX_REPLAYED_ENTRIES, fetch_differing_entries, find_healthy_member
 from nodelease.store.lost_renames import redo_lost_rename
+from nodelease.store.peer_sockets import start_backoff_limiter
 from nodelease.store.peer_states import fetch_peer_states, publish_disk_state
 from nodelease.store.process import (
     create_etcd_command,
@@ -47,7 +49,6 @@ CALL_TIMEOUT_S = 3.0
 OVERRIDE_FILE_NAME = "gate-override"
 LEARNER_MARKER_PATH = "member/learner"  # Exists until the copy has a vote.
 COMPARISON_INTERVAL_S = 60.0  # A member applies no write while it computes its hash.
-MAX_REPLAYED_ENTRIES = 2500  # Half of the entries that a running etcd keeps for a member that lags.
 
 _logger = logging.getLogger(__name__)
 
@@ -63,6 +64,8 @@ def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cl
     with lock_data_directory(data_directory) as lock_descriptor:
         run_daemon(pass_gate)
         if command:
+            if len(config.store) > 1:
+                start_backoff_limiter(split_address(member.peer_address)[1])
             os.set_inheritable(lock_descriptor, True)
             os.execve(command[0], command, create_etcd_environment())
 
@@ -252,9 +255,11 @@ class StartGate:
                 return None  # It replays the Raft log, which has checksums, and then decides the majority.
         self._next_comparison_s = read_clock_s() + COMPARISON_INTERVAL_S
         keys = sorted({entry.key for each in entries.values() for entry in each})[:3]
+        remedy = "restore a backup, or from the data directory of the healthy one"
+        if voter_disk is not None:
+            remedy = f"empty the data directory of the corrupt one and start it, or {remedy}"
         raise UnavailableError(
-            f"{reason} in {keys=}, and this member's data does not show which is corrupt; "
-            "empty the data directory of the corrupt one and start it, or restore a backup"
+            f"{reason} in {keys=}, and this member's data does not show which is corrupt; {remedy}"
         )
 
     def _find_own_entry(self, entries: Any) -> Any | None:

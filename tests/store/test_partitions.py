@@ -1,0 +1,65 @@
+"""Partitions that drop packets silently, in a network namespace of the test."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from aetcd import rpc
+
+from tests.store.harness import StoreCluster
+
+PARTITION_S = 15.5  # TCP's next retransmission would then be 10 s away.
+PAUSE_S, COMMIT_TIMEOUT_S = 3.0, 5.0
+
+
+class PartitionedStore(StoreCluster):
+    """Each member runs with its own group id, which marks its connections."""
+
+    def _spawn_process(self, name, command):
+        super()._spawn_process(name, ["setpriv", "--regid", str(ord(name)), "--keep-groups", *command])
+        run_nft(f"add rule inet test output meta skgid {ord(name)} ct mark set ct mark or {get_mark(name)}")
+
+
+def get_mark(name):
+    return 1 << ord(name) - ord("a")
+
+
+def run_nft(rule):
+    subprocess.run(["nft", rule], check=True)
+
+
+async def run_partitions(store):
+    await store.wait_for_members()
+    await asyncio.sleep(3)  # The backoff is limited shortly after a start.
+    run_nft(f"add rule inet test input ct mark and {get_mark('c')} != 0 drop")
+    await asyncio.sleep(PARTITION_S)
+    run_nft("flush chain inet test input")
+    await asyncio.sleep(PAUSE_S)
+    run_nft(f"add rule inet test input ct mark and {get_mark('a')} != 0 drop")
+    async with store.create_client("b", "c") as client:
+        await client.call("kv", "DeleteRange", rpc.DeleteRangeRequest(key=b"key"), COMMIT_TIMEOUT_S)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("nft"), reason="needs root and nft")
+def test_second_partition_soon_after_the_first_leaves_a_quorum(tmp_path):
+    if subprocess.run(["unshare", "--net", "nft", "list", "ruleset"], capture_output=True).returncode:
+        pytest.skip("needs nftables in a network namespace")
+    command = ["unshare", "--net", sys.executable, "-m", "tests.store.test_partitions", tmp_path]
+    subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
+
+
+if __name__ == "__main__":
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    run_nft("add table inet test")
+    for hook in ("input", "output"):
+        run_nft(f"add chain inet test {hook} {{ type filter hook {hook} priority 0; }}")
+    cluster = PartitionedStore(Path(sys.argv[1]))
+    try:
+        cluster.start_members(*cluster.names, is_new_cluster=True)
+        asyncio.run(run_partitions(cluster))
+    finally:
+        cluster.close()
