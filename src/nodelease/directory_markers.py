@@ -14,9 +14,9 @@ from nodelease.files import replace_synced_file, sync_path
 MARKER_DIRECTORY_NAME = ".schedulers"
 
 
-def create_marker(directory: Path, scheduler_name: str) -> None:
+def create_marker(directory: Path, scheduler_name: str, subdirectory: str = MARKER_DIRECTORY_NAME) -> None:
     """Raise OSError if `directory` does not exist."""
-    if not (path := directory / MARKER_DIRECTORY_NAME / scheduler_name).exists():
+    if not (path := directory / subdirectory / scheduler_name).exists():
         path.parent.mkdir(exist_ok=True)
         path.touch()
         sync_path(path.parent)
@@ -31,16 +31,18 @@ def require_marker_directory(directory: Path) -> None:
         raise OSError(f"{directory} is not mounted: it lacks {MARKER_DIRECTORY_NAME}") from None
 
 
-def require_marker_majority(directory: Path, scheduler_names: Sequence[str]) -> None:
+def require_marker_majority(
+    directory: Path, scheduler_names: Sequence[str], subdirectory: str = MARKER_DIRECTORY_NAME
+) -> None:
     """Raise OSError unless most of `scheduler_names` have marked `directory`."""
     names: set[str] = set()
     with contextlib.suppress(FileNotFoundError):
-        names.update(os.listdir(directory / MARKER_DIRECTORY_NAME))
+        names.update(os.listdir(directory / subdirectory))
     missing_names = [name for name in scheduler_names if name not in names]
     if missing_names and 2 * len(missing_names) >= len(scheduler_names):
         raise OSError(
             f"{directory} is not mounted here or on most schedulers: "
-            f"{MARKER_DIRECTORY_NAME} lacks {', '.join(missing_names)}"
+            f"{subdirectory} lacks {', '.join(missing_names)}"
         )
 
 
@@ -48,6 +50,18 @@ def require_shared_directory(directory: Path, scheduler_names: Sequence[str]) ->
     """Like `require_marker_majority`, but accept a directory that only releases without markers have used."""
     names = os.listdir(directory)
     if MARKER_DIRECTORY_NAME in names or all(name.startswith(".") for name in names):
+        require_marker_majority(directory, scheduler_names)
+
+
+def has_stored_data(directory: Path) -> bool:
+    """Whether `directory` has more than markers, which a mount point does not."""
+    with os.scandir(directory) as entries:
+        return any(not entry.name.startswith(".") for entry in entries)
+
+
+def require_mounted_directory(directory: Path, scheduler_names: Sequence[str]) -> None:
+    """Raise OSError unless an absence in `directory` is real. Most schedulers may be of release 0.4.0."""
+    if not has_stored_data(directory):
         require_marker_majority(directory, scheduler_names)
 
 

@@ -1,11 +1,17 @@
 """The markers that tell a shared directory from an empty mount point."""
 
+import asyncio
+import contextlib
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from nodelease import directory_markers
+from nodelease.deployment import doctor
 from nodelease.directory_markers import MARKER_DIRECTORY_NAME, create_marker, write_archive_file
+from nodelease.mounts import find_mount_point
+from nodelease.scheduler.service import directory_marking
 from nodelease.scheduler.service.directory_marking import MarkerWriter
 
 SCHEDULER_NAMES = ["s1", "s2", "s3"]
@@ -40,3 +46,61 @@ def test_write_fails_if_the_mount_was_absent_only_during_it(tmp_path, monkeypatc
     monkeypatch.setattr(directory_markers, "replace_synced_file", lambda *_: None)
     with pytest.raises(FileNotFoundError):
         write_archive_file(tmp_path, "segment", b"tasks", ["s1"])
+
+
+def test_output_directory_on_a_new_file_system_is_marked_once_most_replicas_see_it(tmp_path):
+    writers = [
+        MarkerWriter(str(tmp_path), name, SCHEDULER_NAMES, is_replaceable=True) for name in ("s1", "s2")
+    ]
+    for writer in writers:
+        writer._verified_id = (tmp_path.stat().st_dev + 1, 1)
+    with pytest.raises(OSError, match="is not mounted"):
+        writers[0].update_marker()
+    assert not (tmp_path / MARKER_DIRECTORY_NAME).exists()
+    for writer in reversed(writers):
+        writer.update_marker()
+    directory_markers.require_marker_majority(tmp_path, SCHEDULER_NAMES)
+
+
+class MemoryClient(dict):
+    async def get(self, key):
+        return super().get(key)
+
+    async def put(self, key, value):
+        self[key] = value
+
+
+def test_single_replica_that_restarts_without_the_mount_does_not_mark_it(tmp_path, monkeypatch):
+    async def cancel_writer(_):
+        raise asyncio.CancelledError
+
+    def run_writer(mount_point):
+        monkeypatch.setattr(directory_marking, "find_mount_point", lambda _: mount_point)
+        with contextlib.suppress(asyncio.CancelledError):
+            asyncio.run(MarkerWriter(str(tmp_path), "s1", ["s1"]).run(client))
+
+    client, marker_directory = MemoryClient(), tmp_path / MARKER_DIRECTORY_NAME
+    monkeypatch.setattr(asyncio, "sleep", cancel_writer)
+    run_writer(str(tmp_path))
+    shutil.rmtree(marker_directory)
+    run_writer("/")
+    assert not marker_directory.exists()
+    marker_directory.mkdir()
+    run_writer("/")
+    assert (marker_directory / "s1").exists()
+
+
+def test_mount_point_is_the_innermost_one():
+    assert [find_mount_point(path) for path in ("/proc", "/proc/absent", "/process")] == [
+        "/proc",
+        "/proc",
+        "/",
+    ]
+
+
+def test_doctor_only_warns_of_a_used_directory_during_an_upgrade(tmp_path):
+    config = SimpleNamespace(scheduler=[SimpleNamespace(name=name) for name in SCHEDULER_NAMES])
+    create_marker(tmp_path, "s1")
+    assert doctor._check_directory("output_directory", str(tmp_path), config).status == "error"
+    (tmp_path / "tasks").mkdir()
+    assert doctor._check_directory("output_directory", str(tmp_path), config).status == "warning"

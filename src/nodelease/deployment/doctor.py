@@ -33,7 +33,7 @@ from nodelease.certificates import (
     read_expiry,
 )
 from nodelease.config import BaseHook, SchedulerReplica, SiteConfig, StoreMember
-from nodelease.directory_markers import require_marker_majority
+from nodelease.directory_markers import has_stored_data, require_marker_majority
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
@@ -130,7 +130,10 @@ def _check_directory(key: str, path: str, config: SiteConfig) -> Finding:
     try:
         require_marker_majority(Path(path), [replica.name for replica in config.scheduler])
     except OSError as error:
-        return Finding(key, "error", str(error))
+        if has_stored_data(Path(path)):
+            detail = f"{path} is writable, but most schedulers have not marked it; upgrade and start them"
+            return Finding(key, "warning", detail)
+        return Finding(key, "error", f"{error}; only a scheduler after release 0.4.0 creates its marker")
     return Finding(key, "ok", f"{path} is writable")
 
 

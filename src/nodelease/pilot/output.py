@@ -1,13 +1,12 @@
 """Reading and deleting the recorded output of an attempt."""
 
-import asyncio
 import logging
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
+from nodelease.directory_markers import require_mounted_directory
+from nodelease.file_calls import FileCallPool
 from nodelease.output_files import delete_output_file, format_loss_notice, read_output_file
 from nodelease.protocol.attempts import Output
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
@@ -15,17 +14,13 @@ from nodelease.protocol.errors import NodeleaseError, NotFoundError
 MAX_CHUNK_BYTES = 4 * 2**20
 THREAD_COUNT = 16
 
-ValueT = TypeVar("ValueT")
 _logger = logging.getLogger(__name__)
-# Not the event loop's threads: a hung `output_directory` would block those, and the commits that need one.
-_threads = ThreadPoolExecutor(THREAD_COUNT, "output")
+_file_calls = FileCallPool(THREAD_COUNT)
 
 
-async def _run_in_thread(function: Callable[[], ValueT]) -> ValueT:
-    return await asyncio.get_running_loop().run_in_executor(_threads, function)
-
-
-async def read_output(output: Output | None, offset: int, output_directory: str) -> bytes:
+async def read_output(
+    output: Output | None, offset: int, output_directory: str, scheduler_names: Sequence[str] = ()
+) -> bytes:
     """Return the next chunk of `output` from `offset`, or no bytes at its end."""
     if output is None:
         return b""
@@ -34,16 +29,19 @@ async def read_output(output: Output | None, offset: int, output_directory: str)
         return (output.inline + notice)[offset:]
     path = _locate_file(output.path, output_directory)
     try:
-        return await _run_in_thread(partial(read_output_file, path, offset, MAX_CHUNK_BYTES, notice))
+        return await _file_calls.run_call(partial(read_output_file, path, offset, MAX_CHUNK_BYTES, notice))
     except OSError as error:
         if isinstance(error, FileNotFoundError) and notice:
+            await _file_calls.run_call(
+                partial(_require_mount, output_directory, scheduler_names, f"read {output.path}")
+            )
             return notice[offset:]
-        is_deleted = isinstance(error, FileNotFoundError) and await _run_in_thread(path.parent.is_dir)
+        is_deleted = isinstance(error, FileNotFoundError) and await _file_calls.run_call(path.parent.is_dir)
         error_type = NotFoundError if is_deleted else NodeleaseError
         raise error_type(f"cannot read the output file {output.path}: {error.strerror}") from None
 
 
-async def delete_outputs(paths: list[str], output_directory: str) -> None:
+async def delete_outputs(paths: list[str], output_directory: str, scheduler_names: Sequence[str]) -> None:
     """Delete output files. Those that this account may not delete are left, with a warning."""
 
     def delete_files() -> None:
@@ -52,13 +50,20 @@ async def delete_outputs(paths: list[str], output_directory: str) -> None:
             try:
                 delete_output_file(_locate_file(path, output_directory))
             except FileNotFoundError:
-                continue
+                _require_mount(output_directory, scheduler_names, f"delete {path}")
             except (OSError, NodeleaseError) as error:
                 errors.append(f"{path}: {error}")
         if errors:
             _logger.warning("cannot delete %d output files, such as %s", len(errors), errors[0])
 
-    await _run_in_thread(delete_files)
+    await _file_calls.run_call(delete_files)
+
+
+def _require_mount(output_directory: str, scheduler_names: Sequence[str], action: str) -> None:
+    try:
+        require_mounted_directory(Path(output_directory), scheduler_names)
+    except OSError as error:
+        raise NodeleaseError(f"the pilot's service host cannot {action}: {error}") from None
 
 
 def _locate_file(path: str, output_directory: str) -> Path:

@@ -35,6 +35,7 @@ class TaskService:
         self._config = config
         self._service = service
         self._store_client = store_client
+        self._scheduler_names = [replica.name for replica in config.scheduler]
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
 
     async def wait_for_user(self) -> str:
@@ -205,11 +206,11 @@ class TaskService:
                 f"{task_id=} has no $attempt; its ended attempts are {attempts}", attempt=attempt
             )
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
-        return await read_output(output, offset, self._config.output_directory)
+        return await read_output(output, offset, self._config.output_directory, self._scheduler_names)
 
     async def _delete_outputs(self, paths: list[str]) -> None:
         await self._service.wait_for_commit()  # Of the results that name the files.
-        await delete_outputs(paths, self._config.output_directory)
+        await delete_outputs(paths, self._config.output_directory, self._scheduler_names)
 
     async def _read_conditions(self, shapes: dict[Shape, int]) -> submissions.Conditions:
         """A task is too large only by sizes from after this call began: a node may just have registered."""

@@ -185,6 +185,9 @@ class Scheduler:
                 pilot_deletion.advance_seal(ledger, pilot, message)
             case Release(reason="faulty"):
                 drains.apply_faulty_release(ledger, pilot, message)
+            case Release(reason="unreachable"):
+                if not incarnations.replace_isolated_process(ledger, pilot, message):
+                    pilots.apply_release(ledger, pilot, message)
             case Release():
                 pilots.apply_release(ledger, pilot, message)
             case Propose():

@@ -108,6 +108,11 @@ class Pilot:
     offer_backoffs_s: dict[OfferKind, float] = field(default_factory=dict)
     declined_kinds: set[OfferKind] = field(default_factory=set)  # Since its demand last rose.
     avoided_until_s: dict[str, float] = field(default_factory=dict)  # By node that it has found faulty.
+    # Its service hosts:
+    host_failure_times_s: dict[str, float] = field(
+        default_factory=dict
+    )  # By host on which it could not work.
+    unreachable_times_s: dict[str, float] = field(default_factory=dict)  # By node that only it cannot reach.
     # Its connection:
     accepts_deltas: bool = False
     sent_version: tuple[int, int] | None = None  # Of the latest `Allocation`.

@@ -81,7 +81,11 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
             scheduler_names = [each.name for each in config.scheduler]
             for directory in filter(None, (config.output_directory, config.archive_directory)):
-                group.create_task(MarkerWriter(directory, settings.name, scheduler_names).run())
+                is_replaceable = directory != config.archive_directory
+                writer = MarkerWriter(
+                    directory, settings.name, scheduler_names, is_replaceable=is_replaceable
+                )
+                group.create_task(writer.run(client))
             group.create_task(save_revocations(config, authenticator))
             group.create_task(health.run())
             group.create_task(metrics.run())

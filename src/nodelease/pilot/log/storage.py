@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from nodelease.directory_markers import write_archive_file
+from nodelease.file_calls import FileCallPool
 from nodelease.pilot.log.segments import KeyRange
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
@@ -16,6 +17,7 @@ from nodelease.store.writer import FencedError, FencedWriter, acquire_writer
 
 RETRY_INTERVAL_S = 0.2
 CONCURRENT_READ_COUNT = 8
+ARCHIVE_TIMEOUT_S = 30.0  # Of a write or a deletion.
 TIME_SLICE_S = 0.004  # Long requests and snapshots let the event loop run at least this often.
 
 ValueT = TypeVar("ValueT")
@@ -39,6 +41,8 @@ class SiteStorage:
         self._archive_directory = Path(archive_directory or "")
         self._scheduler_names = scheduler_names
         self._resumed_at_s = 0.0
+        # One write at a time, so a late deletion cannot remove a later segment.
+        self._archive_reads, self._archive_writes = FileCallPool(CONCURRENT_READ_COUNT), FileCallPool(1)
 
     @classmethod
     async def open(
@@ -78,8 +82,9 @@ class SiteStorage:
         await self._writer.commit(puts, delete_ranges=delete_ranges)
 
     async def write_file(self, name: str, data: bytes) -> None:
-        await asyncio.to_thread(
-            write_archive_file, self._archive_directory, name, data, self._scheduler_names
+        await self._archive_writes.run_call(
+            lambda: write_archive_file(self._archive_directory, name, data, self._scheduler_names),
+            ARCHIVE_TIMEOUT_S,
         )
 
     async def read_file(self, name: str, extents: Sequence[tuple[int, int]]) -> list[bytes]:
@@ -87,14 +92,14 @@ class SiteStorage:
             with open(self._archive_directory / name, "rb") as file:
                 return [(file.seek(offset), file.read(length))[1] for offset, length in extents]
 
-        return await asyncio.to_thread(read_extents)
+        return await self._archive_reads.run_call(read_extents)
 
     async def delete_files(self, is_deleted: Callable[[str], bool]) -> None:
         def delete_matches() -> None:
             for name in filter(is_deleted, os.listdir(self._archive_directory)):
                 (self._archive_directory / name).unlink(missing_ok=True)
 
-        await asyncio.to_thread(delete_matches)
+        await self._archive_writes.run_call(delete_matches, ARCHIVE_TIMEOUT_S)
 
     async def run_in_thread(self, function: Callable[[], ValueT]) -> ValueT:
         return await asyncio.to_thread(function)

@@ -1,18 +1,18 @@
 """The endpoints that read the output of urgent requests and jobs."""
 
-import asyncio
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from nodelease.api.endpoints import Index
+from nodelease.config import SiteConfig
+from nodelease.directory_markers import require_mounted_directory
 from nodelease.output_files import format_loss_notice, get_latest_started_restart, read_output_file
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.resources import OPEN_RANK_STATES, LogChunk, LogOffsets
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.owners.runs import get_output_path
-from nodelease.scheduler.service.file_calls import start_file_call
 
 MAX_LOG_CHUNK_BYTES = 2**20  # Of one response.
 MIN_RANK_CHUNK_BYTES = 2**14
@@ -26,13 +26,20 @@ class _LogFile(NamedTuple):
     notice: bytes  # Follows its content.
     must_exist: bool
 
-    def read_chunk(self, offset: int, max_bytes: int) -> bytes:
+    def read_chunk(self, config: SiteConfig, offset: int, max_bytes: int) -> bytes:
         try:
             return read_output_file(self.path, offset, max_bytes, self.notice)
         except OSError as error:
             if isinstance(error, FileNotFoundError | NotADirectoryError) and not self.must_exist:
+                self._require_mount(config)
                 return self.notice[offset:]
             raise NodeleaseError(f"cannot read the output file {self.path}: {error.strerror}") from None
+
+    def _require_mount(self, config: SiteConfig) -> None:
+        try:
+            require_mounted_directory(Path(config.output_directory), [each.name for each in config.scheduler])
+        except OSError as error:
+            raise NodeleaseError(f"cannot read the output file {self.path}: {error}") from None
 
 
 def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFile:
@@ -55,18 +62,8 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
 
 
 async def _read_in_thread(call: Call, read: Callable[[], ValueT]) -> ValueT:
-    """A read that hangs keeps its slot, so a hung `output_directory` takes a bounded number of threads."""
-    slots = call.replica.log_read_slots
-
-    def release_slot(reading: asyncio.Future[ValueT]) -> None:
-        slots.release()
-        reading.exception()  # Nobody may wait for it any more.
-
     try:
-        async with asyncio.timeout(READ_TIMEOUT_S):
-            await slots.acquire()
-            (reading := start_file_call(read)).add_done_callback(release_slot)
-            return await asyncio.shield(reading)
+        return await call.replica.log_reads.run_call(read, READ_TIMEOUT_S)
     except TimeoutError:
         output_directory = call.replica.config.output_directory
         raise NodeleaseError(f"{output_directory=} has not answered in {READ_TIMEOUT_S:g} s") from None
@@ -74,7 +71,8 @@ async def _read_in_thread(call: Call, read: Callable[[], ValueT]) -> ValueT:
 
 async def read_run_log(call: Call, rank: Index = 0, offset: Index = 0, restart: Index | None = None) -> bytes:
     log_file = _locate_log(call, call.get_run(), rank, restart)
-    return await _read_in_thread(call, lambda: log_file.read_chunk(offset, MAX_LOG_CHUNK_BYTES))
+    config = call.replica.config
+    return await _read_in_thread(call, lambda: log_file.read_chunk(config, offset, MAX_LOG_CHUNK_BYTES))
 
 
 async def read_run_logs(call: Call, body: LogOffsets) -> list[LogChunk]:
@@ -85,7 +83,7 @@ async def read_run_logs(call: Call, body: LogOffsets) -> list[LogChunk]:
     def read_chunks() -> list[LogChunk]:
         chunks, remaining_bytes = [], MAX_LOG_CHUNK_BYTES
         for (rank, offset), log_file in zip(body.offsets, log_files, strict=True):
-            if remaining_bytes > 0 and (data := log_file.read_chunk(offset, rank_bytes)):
+            if remaining_bytes > 0 and (data := log_file.read_chunk(call.replica.config, offset, rank_bytes)):
                 chunks.append(LogChunk(rank, data))
                 remaining_bytes -= len(data)
         return chunks

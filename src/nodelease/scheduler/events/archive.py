@@ -10,6 +10,7 @@ import os
 import re
 import zlib
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple, Protocol
 
@@ -18,6 +19,7 @@ from msgspec import Struct
 
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import require_marker_majority, write_archive_file
+from nodelease.file_calls import FileCallPool, start_file_call
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.resources import Event
 from nodelease.store.large_values import join_values, split_value
@@ -26,6 +28,8 @@ SEGMENT_PREFIX = "history/segments/"
 SIZE_PREFIX = "history/segment-sizes/"  # The index of the stored segments, which a new leader reads.
 MAX_STORE_FRACTION = 0.25  # Of `store_quota_mb`. Above it, each further stored segment logs an error.
 WRITE_TIMEOUT_S = 30.0
+READ_TIMEOUT_S = 10.0
+READ_THREAD_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -63,6 +67,10 @@ def _get_segment_key(name: SegmentName) -> str:
     return f"{SEGMENT_PREFIX}{name.format()}/"  # No other segment's key starts with it.
 
 
+def _decode_segment(data: bytes) -> Segment:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=Segment)
+
+
 class EventArchive:
     def __init__(self, config: SiteConfig, store: KeyValueStore) -> None:
         self._directory = Path(config.archive_directory, "events") if config.archive_directory else None
@@ -70,6 +78,7 @@ class EventArchive:
         self._store = store
         self._max_stored_bytes = MAX_STORE_FRACTION * (config.store_quota_mb << 20)
         self._stored_sizes: dict[SegmentName, int] = {}
+        self._file_reads = FileCallPool(READ_THREAD_COUNT)
         self._file_write: asyncio.Future[None] | None = None
 
     async def load_index(self) -> None:
@@ -115,7 +124,11 @@ class EventArchive:
         """
         all_names, error = set(self._stored_sizes), ""
         if self._directory is not None:
-            file_names, error = await asyncio.to_thread(self._list_files, self._directory)
+            try:
+                listing = partial(self._list_files, self._directory)
+                file_names, error = await self._file_reads.run_call(listing, READ_TIMEOUT_S)
+            except TimeoutError as timeout:
+                file_names, error = [], f"cannot list the event archive: {timeout}"
             all_names.update(_parse_names(file_names))
         names: list[SegmentName] = []
         for name in sorted(all_names):
@@ -138,17 +151,14 @@ class EventArchive:
         return file_names, ""
 
     async def read_segment(self, name: SegmentName) -> Segment:
-        stored_data = await self._read_stored_segment(name) if name in self._stored_sizes else None
-
-        def decode_segment() -> Segment:
-            if (data := stored_data) is None:
+        data = await self._read_stored_segment(name) if name in self._stored_sizes else None
+        try:
+            if data is None:
                 if self._directory is None:
                     raise FileNotFoundError("it has been deleted from the store")
-                data = (self._directory / name.format()).read_bytes()
-            return msgspec.msgpack.decode(zlib.decompress(data), type=Segment)
-
-        try:
-            return await asyncio.to_thread(decode_segment)
+                path = self._directory / name.format()
+                data = await self._file_reads.run_call(path.read_bytes, READ_TIMEOUT_S)
+            return await asyncio.to_thread(_decode_segment, data)
         except (OSError, zlib.error, msgspec.DecodeError) as error:
             raise NodeleaseError(f"cannot read segment {name.format()} of the event log: {error}") from None
 
@@ -172,5 +182,5 @@ class EventArchive:
 
         if self._file_write is not None and not self._file_write.done():
             raise TimeoutError("an earlier write has not returned")
-        self._file_write = asyncio.ensure_future(asyncio.to_thread(write_file))
+        self._file_write = start_file_call(write_file)
         await asyncio.wait_for(asyncio.shield(self._file_write), WRITE_TIMEOUT_S)

@@ -1,9 +1,11 @@
 """Pilot processes: their leases, and their placement on service hosts."""
 
+import math
 from collections import Counter
 
 import msgspec
 
+from nodelease.protocol.allocation import Release
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceReport
 from nodelease.scheduler.entities import Pilot, ServiceHost
 from nodelease.scheduler.ledger import Ledger
@@ -12,22 +14,40 @@ from nodelease.scheduler.records import Incarnation
 
 STARTUP_LEASE_COUNT = 6  # A running process has this many lease durations for its first renewal.
 MIN_RESTART_INTERVAL_S = 1.0
+HOST_AVOIDANCE_S = 600.0  # A pilot prefers other hosts for this long after it could not work on one.
 DELETION_TOPIC = "deletions"  # Changes when the data of a deleted pilot may have lost its last writer.
 
 
-def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
-    """Start a process for `pilot` if it needs one and has none, on the least loaded service host."""
-    record = pilot.record
-    hosts = [
+def _list_live_hosts(ledger: Ledger) -> list[ServiceHost]:
+    return [
         host
         for host in ledger.service_hosts.values()
         if ledger.now_s - host.last_report_time_s < ledger.timeouts.node_timeout_s
     ]
+
+
+def _get_recent_failure_time(ledger: Ledger, pilot: Pilot, host: ServiceHost) -> float:
+    time_s = pilot.host_failure_times_s.get(host.name, -math.inf)
+    return time_s if time_s > ledger.now_s - HOST_AVOIDANCE_S else -math.inf
+
+
+def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
+    """Start a process for `pilot` if it needs one and has none, on the least loaded sound service host."""
+    record = pilot.record
+    hosts = _list_live_hosts(ledger)
     if record.incarnation is not None or not record.needs_process or not hosts:
         return
     loads = Counter(p.record.incarnation.service_host for p in ledger.pilots.values() if p.record.incarnation)
     suspect_hosts = {predecessor.service_host for predecessor in record.predecessors}
-    host = min(hosts, key=lambda host: (host.name in suspect_hosts, loads[host.name], host.name))
+    host = min(
+        hosts,
+        key=lambda host: (
+            host.name in suspect_hosts,
+            _get_recent_failure_time(ledger, pilot, host),
+            loads[host.name],
+            host.name,
+        ),
+    )
     # Like an epoch, the number is never issued twice, also after a backup is restored.
     record.incarnation_number = (
         max(record.incarnation_number, ledger.generation_base, ledger.counters.deleted_incarnation) + 1
@@ -56,6 +76,34 @@ def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool)
     ledger.record_event("process_ended", pilot.owner, detail=reason)
     restart_time_s = max(ledger.now_s, incarnation.since_time_s + MIN_RESTART_INTERVAL_S)
     ledger.timers.set(f"lease/{pilot.name}", restart_time_s, lambda: start_incarnation(ledger, pilot))
+
+
+def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> bool:
+    """Move a process that cannot reach most of its nodes although the leader can. Return whether it did.
+
+    Its successor adopts the nodes of `release` with their tasks. Each host is tried once.
+    """
+    now_s, timeout_s, incarnation = ledger.now_s, ledger.timeouts.node_timeout_s, pilot.record.incarnation
+    times_s = {
+        name: time_s for name, time_s in pilot.unreachable_times_s.items() if time_s > now_s - timeout_s
+    }
+    for name, epoch in release.nodes.items():
+        node = pilot.nodes.get(name)
+        # The process has had no answer for `timeout_s`, so this report is from within that time.
+        if node and node.state.epoch == epoch and node.last_report_time_s > now_s - timeout_s / 2:
+            times_s[name] = now_s
+    pilot.unreachable_times_s = times_s
+    if incarnation is None or len(times_s) <= len(pilot.nodes.keys() - times_s.keys()):
+        return False
+    name = incarnation.service_host
+    if not any(
+        host.name != name and _get_recent_failure_time(ledger, pilot, host) == -math.inf
+        for host in _list_live_hosts(ledger)
+    ):
+        return False
+    pilot.host_failure_times_s[name], pilot.unreachable_times_s = now_s, {}
+    end_incarnation(ledger, pilot, f"service host {name} does not reach {len(times_s)} nodes", is_dead=False)
+    return True
 
 
 def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
@@ -109,6 +157,8 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
             if current.boot_id != host.boot_id:
                 end_incarnation(ledger, pilot, f"service host {host.name} restarted", is_dead=True)
             elif PilotProcess(pilot.name, current.number) in report.exited:
+                if pilot.renewed_time_s < current.since_time_s:
+                    pilot.host_failure_times_s[host.name] = ledger.now_s
                 end_incarnation(ledger, pilot, "the process exited", is_dead=True)
         leases = record.lease_timeouts or ledger.timeouts.lease_timeouts
         # A predecessor stops renewing node leases by itself, so it matters for a bounded time only.

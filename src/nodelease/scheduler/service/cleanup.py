@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from nodelease.config import SiteConfig
+from nodelease.file_calls import start_file_call
 from nodelease.output_files import delete_output_directory
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.owners.incarnations import DELETION_TOPIC
@@ -21,7 +22,6 @@ from nodelease.scheduler.owners.pilot_deletion import (
     remove_pilot,
 )
 from nodelease.scheduler.owners.runs import get_output_path
-from nodelease.scheduler.service.file_calls import start_file_call
 from nodelease.scheduler.service.leader import Leader
 from nodelease.store.client import StoreClient
 

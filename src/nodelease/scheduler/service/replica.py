@@ -7,6 +7,7 @@ import logging
 from collections.abc import Callable
 
 from nodelease.config import SiteConfig
+from nodelease.file_calls import FileCallPool
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
@@ -61,7 +62,7 @@ class Replica:
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.quorum_check = QuorumCheck(lambda: client.get_entry(LEADER_KEY))
-        self.log_read_slots = asyncio.Semaphore(LOG_READ_THREAD_COUNT)
+        self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
         self._started_at_s = read_clock_s()
 

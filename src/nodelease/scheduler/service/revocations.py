@@ -8,9 +8,9 @@ from pathlib import Path
 from nodelease.api.authentication import Authenticator
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import write_archive_file
+from nodelease.file_calls import start_file_call
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME
-from nodelease.scheduler.service.file_calls import start_file_call
 
 SAVE_INTERVAL_S = 2.0  # Less than the 5 s in which a revocation takes effect.
 
