@@ -32,7 +32,7 @@ class MarkerWriter:
         self._mount_point = ""  # Of the verified directory, which may be that of an earlier process.
 
     async def run(self, client: StoreClient) -> None:
-        """The marker of a single replica is a majority, so that replica keeps the mount point in the store."""
+        """The marker of a single replica is a majority, so it keeps the mount point in the store."""
         key, is_single_replica = f"{MOUNT_POINT_PREFIX}{self._directory}", len(self._scheduler_names) == 1
         stored_mount_point = self._mount_point = await _load_text(client, key) if is_single_replica else ""
         last_error = ""
