@@ -17,6 +17,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -64,6 +65,8 @@ def run_task(*, reaches_scheduler):
         wait_until(lambda: all(p["name"] != "service1" for p in cluster.list_processes()), "service1 exited")
         start = ("local", "start", "--state-dir", cluster.state_directory, "service1")
         run_cli(*start, check=True, group=HOST_GROUP_ID)
+        wait_until(lambda: cluster.client.get_status().service_host_count == 2, "service1 connected")
+        time.sleep(5)  # Only a host that has sent its first report gets a pilot.
         cluster.start_pilot("tomo", 3)
         run_cli("task", "submit", "--pilot", "tomo", "--wait", "--", "true", check=True)
         events = run_cli("events", check=True).stdout

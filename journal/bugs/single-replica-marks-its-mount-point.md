@@ -1,0 +1,16 @@
+# A single replica marks its own empty mount point
+
+**Found by.** An independent test of the core. It was a lead from reading the code.
+
+**Symptom.** It was not shown on a running site. A replica that started without the mount would have archived queues to
+its own disk.
+
+**Cause.** One marker is a majority of one, and only the replica's memory knew the verified directory.
+
+**Fix.** A single replica keeps each directory's mount point in the store, and does not mark the directory while that
+mount is absent. The very first start of this release has no such record. A record without the mount point was rejected:
+it would also refuse a new, empty file system.
+
+**Cost.** Two keys in the store.
+
+**Tests.** `test_single_replica_that_restarts_without_the_mount_does_not_mark_it`.
