@@ -36,10 +36,10 @@ accepted then had later deadlines, by up to the duration of the outage. 100,800 
 a witness from before the present `clock_id` is only a lower bound. The price is that open requests are refused if a second
 failover follows an unverified one before the follower has read two heartbeats.
 
-**A limit that stays.** With wall clocks 1 s apart, an election moves cluster time 1 s ahead, which is within its tolerance. A
+**A limit of 0.4.0.** With wall clocks 1 s apart, an election moves cluster time 1 s ahead, which is within its tolerance. A
 replica that has missed that whole term takes the second back, and the margin for that is 0.5 s. A margin of 1.1 s would take
 0.6 s more from every request that crosses a failover, for a case that needs a skew between 0.5 and 1.1 s, a replica that is cut off
-for a whole term, and a Grant in the last 0.6 s of a deadline. The check allows it, and the manual states it.
+for a whole term, and a Grant in the last 0.6 s of a deadline. The check allowed it until [the fix](bugs/command-starts-after-deadline.md).
 
 ## Wrong guesses
 
