@@ -2,6 +2,7 @@ import http.client
 import os
 import signal
 import subprocess
+import threading
 
 import dask.array
 import dask.bag
@@ -9,6 +10,7 @@ import dask.dataframe
 import distributed
 import numpy
 import pandas
+import psutil
 import pytest
 
 from nodelease import Executor, InvalidInputError
@@ -125,6 +127,24 @@ def test_outcome_is_discarded_before_the_event_loop_has_seen_the_signal(client, 
     with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
         dask_client.wait_for_workers(2, timeout=TIMEOUT_S)
         assert dask_client.submit(signal_first_worker).result(TIMEOUT_S) == "complete"
+
+
+@pytest.mark.parametrize(("signals_worker", "expected"), [(True, "complete"), (False, -signal.SIGTERM)])
+def test_subprocess_that_is_signalled_before_its_worker(client, tmp_path, signals_worker, expected):
+    def signal_descendants_first():  # The order of Slurm's proctrack/linuxproc.
+        if (tmp_path / "signalled").exists():
+            return "complete"
+        (tmp_path / "signalled").touch()
+        process = subprocess.Popen(["sleep", "1000"])
+        for descendant in psutil.Process().children(recursive=True):
+            descendant.terminate()
+        if signals_worker:
+            threading.Timer(1, os.kill, (os.getpid(), signal.SIGTERM)).start()
+        return process.wait()
+
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.wait_for_workers(2, timeout=TIMEOUT_S)
+        assert dask_client.submit(signal_descendants_first).result(TIMEOUT_S) == expected
 
 
 def test_cluster_survives_reclaims(client, reclaimer):

@@ -78,6 +78,19 @@ def test_interrupt_cancels_the_tasks(client, tmp_path):
     wait_until(lambda: client.get_task_summary("peers").counts["cancelled"] == 16, 120, "the cancellation")
 
 
+def test_next_run_cancels_the_tasks_of_a_killed_one(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(SNAKEFILE)
+    (tmp_path / "step").write_text("sleep 1000")
+    with subprocess.Popen([*COMMAND, "parts/0.txt"]) as workflow:
+        wait_until(lambda: (tmp_path / "parts/0.txt").exists(), 120, "a running job")
+        wait_until(lambda: list(tmp_path.glob(".snakemake/incomplete/*")), 120, "the job's marker")
+        workflow.kill()
+    (tmp_path / "step").write_text("true")
+    subprocess.run([*COMMAND, "--unlock"], check=True)
+    subprocess.run([*COMMAND, "parts/0.txt", "--rerun-incomplete"], check=True)
+    assert [task.state for task in client.list_tasks("peers")] == ["cancelled", "succeeded"]
+
+
 def test_job_ends_like_a_python_program(client, tmp_path):
     (tmp_path / "Snakefile").write_text(
         """

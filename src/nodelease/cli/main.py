@@ -5,8 +5,9 @@ import importlib
 import io
 import os
 import sys
-from collections.abc import Collection
-from typing import NoReturn
+from collections.abc import Callable, Collection
+from functools import partial
+from typing import Any, NoReturn
 
 import typer
 
@@ -128,6 +129,7 @@ def _dispatch_command(arguments: list[str]) -> int:
     if has_verbs and not arguments and not is_json_output():
         command.main(["--help"], name, standalone_mode=False)
         return InvalidInputError.exit_code
+    command.invoke = partial(_report_interruption, command.invoke)  # type: ignore[method-assign]
     try:
         exit_code = command.main(arguments, name, standalone_mode=False, help_option_names=["--help", "-h"])
     except NodeleaseError as error:
@@ -135,6 +137,16 @@ def _dispatch_command(arguments: list[str]) -> int:
             error, [flag for each in commands for option in each.params for flag in option.opts]
         )
     return exit_code if isinstance(exit_code, int) else 0
+
+
+def _report_interruption(invoke: Callable[[Any], Any], context: Any) -> Any:
+    """Typer turns Ctrl-C into the exit code 130, without the JSON value that each command must print."""
+    try:
+        return invoke(context)
+    except KeyboardInterrupt:
+        message = "interrupted: only this command has ended, and any pilot or accepted task continues"
+        print_result(ErrorBody("interrupted", message), lambda: None)
+        raise
 
 
 def _create_overview() -> typer.Typer:

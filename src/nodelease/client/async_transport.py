@@ -1,7 +1,11 @@
 """HTTPS keep-alive connections on an asyncio event loop."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+import contextlib
+import math
+from collections import defaultdict
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from dataclasses import dataclass, field
 from http.client import HTTPException
 from typing import Any
 
@@ -17,26 +21,45 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
 )
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
+
+MAX_CONCURRENT_CALLS = 32  # To one server. Each needs a connection, and thousands of handshakes all time out.
+
+
+@dataclass
+class _CallQueue:
+    semaphore: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS))
+    answered_at_s: float = -math.inf
+
+
+@dataclass
+class _LoopState:
+    """Connections and semaphores belong to one event loop."""
+
+    pool: aiohttp.ClientSession | None = None
+    call_queues: dict[str | None, _CallQueue] = field(default_factory=lambda: defaultdict(_CallQueue))
 
 
 class AsyncTransport:
     def __init__(self, config: ClientConfig) -> None:
         self._context = create_tls_context(config)
         self._headers = create_headers(config)
-        self._pool: aiohttp.ClientSession | None = None
+        self._states: dict[asyncio.AbstractEventLoop, _LoopState] = defaultdict(_LoopState)
 
     async def send_request(
         self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
     ) -> Response:
-        if self._pool is None:
+        state = self._states[asyncio.get_running_loop()]
+        if (pool := state.pool) is None:
             # With a limit on connections, an urgent request could wait behind long polls.
             connector = aiohttp.TCPConnector(ssl=self._context, limit=0)
-            self._pool = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            pool = state.pool = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            await self._discard_closed_loops()
         try:
             async with (
                 asyncio.timeout(get_timeout(deadline_s)),
-                self._pool.request(
+                pool.request(
                     method,
                     f"https://{address}{target}",
                     data=body,
@@ -55,6 +78,14 @@ class AsyncTransport:
                 raise
             raise HTTPException(repr(error)) from None
 
+    @contextlib.asynccontextmanager
+    async def admit_call(self, pilot: str | None) -> AsyncIterator[float]:
+        """The time in the queue counts against a call's timeout only while the server answers no call."""
+        queue, called_at_s = self._states[asyncio.get_running_loop()].call_queues[pilot], read_clock_s()
+        async with queue.semaphore:
+            yield max(called_at_s, queue.answered_at_s)
+            queue.answered_at_s = read_clock_s()
+
     async def sleep(self, duration_s: float) -> None:
         await asyncio.sleep(duration_s)
 
@@ -68,6 +99,13 @@ class AsyncTransport:
         return await coroutine
 
     async def close(self) -> None:
-        pool, self._pool = self._pool, None
+        state = self._states[asyncio.get_running_loop()]
+        pool, state.pool = state.pool, None
         if pool is not None:
             await pool.close()
+        await self._discard_closed_loops()
+
+    async def _discard_closed_loops(self) -> None:
+        for loop in list(self._states):
+            if loop.is_closed() and (state := self._states.pop(loop, None)) and state.pool is not None:
+                await state.pool.close()

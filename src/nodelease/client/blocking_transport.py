@@ -22,6 +22,7 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
 )
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
 
@@ -53,6 +54,9 @@ class BlockingTransport:
             if self._idle.get((os.getpid(), address)) is not idle:  # `close` was called meanwhile.
                 _close_connections(idle)
             return response
+
+    def admit_call(self, pilot: str | None) -> contextlib.AbstractAsyncContextManager[float]:
+        return contextlib.nullcontext(read_clock_s())  # The number of threads is the limit.
 
     async def sleep(self, duration_s: float) -> None:
         time.sleep(duration_s)

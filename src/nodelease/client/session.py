@@ -4,6 +4,7 @@ Every request of the API is idempotent, so any attempt without an answer is sent
 ordered call are numbered, so that a delayed one cannot undo a later call; see api/call_order.py.
 """
 
+import contextlib
 import errno
 import http.client
 import itertools
@@ -39,6 +40,7 @@ MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
 UNREACHABLE_ERRNOS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
+MAX_WAIT_S = 3600.0  # A server ends a longer long poll.
 RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader that has timed out.
 
 ResultT = TypeVar("ResultT")
@@ -50,6 +52,7 @@ class _Call:
     target: str
     body: bytes | None
     wait_s: float
+    wait_end_s: float  # A repeated long poll ends by this time, so that its answer precedes the deadline.
     response_timeout_s: float
     deadline_s: float
     copy_numbers: Iterator[int] | None  # Of an ordered call.
@@ -100,24 +103,34 @@ class Session:
         queue_ids = self.queue_ids if queue_ids is None else queue_ids
         if queue_ids is not None and pilot in queue_ids:
             parameters["queue_id"] = queue_ids[pilot]
-        if wait_s:
-            parameters["wait"] = f"{wait_s:.3f}"
         if is_ordered:
             parameters["call_id"] = os.urandom(12).hex()
         content = None if body is None else encode_json(body)
-        started_at_s = read_clock_s()
         transfer_s = len(content or b"") * TIMEOUT_PER_BYTE_S
-        call = _Call(
-            method,
-            f"{path}?{urlencode(parameters)}" if parameters else path,
-            content,
-            wait_s,
-            response_timeout_s + transfer_s,
-            started_at_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
-            itertools.count() if is_ordered else None,
-            self._leader_watch if watches_leader else self.transport,
-        )
+        admission: contextlib.AbstractAsyncContextManager[float] = contextlib.nullcontext(read_clock_s())
+        if not wait_s and not watches_leader and deadline_s is None:  # Only these are short, and can wait.
+            admission = self.transport.admit_call(pilot)
+        async with admission as started_at_s:
+            wait_end_s = started_at_s + min(MAX_WAIT_S, wait_s)
+            call = _Call(
+                method,
+                f"{path}?{urlencode(parameters)}" if parameters else path,
+                content,
+                wait_s,
+                wait_end_s + self.timeout_s / 2 if deadline_s is None else math.inf,
+                response_timeout_s + transfer_s,
+                wait_end_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
+                itertools.count() if is_ordered else None,
+                self._leader_watch if watches_leader else self.transport,
+            )
+            response = await self._send_call(call, pilot, started_at_s, deadline_s)
+        if pilot is not None and queue_ids is not None and response.queue_id:
+            queue_ids.setdefault(pilot, response.queue_id)
+        return _decode_response(response, result_type)
 
+    async def _send_call(
+        self, call: _Call, pilot: str | None, started_at_s: float, deadline_s: float | None
+    ) -> Response:
         def is_server_absent(time_s: float) -> bool:
             has_timed_out = deadline_s is None and time_s >= started_at_s + NO_SERVER_TIMEOUT_S
             return has_timed_out and not self._has_reached_server
@@ -135,9 +148,7 @@ class Session:
             _, response = await self._retry(
                 call, lambda index: self._locate_pilot(pilot, index, deadline_s), is_cluster_stopped
             )
-            if queue_ids is not None and response.queue_id:
-                queue_ids.setdefault(pilot, response.queue_id)
-        return _decode_response(response, result_type)
+        return response
 
     async def sleep_until(self, time_s: float) -> None:
         if (duration_s := time_s - read_clock_s()) > 0:
@@ -192,6 +203,9 @@ class Session:
 
     async def _follow_redirects(self, call: _Call, address: str) -> tuple[str, Response] | None:
         target = call.target if call.copy_numbers is None else f"{call.target}&copy={next(call.copy_numbers)}"
+        if call.wait_s:
+            call.wait_s = min(call.wait_s, max(0.0, call.wait_end_s - read_clock_s()))
+            target += f"{'&' if '?' in target else '?'}wait={call.wait_s:.3f}"
         for _ in range(MAX_REDIRECT_COUNT):
             response = await self._send_once(call, address, target)
             if response is None:

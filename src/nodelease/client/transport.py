@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import Coroutine, Sequence
+from contextlib import AbstractAsyncContextManager
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import urlsplit
 
@@ -37,6 +38,9 @@ class Transport(Protocol):
         self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
     ) -> Response:
         """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
+
+    def admit_call(self, pilot: str | None) -> AbstractAsyncContextManager[float]:
+        """Limit the concurrent calls to `pilot`, or to the leader. Yield the start of the call's timeout."""
 
     async def sleep(self, duration_s: float) -> None: ...
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import dask
 import distributed
+from distributed.core import Status
 
 from nodelease import Allocation, Client, Work, Worker
 from nodelease.client.specs import PathLike
@@ -29,6 +30,8 @@ class NodeleaseCluster(distributed.LocalCluster):
 
     allocation: Allocation | None = None
     _adaptive_bounds: tuple[float, float] | None = None
+    _worker_limit = math.inf
+    _last_retirement: object = None  # The limit and the workers at the latest attempt to meet that limit.
 
     def __init__(
         self,
@@ -76,13 +79,12 @@ class NodeleaseCluster(distributed.LocalCluster):
     def scale(self, n: int = 0) -> None:
         """Keep `n` workers, as far as the pilot has nodes. Surplus workers are retired."""
         if self.allocation is not None:  # The constructor of the base class calls this with 0.
-            self._adaptive_bounds = None
+            self._adaptive_bounds, self._worker_limit = None, n
             self.allocation.set_worker_count(n)
-            self._start_coroutine(self._retire_surplus(n))
 
     def adapt(self, *, minimum: int = 0, maximum: float = math.inf) -> None:
         """Ask for as many workers as the backlog fills. Nodes of idle workers go when others want them."""
-        self._adaptive_bounds = (minimum, maximum)
+        self._adaptive_bounds, self._worker_limit = (minimum, maximum), maximum
 
     def close(self, timeout: float | None = None) -> Any:
         allocation, self.allocation = self.allocation, None
@@ -99,9 +101,17 @@ class NodeleaseCluster(distributed.LocalCluster):
             name = format_worker_name(worker.node, worker.id)
             self._start_coroutine(self.scheduler.retire_workers(names=[name], close_workers=True))
 
-    async def _retire_surplus(self, worker_count: int) -> None:
-        if (surplus_count := len(self.scheduler.workers) - worker_count) > 0:
-            await self.scheduler.retire_workers(n=surplus_count, close_workers=True)
+    def _retire_surplus(self) -> None:
+        """It runs at each poll, because a worker that was starting at `scale` connects later."""
+        states = self.scheduler.workers.values()
+        if any(state.status in (Status.closing, Status.closing_gracefully) for state in states):
+            return
+        # Dask gives up on a worker whose results no other can take, and logs each attempt.
+        retirement = (self._worker_limit, {state.name for state in states})
+        if len(states) > self._worker_limit and retirement != self._last_retirement:
+            surplus_count = len(states) - int(self._worker_limit)
+            self._start_coroutine(self.scheduler.retire_workers(n=surplus_count, close_workers=True))
+        self._last_retirement = retirement
 
     async def _publish_load(self, allocation: Allocation) -> None:
         scheduler = self.scheduler
@@ -114,6 +124,7 @@ class NodeleaseCluster(distributed.LocalCluster):
         if self._adaptive_bounds is not None:
             minimum, maximum = self._adaptive_bounds
             allocation.set_worker_count(int(min(max(scheduler.adaptive_target(), minimum), maximum)))
+        self._retire_surplus()
 
 
 def _get_nanny_environment() -> dict[str, str]:

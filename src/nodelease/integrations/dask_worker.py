@@ -1,6 +1,7 @@
 """The worker process of `NodeleaseCluster`. Its arguments are the scheduler's address and a signal number."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import sys
@@ -10,15 +11,18 @@ import dask
 import distributed
 from distributed.worker_state_machine import RescheduleEvent
 
+from nodelease.agent.sentinel import Sentinel
 from nodelease.functions.module_path import restore_python_path
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
 CONNECT_TIMEOUT_S = 60
+SIGNAL_TIMEOUT_S = 5.0  # From the signal of the sentinel to that of the worker.
 
 
 class ReclaimableWorker(distributed.Worker):
-    def __init__(self, *arguments: Any, **options: Any) -> None:
+    def __init__(self, *arguments: Any, sentinel: Sentinel, **options: Any) -> None:
+        self.sentinel: Sentinel | None = sentinel
         self.is_signalled = False
         self.must_retire = asyncio.Event()
         super().__init__(*arguments, **options)
@@ -31,6 +35,10 @@ class ReclaimableWorker(distributed.Worker):
     async def execute(self, key: Any, *, stimulus_id: str) -> Any:
         """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
         event = await super().execute(key, stimulus_id=stimulus_id)
+        if self.sentinel is not None and self.sentinel.is_signalled():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.must_retire.wait(), SIGNAL_TIMEOUT_S)
+            self.sentinel = None  # Without the worker's signal, a task has signalled the worker's children.
         if self.is_signalled:
             return RescheduleEvent(key=key, stimulus_id=event.stimulus_id)
         return event
@@ -40,7 +48,43 @@ def format_worker_name(node: str, worker_id: int) -> str:
     return f"{node}-{worker_id}"
 
 
-async def serve_until_signal(address: str, signal_number: int) -> None:
+def start_sentinel() -> Sentinel:
+    """Start a grandchild, which a batch system signals before any subprocess of a task; see `Sentinel`."""
+    reader, writer = os.pipe()
+    if os.fork() == 0:
+        try:
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+            if pid := os.fork():
+                os.write(writer, b"%d" % pid)
+            os.closerange(0, writer + 1)
+            signal.pause()
+        finally:
+            os._exit(1)
+    os.close(writer)
+    with open(reader, "rb") as pipe:
+        return Sentinel(int(pipe.read()))
+
+
+def install_handler(signal_number: int, worker: ReclaimableWorker) -> None:
+    """A forked child gets the default action, or it would ignore `Process.terminate`."""
+    signal.signal(signal_number, worker.handle_signal)
+
+    def unblock_signal() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal_number])
+
+    def restore_handler() -> None:
+        if signal.getsignal(signal_number) == worker.handle_signal:
+            signal.signal(signal_number, signal.SIG_DFL)
+        unblock_signal()
+
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal_number]),
+        after_in_parent=unblock_signal,
+        after_in_child=restore_handler,
+    )
+
+
+async def serve_until_signal(address: str, signal_number: int, sentinel: Sentinel) -> None:
     certificate, key = os.environ.pop(CERTIFICATE_VARIABLE), os.environ.pop(KEY_VARIABLE)
     security = distributed.Security(
         require_encryption=True,
@@ -53,13 +97,14 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
     dask.config.set({"distributed.worker.http.routes": []})  # Dask's pages have no authentication.
     async with ReclaimableWorker(
         address,
+        sentinel=sentinel,
         security=security,
         nthreads=int(os.environ["NODELEASE_SLOTS"]),
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),
         death_timeout=CONNECT_TIMEOUT_S,
     ) as worker:
         if signal_number not in (signal.SIGKILL, signal.SIGSTOP):
-            signal.signal(signal_number, worker.handle_signal)
+            install_handler(signal_number, worker)
         waits = [asyncio.create_task(worker.must_retire.wait()), asyncio.create_task(worker.finished())]
         await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
         if worker.is_signalled:
@@ -68,4 +113,4 @@ async def serve_until_signal(address: str, signal_number: int) -> None:
 
 if __name__ == "__main__":
     restore_python_path()
-    asyncio.run(serve_until_signal(sys.argv[1], int(sys.argv[2])))
+    asyncio.run(serve_until_signal(sys.argv[1], int(sys.argv[2]), start_sentinel()))

@@ -13,17 +13,18 @@ from parsl.app.errors import RemoteExceptionWrapper
 from parsl.errors import NoDataFlowKernelError
 from parsl.executors.base import ParslExecutor
 from parsl.executors.errors import InvalidResourceSpecification
-from parsl.executors.high_throughput.errors import ManagerLost
+from parsl.executors.high_throughput.errors import ManagerLost, WorkerLost
 from parsl.jobs.states import JobState, JobStatus
 from parsl.providers.base import ExecutionProvider
 
-from nodelease import Allocation, Client, Executor, NodeleaseError, UnavailableError, Work
+from nodelease import Allocation, Client, Executor, NodeleaseError, NotFoundError, UnavailableError, Work
 from nodelease.client.specs import PathLike
 from nodelease.functions.executor import TASK_OPTIONS, get_function_name
 from nodelease.functions.module_path import add_program_directories
 from nodelease.functions.payloads import FailureValue
 
-MAX_START_FAILURES = 3  # With no manager connected so far, the block then fails.
+MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
+RECLAIM_REPORT_DELAY_S = 1.0  # Between the allocation's and Parsl's reports of one reclaim, in either order.
 MAX_LOG_EXCERPT_BYTES = 2000
 
 RetryHandler = Callable[[Exception, Any], float]
@@ -116,11 +117,15 @@ class NodeleaseProvider(ExecutionProvider):
         self._executor: Any = None
         self._is_elastic = False
         self._has_had_manager = self._has_had_apps = False
+        self._reclaim_seen_at_s = -math.inf
+        self._cursor = 0  # Of the results that `_failed_nodes` includes.
+        self._failed_nodes: set[str | None] = set()
         self._start_times_s: dict[int, list[float]] = {}  # Of each worker's apps, oldest first.
 
     def submit(self, command: str, tasks_per_node: int, job_name: str = "parsl") -> str:
         if self._executor is None:
             self._attach_to_kernel()
+        self._cursor, self._failed_nodes = self._client.read_task_results(self.pilot).next_cursor, set()
         # Without PARSL_CORES a manager starts a worker for each core of the machine, whatever its slots.
         script = (
             f"export PARSL_CORES=$NODELEASE_SLOTS; {command.rstrip()} --uid={self.pilot}.$NODELEASE_TASK_ID"
@@ -162,7 +167,14 @@ class NodeleaseProvider(ExecutionProvider):
             try:
                 if self._client.get_task(self.pilot, worker_id).state not in ("succeeded", "failed"):
                     return 0.0  # The manager did not exit by itself.
-            except UnavailableError:
+            except (UnavailableError, NotFoundError):  # The latter after a purge.
+                return 0.0
+        if isinstance(error, WorkerLost):
+            # A manager outlives SIGINT, and reports its signalled processes without naming itself.
+            earliest_s = time.monotonic() - RECLAIM_REPORT_DELAY_S
+            if self._reclaim_seen_at_s < earliest_s:
+                time.sleep(RECLAIM_REPORT_DELAY_S)
+            if self._reclaim_seen_at_s >= earliest_s:
                 return 0.0
         return 1.0 if handler is None else handler(error, task_record)
 
@@ -172,7 +184,11 @@ class NodeleaseProvider(ExecutionProvider):
         if allocation.error is not None:
             return JobStatus(JobState.CANCELLED, str(allocation.error))
         status = allocation.status
-        if status.failure_count >= MAX_START_FAILURES and not self._has_had_manager:
+        if (
+            status.failure_count >= MAX_START_FAILURES
+            and not self._has_had_manager
+            and {worker.node for worker in status.workers} <= self._read_failed_nodes()
+        ):
             worker_id = status.last_failed_worker_id or 0
             log = self._client.read_task_logs(self.pilot, worker_id, stream="stderr")[-MAX_LOG_EXCERPT_BYTES:]
             allocation.close()
@@ -181,9 +197,20 @@ class NodeleaseProvider(ExecutionProvider):
             )
         return JobStatus(JobState.RUNNING if status.workers else JobState.PENDING)
 
+    def _read_failed_nodes(self) -> set[str | None]:
+        try:
+            page = self._client.read_task_results(self.pilot, self._cursor)
+        except UnavailableError:
+            return self._failed_nodes
+        self._cursor = page.next_cursor
+        self._failed_nodes.update(item.task.node for item in page.results if item.task.state == "failed")
+        return self._failed_nodes
+
     def _synchronize_managers(self, allocation: Allocation) -> None:
         """Publish the costs and the demand, and drain the managers of reclaimed workers."""
         workers = {worker.id: worker for worker in allocation.list_workers()}
+        if any(worker.is_reclaimed for worker in workers.values()):
+            self._reclaim_seen_at_s = time.monotonic()
         managers, now_s, start_times_s = self._executor.connected_managers(), time.monotonic(), {}
         self._has_had_manager |= bool(managers)
         for manager in managers:
