@@ -136,8 +136,6 @@ Python 3.15 because a mock matched `*3.1*` in the name of the temporary director
 
 - With `preempt/qos`, a holder kills its tasks at the notice, whatever the QOS's `GraceTime`. A QOS that suspends
   is not detected.
-- `scancel` under `proctrack/linuxproc` signals a Dask task's subprocess just before its worker, which could report
-  that task in between. This is from reading.
 - signal(7) lets any thread receive the signal of a reclaim, so the Dask fix relies on Linux's preference for the main
   thread.
 - On a local cluster, tasks of one pilot on a node share a session, so `pkill -s 0` in one reaches the others.

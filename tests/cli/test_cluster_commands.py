@@ -44,7 +44,7 @@ def test_pilot_runs_tasks_and_reports_results(cluster, run_json, run_text, tmp_p
     assert states == ["succeeded"] * 3 + ["failed", "cancelled", "queued"]
     assert "pilot start" not in caplog.text
     assert run_json("task", "submit", "--pilot=tomo", "--", "true")["is_pilot_active"] is False
-    assert "pilot tomo is ended, so the tasks wait for `nodelease pilot start tomo`" in caplog.text
+    assert "pilot tomo is ended, so the tasks wait for `nodelease pilot start tomo --nodes N`" in caplog.text
 
 
 def test_task_file_is_accepted_completely_or_not_at_all(cluster, run_json, tmp_path):

@@ -83,7 +83,7 @@ def test_next_run_cancels_the_tasks_of_a_killed_one(client, tmp_path):
     (tmp_path / "step").write_text("sleep 1000")
     with subprocess.Popen([*COMMAND, "parts/0.txt"]) as workflow:
         wait_until(lambda: (tmp_path / "parts/0.txt").exists(), 120, "a running job")
-        wait_until(lambda: list(tmp_path.glob(".snakemake/incomplete/*")), 120, "the job's marker")
+        wait_until(lambda: list(tmp_path.glob(".snakemake/nodelease/*")), 120, "the job's marker")
         workflow.kill()
     (tmp_path / "step").write_text("true")
     subprocess.run([*COMMAND, "--unlock"], check=True)

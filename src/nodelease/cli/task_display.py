@@ -55,7 +55,7 @@ def _describe_accepted_tasks(receipt: Receipt) -> str:
 def describe_summary(pilot: str, summary: TaskSummary) -> str:
     text = format_counts(summary.counts) or "no tasks"
     if count_unfinished_tasks(summary) and not summary.is_pilot_active:
-        text += f"; the pilot is not running, and `nodelease pilot start {pilot}` resumes the queued tasks"
+        text += f"; the pilot is not running, and `nodelease pilot start {pilot} --nodes N` resumes the queue"
     elif summary.wait_reason:
         text += f"; {summary.wait_reason}"
     if summary.incomplete_output_count:

@@ -138,4 +138,5 @@ class QueueClient(Client):
 
     def __init__(self, config_path: PathLike | None = None) -> None:
         super().__init__(config_path)
-        self._methods._session.queue_ids = {}
+        self.queue_ids: dict[str, str] = {}  # By pilot.
+        self._methods._session.queue_ids = self.queue_ids

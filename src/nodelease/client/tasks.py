@@ -321,7 +321,7 @@ class TaskMethods(PilotMethods):
                     import logging  # Costs 3 ms, which an urgent request must not pay.
 
                     logging.getLogger(__name__).warning(
-                        "pilot %s is %s, so the tasks wait for `nodelease pilot start %s`",
+                        "pilot %s is %s, so the tasks wait for `nodelease pilot start %s --nodes N`",
                         pilot,
                         state,
                         pilot,

@@ -8,6 +8,7 @@ import threading
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
 from typing import Any, Optional
 
 from snakemake_interface_common.exceptions import WorkflowError
@@ -18,6 +19,7 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 from nodelease.client.client import QueueClient
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
+from nodelease.integrations.snakemake_markers import TaskMarkers
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
@@ -74,6 +76,7 @@ class Executor(RemoteExecutor):
         self._lock = threading.Lock()  # Keeps a task's result from being read before its id is known.
         self._unfinished_ids: set[int] = set()
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
+        self._markers = TaskMarkers(Path(".snakemake/nodelease").absolute(), settings.config)
         try:
             self._client = QueueClient(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
@@ -96,7 +99,9 @@ class Executor(RemoteExecutor):
         for job_info in active_jobs:
             if (task_id := int(job_info.external_jobid)) not in self._errors:
                 yield job_info
-            elif (error := self._errors.pop(task_id)) is None:
+                continue
+            self._markers.delete_markers(job_info.job)
+            if (error := self._errors.pop(task_id)) is None:
                 self.report_job_success(job_info)
             else:
                 logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
@@ -119,11 +124,14 @@ class Executor(RemoteExecutor):
         )
         with self._lock:
             try:
+                self._markers.cancel_earlier_tasks(jobs)
                 task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
             except NodeleaseError as error:
                 raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
             self._unfinished_ids.update(task_ids)
+        queue_id = self._client.queue_ids.get(self._pilot, "")
         for job, task_id in zip(jobs, task_ids, strict=True):
+            self._markers.write_markers(job, self._pilot, queue_id, task_id)
             self.report_job_submission(SubmittedJobInfo(job, external_jobid=str(task_id)))
 
     def _create_task(self, job: Any) -> TaskSpec:

@@ -33,7 +33,9 @@ class PilotDriver(ABC):
         self.name = name
         holder_time_limit_s = config.pool.holder_time_limit_s if config.pool else 0.0
         self.core = PilotCore(incarnation, config.timeouts, config.policy, holder_time_limit_s)
-        self.workers = WorkerService(self.core, incarnation, self.wait_until, self.wait_for_commit)
+        self.workers = WorkerService(
+            self.core, incarnation, config.timeouts.pilot_lease_s, self.wait_until, self.wait_for_commit
+        )
         self.snapshot_position = 0  # The log position that the latest stored snapshot covers.
         self._read_clock_s = read_clock_s
         self._is_advance_scheduled = False
@@ -69,13 +71,13 @@ class PilotDriver(ABC):
             raise UnavailableError(f"pilot {self.name} has not reached the scheduler")
         return self.core.negotiator.allocation
 
-    async def wait_for_commit(self) -> None:
+    async def wait_for_commit(self, timeout_s: float = COMMIT_TIMEOUT_S) -> None:
         """Return once the queue's present state is durable, which proves that no successor has fenced it."""
         queue = self.get_dispatcher().queue
         position = self.core.request_commit(queue)
         self._schedule_advance()
-        if not await self.wait_until(lambda: queue.committed_position >= position, COMMIT_TIMEOUT_S):
-            raise UnavailableError(f"pilot {self.name}: the store has not committed in {COMMIT_TIMEOUT_S} s")
+        if not await self.wait_until(lambda: queue.committed_position >= position, timeout_s):
+            raise UnavailableError(f"pilot {self.name}: the store has not committed in {timeout_s} s")
 
     @contextlib.asynccontextmanager
     async def admit_submission(self) -> AsyncIterator[None]:

@@ -171,7 +171,7 @@ class TaskRoutes:
         return await self._service.workers.wait_for_status(id, (incarnation, counter), wait)
 
     async def _report_workers(self, _: web.Request, body: WorkerPoolReport) -> WorkerPoolReceipt:
-        return self._service.workers.apply_report(body)
+        return await self._service.workers.apply_report(body)
 
     async def _stop_workers(
         self, request: web.Request, body: WorkerPoolSelection, wait: Wait = 0.0

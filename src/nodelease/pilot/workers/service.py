@@ -1,6 +1,6 @@
 """The I/O of the allocation API: a program's calls, and the stored spec of its worker pool.
 
-Reports and status reads need no commit, so a program gets its reclaims during an outage of the store too.
+An answer needs the pilot's lease or a commit, either of which proves that no successor has the pool.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from nodelease.protocol.workers import (
 
 SPEC_NAME = "workers"
 STORE_TIMEOUT_S = 10.0
+REPORT_COMMIT_TIMEOUT_S = 0.5  # Short, because in an outage the retries of a report renew the pool's lease.
 RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started again.
 
 
@@ -33,11 +34,13 @@ class WorkerService:
         self,
         core: PilotCore,
         incarnation: int,
+        pilot_lease_s: float,
         wait_until: Callable[[Callable[[], bool], float | None], Awaitable[bool]],
-        wait_for_commit: Callable[[], Awaitable[object]],
+        wait_for_commit: Callable[..., Awaitable[object]],
     ) -> None:
         self._core = core
         self._incarnation = incarnation
+        self._pilot_lease_s = pilot_lease_s
         self._wait_until = wait_until
         self._wait_for_commit = wait_for_commit
         self._is_storing = False
@@ -74,14 +77,26 @@ class WorkerService:
     def create_receipt(self) -> WorkerPoolReceipt:
         return WorkerPoolReceipt(self._incarnation)
 
-    def apply_report(self, report: WorkerPoolReport) -> WorkerPoolReceipt:
+    async def apply_report(self, report: WorkerPoolReport) -> WorkerPoolReceipt:
         self._get_workload().apply_report(report, read_clock_s())
+        if not self._has_pilot_lease():
+            await self._wait_for_commit(REPORT_COMMIT_TIMEOUT_S)
         return self.create_receipt()
 
     async def wait_for_status(self, pool_id: str, version: Version, wait_s: float) -> WorkerPoolStatus:
         workload = self._get_workload()
         await self._wait_until(lambda: (self._incarnation, workload.version) != version, wait_s)
-        return workload.get_status(pool_id, self._incarnation)
+        status, dispatcher = workload.get_status(pool_id, self._incarnation), self._core.dispatcher
+        # A successor would omit a worker whose start is uncommitted, which the program takes for its exit.
+        if not self._has_pilot_lease() or dispatcher is None or dispatcher.queue.is_dirty:
+            await self._wait_for_commit()
+        return status
+
+    def _has_pilot_lease(self) -> bool:
+        negotiator = self._core.negotiator
+        return (
+            not negotiator.is_fenced and read_clock_s() < negotiator.lease_renewed_at_s + self._pilot_lease_s
+        )
 
     async def _wait_until_stored(self) -> None:
         pool = self._get_workload().pool

@@ -1,0 +1,47 @@
+"""Records the task that writes each output, so that the next run can cancel those of a killed Snakemake.
+
+Snakemake's own marker has an external job id, but the job overwrites it when it starts.
+"""
+
+import contextlib
+import hashlib
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from nodelease.client.client import QueueClient
+from nodelease.protocol.errors import NotFoundError
+
+
+class TaskMarkers:
+    def __init__(self, directory: Path, config_path: str | None) -> None:
+        self._directory, self._config_path = directory, config_path
+        directory.mkdir(parents=True, exist_ok=True)
+
+    def write_markers(self, job: Any, pilot: str, queue_id: str, task_id: int) -> None:
+        for path in self._list_paths(job):
+            path.write_bytes(msgspec.json.encode((pilot, queue_id, task_id)))
+
+    def delete_markers(self, job: Any) -> None:
+        for path in self._list_paths(job):
+            path.unlink(missing_ok=True)
+
+    def cancel_earlier_tasks(self, jobs: Iterable[Any]) -> None:
+        """Return once no earlier task can write an output of `jobs`, which this run has locked."""
+        task_ids: dict[tuple[str, str], set[int]] = defaultdict(set)
+        for path in (path for job in jobs for path in self._list_paths(job)):
+            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # A kill can leave it empty.
+                pilot, queue_id, task_id = msgspec.json.decode(path.read_bytes(), type=tuple[str, str, int])
+                task_ids[pilot, queue_id].add(task_id)
+        for (pilot, queue_id), ids in task_ids.items():
+            with QueueClient(self._config_path) as client, contextlib.suppress(NotFoundError):
+                client.queue_ids[pilot] = queue_id
+                client.cancel_tasks(pilot, ids)
+                client.wait_for_tasks(pilot, ids)
+
+    def _list_paths(self, job: Any) -> list[Path]:
+        return [self._directory / hashlib.sha256(os.fsencode(str(path))).hexdigest() for path in job.output]
