@@ -8,4 +8,4 @@
 
 **Cost.** An attempt that exits just before its cancellation is accepted loses its result. `test_every_task_gets_one_result` required that no cancelled task has a completed attempt, which was the bug. It now allows one for a task that was active at its cancellation, and requires that such a task ends as `cancelled`.
 
-**Tests.** `faults/cancelled_task_succeeds`.
+**Tests.** `faults/cancelled_task_succeeds`, and `test_cancellation_is_not_acknowledged_while_a_rename_can_complete` in `tests/client/test_result_directories.py`.

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 import typer
 
-from nodelease import Client, InvalidInputError, TaskSpec
+from nodelease import Client, InvalidInputError, TaskSpec, UnavailableError
 from nodelease.cli.task_display import wait_and_report
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import REPLICA_COUNT
@@ -85,3 +85,25 @@ def test_task_with_a_result_directory_needs_no_program_on_its_path(start_cluster
         client.start_pilot("p", 1)
         client.submit_tasks("p", [["/bin/true"]], environment={"PATH": "/none"}, result_directory=tmp_path)
         assert client.wait_for_tasks("p", timeout_s=TIMEOUT_S).counts["succeeded"] == 1
+
+
+def test_cancellation_is_not_acknowledged_while_a_rename_can_complete(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, replicas=1)
+    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
+        client.start_pilot("p", 1)
+        script = f"until test -e {tmp_path}/released; do sleep 0.1; done"
+        client.submit_tasks("p", [["sh", "-c", script]], result_directory=tmp_path / "out")
+        pilot_pid = next(process.pid for process in cluster.list_processes() if process.role == "pilot")
+        publisher_pids = Path(f"/proc/{pilot_pid}/task/{pilot_pid}/children").read_text().split()
+        assert publisher_pids
+        try:
+            for pid in publisher_pids:
+                os.kill(int(pid), signal.SIGSTOP)
+            (tmp_path / "released").touch()
+            wait_until(lambda: client.get_task("p", 1).reason, TIMEOUT_S, "the task's exit")
+            with Client(cluster.client_config_path, timeout_s=2) as other, pytest.raises(UnavailableError):
+                other.cancel_tasks("p", [1])
+        finally:
+            for pid in publisher_pids:
+                os.kill(int(pid), signal.SIGCONT)
+        assert client.cancel_tasks("p", [1]).counts["running"] == 0

@@ -168,3 +168,18 @@ def test_retention_verifies_the_counts_that_an_earlier_release_stored(task_count
     assert not pilot.record.is_deleted
     confirm_seal(cluster, "tomo", task_counts)
     assert pilot.record.is_deleted == (task_counts == {"queued": 0})
+
+
+def test_renewal_from_before_a_restart_does_not_end_the_pilot():
+    cluster = Cluster(2)
+    pilot = cluster.start_pilot("a", 1)
+    end_pilot(cluster, "a", {"queued": 1})
+    stale_renewal = Renew(0.0, 0, is_settled=True)
+    stale_renewal.allocation_version = cluster.allocations["a"].version
+    cluster.start_pilot("a", 1)
+    cluster.scheduler.stop_pilot(pilot, cluster.now_s)
+    cluster.send_as_pilot("a", stale_renewal)
+    cluster.advance_time(0)
+    assert pilot.record.state == "stopping"
+    send_renewal(cluster, "a", {}, allocation_version=cluster.allocations["a"].version)
+    assert pilot.record.state == "ended"

@@ -191,6 +191,7 @@ class Negotiator:
             now_s, desired_node_count, is_idle=self.is_idle, accepts_deltas=True, **progress._asdict()
         )
         if self.workload is not None:
+            renew.allocation_version = self.allocation.version if self.allocation else None
             renew.seal_id = self._get_confirmed_seal_id()
             renew.losses = self.workload.take_losses()
             nodes = self.workload.take_changed_nodes()

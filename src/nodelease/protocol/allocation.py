@@ -80,6 +80,8 @@ class Renew(Message):
     losses: list[NodeLoss] = []  # Of the grants that have ended since the previous `Renew`.
     wait_reason: str = ""  # Why its queued tasks do not run.
     seal_id: int = 0  # Confirms that of the `Allocation`: `task_counts` has every task, and none is added.
+    # Of the `Allocation` on which it is based. None during the recovery, and from release 0.4.0.
+    allocation_version: tuple[int, int] | None = None
 
     def __post_init__(self) -> None:
         self.wait_reason = truncate_text(self.wait_reason)

@@ -116,6 +116,7 @@ class Pilot:
     # Its connection:
     accepts_deltas: bool = False
     sent_version: tuple[int, int] | None = None  # Of the latest `Allocation`.
+    stop_version: tuple[int, int] = (0, 0)  # Only an `Allocation` from this one on has its latest stop.
     unsent_names: dict[str, None] = field(default_factory=dict)  # Of the grants that have changed since.
 
     def __post_init__(self) -> None:

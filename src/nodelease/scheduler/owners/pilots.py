@@ -184,6 +184,7 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
         return
     record.state = "stopping" if record.needs_process else "ended"  # Without a process it has no attempt.
     record.reason, record.end_time_s = reason, ledger.now_s
+    pilot.stop_version = (ledger.term, ledger.step)
     nodes = list(pilot.nodes.values())
     for node in nodes:
         fence_node(ledger, node, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
@@ -270,7 +271,10 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
-    if record.state == "stopping" and renew.is_settled:
+    # A delayed renewal can be from before a restart of the pilot. An earlier term may have had its stop.
+    stop_version = max(pilot.stop_version, (ledger.term, 0))
+    is_current = renew.allocation_version is None or renew.allocation_version >= stop_version
+    if record.state == "stopping" and renew.is_settled and is_current:
         record.state = "ended"
         ledger.mark_pilot(pilot)
 
