@@ -46,8 +46,8 @@ def test_resubmitted_tasks_keep_their_names_and_result_directories(client, run_j
     assert run_text("task", "list", "--pilot=p").count("slice") == 7
 
     run_json("task", "submit", "--pilot=p", "--slots=2", "--array=1-2", "--", "sleep", "1000")
-    assert "waiting for a free slot" in client.get_task_summary("p").wait_reason
-    wait_until(lambda: "waiting for a free slot" in run_text("pilot", "show", "p"), 60, "the pilot's reason")
+    assert "one node has slots=2" in client.get_task_summary("p").wait_reason
+    wait_until(lambda: "one node has slots=2" in run_text("pilot", "show", "p"), 60, "the pilot's reason")
 
 
 def test_ordinary_failures_have_a_message_and_no_traceback(client, tmp_path, monkeypatch):

@@ -2,7 +2,7 @@
 
 import time
 from importlib import resources
-from urllib.parse import urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
 
 import msgspec
 
@@ -83,6 +83,7 @@ class MockScheduler:
             principal=Principal("alice", "viewer"),
         )
         self.is_down = False
+        self.resources, self.headers, self.read_offsets = {}, {}, []  # `resources` is by path below /v1.
         page.route("**/*", self._answer_request)
 
     def _answer_request(self, route):
@@ -96,6 +97,13 @@ class MockScheduler:
             route.fulfill(status=401, json={"error": "unauthenticated", "message": "it is unknown"})
         elif url.path == "/dashboard/v1/overview":
             overview = msgspec.structs.replace(self.overview, nodes=[]) if url.query else self.overview
-            route.fulfill(body=msgspec.json.encode(overview), content_type="application/json")
+            route.fulfill(
+                body=msgspec.json.encode(overview), content_type="application/json", headers=self.headers
+            )
+        elif isinstance(value := self.resources.get(unquote(url.path).removeprefix("/dashboard/v1/")), bytes):
+            self.read_offsets.append(offset := int(parse_qs(url.query).get("offset", [0])[0]))
+            route.fulfill(body=value[offset : offset + 2**20], content_type="application/octet-stream")
+        elif value is not None:
+            route.fulfill(body=msgspec.json.encode(value), content_type="application/json")
         else:
             route.fulfill(status=404, json={"error": "not_found", "message": f"{url.path} is not mocked"})

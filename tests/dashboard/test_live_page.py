@@ -194,6 +194,8 @@ def test_user_sees_only_own_work(cluster, client, open_page, role):
     expect(find_row(page, "jobs", f"own-{role}")).to_be_visible()
     expect(find_row(page, "jobs", f"other-{role}")).to_have_count(0)
     page.goto(f"{config.endpoints[0]}/#/jobs/other-{role}")
+    expect(page.locator("#page")).to_contain_text("does not exist")
+    page.goto(f"{config.endpoints[0]}/#/jobs/other-{role}@")
     expect(page.locator("#page")).to_contain_text("belongs to")
 
 

@@ -93,6 +93,7 @@ def _print_status(status: Status) -> None:
         "nodes": f"{status.node_count} ({format_counts(status.node_counts) or 'none registered'})",
         "available to urgent requests": (
             f"{status.urgent_available_node_count} (headroom {status.urgent_headroom_nodes})"
+            + (f"; {count} are booked for later" if (count := status.urgent_booked_node_count) else "")
         ),
         "loaned nodes": status.loaned_node_count,
         "service hosts": status.service_host_count,

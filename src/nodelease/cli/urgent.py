@@ -193,6 +193,8 @@ def _describe_status(answer: UrgentRequest) -> str:
     if answer.status == "granted":
         recipient = f" to batch job {answer.batch_job_id}" if answer.batch_job_id else ""
         return f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"
+    if answer.state == "cancelled":
+        return f"{answer.id}: cancelled before its grant"
     if answer.status == "refused":
         secured = f"{answer.secured_node_count} of {answer.requested_node_count} nodes could be secured"
         return f"{answer.id}: refused, {secured}: {answer.reason}"

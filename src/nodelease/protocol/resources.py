@@ -310,6 +310,7 @@ class Status(Struct, kw_only=True):
     task_counts: dict[str, int]  # As each pilot last reported them.
     warnings: list[str] = []  # What an administrator should look into.
     version: str | None = None  # Of the leader.
+    urgent_booked_node_count: int = 0  # Of the requests that wait for their `start_after_s`.
 
 
 class Overview(Struct):
@@ -327,6 +328,7 @@ class Overview(Struct):
     owned_node_counts: dict[str, int] = {}  # By owner.
     endpoints: list[str] = []  # Of the replicas, the leader's first.
     principal: Principal | None = None  # The caller.
+    leaving_node_counts: dict[str, int] = {}  # By owner: its nodes that have another state than "owned".
 
 
 class ErrorBody(Struct, omit_defaults=True):

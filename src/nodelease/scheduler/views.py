@@ -63,8 +63,8 @@ class LedgerView:
         is_reserved = plan is not None and kind is not None and plan.partition[kind] in plan.reserved_pools
         return "reserved" if node.demand_id or is_reserved else "free"
 
-    def _count_node_states(self) -> dict[str, int]:
-        """It does not read the nodes that are simply owned."""
+    def _list_unsettled_nodes(self) -> set[Node]:
+        """Return the nodes that may have another state than "owned", without reading the others."""
         ledger = self._ledger
         nodes = {
             *ledger.iterate_unowned_nodes(),
@@ -72,6 +72,14 @@ class LedgerView:
             *ledger.availability.drained_victims,
         }
         nodes.update(*(handoff.nodes.values() for handoff in ledger.handoffs.values()))
+        return nodes
+
+    def count_leaving_nodes(self) -> dict[str, int]:
+        nodes = (node for node in self._list_unsettled_nodes() if self._get_node_state(node) != "owned")
+        return dict(Counter(node.owner for node in nodes if node.owner))
+
+    def _count_node_states(self) -> dict[str, int]:
+        ledger, nodes = self._ledger, self._list_unsettled_nodes()
         counts: Counter[str] = Counter(map(self._get_node_state, nodes))
         counts["owned"] += len(ledger.nodes) - len(nodes)
         return dict(sorted((+counts).items()))
@@ -213,9 +221,15 @@ class LedgerView:
                     outcome = self._ledger.offer_outcomes.get(loan_id)
                     return_time = self._convert_time(pilot.nodes[name].end_time_s)
                     waiting_owner = outcome.waiting_owner if outcome else None
+                    if waiting_owner and waiting_owner not in self._ledger.waiting:
+                        waiting_owner = self._get_head_owner()
                     loans[loan_id] = resources.Loan(loan_id, pilot.name, [], return_time, waiting_owner)
                 loans[loan_id].nodes.append(name)
         return list(loans.values())
+
+    def _get_head_owner(self) -> str | None:
+        head = self._ledger.plan.head if self._ledger.plan else None
+        return head.demand.id if head and head.demand.id in self._ledger.waiting else None
 
     def list_events(self, after: int | None, limit: int, node: str | None) -> list[resources.Event]:
         """Return the first `limit` events after sequence number `after`, or the newest without it."""
@@ -259,6 +273,11 @@ class LedgerView:
             task_counts=dict(task_counts),
             warnings=list(self._iterate_warnings()),
             version=VERSION,
+            urgent_booked_node_count=sum(
+                demand.node_count
+                for demand in ledger.demands["urgent"].values()
+                if demand.start_time_s > ledger.now_s
+            ),
         )
 
     def _iterate_warnings(self) -> Iterator[str]:

@@ -70,7 +70,10 @@ def _explain_wait_for_slot(dispatcher: Dispatcher, entry: Entry, task_id: int) -
         return f"waiting for another start, because {failures[-1].node} could not start the task: {error}"
     if failures:
         return f"waiting for a free slot, if possible on another node than {failures[-1].node}"
-    reason = "waiting for a free slot"
+    reason, spec = "waiting for a free slot", entry.spec
+    if entry.shape[:3] != (1, 0, 0):
+        size = f"slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
+        reason = f"waiting until one node has {size} free"
     for node, session in dispatcher.granted_sessions.items():
         if dispatcher.is_silent(session):
             return f"the agent of {node} at {session.record.address} does not answer the pilot"

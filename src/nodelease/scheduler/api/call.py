@@ -6,7 +6,7 @@ from aiohttp import web
 
 from nodelease.api.authentication import require_user
 from nodelease.api.endpoints import get_principal
-from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.resources import Principal
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.entities import Pilot, Run
@@ -75,6 +75,9 @@ class Call:
 
     def get_run(self, *, is_read: bool = False) -> Run:
         reference = self.request.match_info["id"]
+        if reference.endswith("@"):  # The run whose owner has no suffix, whoever its user is.
+            run = self.scheduler.ledger.runs.get(format_owner(self.kind, reference[:-1]))
+            reference += run.record.user if run else ""
         if not self.sees_all_users:  # Another user's run is no answer about this user's id.
             run_id, _, user = reference.partition("@")
             require_user(self.principal, user or self.principal.user)

@@ -27,6 +27,7 @@ CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascri
 CORS_HEADERS = {
     "Access-Control-Allow-Origin": "*",
     "Access-Control-Allow-Headers": "Authorization",
+    "Access-Control-Expose-Headers": "Date",
     "Access-Control-Max-Age": "600",
 }
 

@@ -85,6 +85,7 @@ async def _build_overview(call: Call) -> Overview:
         [reservation for reservation in view.list_reservations() if call.is_visible(reservation.user)],
         view.count_owned_nodes(),
         [f"https://{replica.http_address}" for replica in replicas],
+        leaving_node_counts=view.count_leaving_nodes(),
     )
 
 

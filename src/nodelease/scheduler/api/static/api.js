@@ -2,17 +2,23 @@
 
 const REQUEST_TIMEOUT_MS = 6000;
 const DEFAULT_MAX_AGE_MS = 1000;
+const MAX_TAIL_BYTES = 65536;
+const MAX_OUTPUT_READ_COUNT = 8; // Of one refresh.
+const MIN_CLOCK_OFFSET_S = 5; // The Date header has whole seconds, and takes time to arrive.
 
 const resources = new Map();
 let origin = location.origin;
 let otherOrigins = [];
 let signInError = "";
+let clockOffsetS = 0;
 
 /** Dispatches "change" when an answer arrives, and when the session starts or ends. */
 export const session = new EventTarget();
 
 export const isSignedIn = () => sessionStorage.getItem("token") !== null;
 export const getSignInError = () => signInError;
+/** Returns the Unix time of the scheduler, from which the browser's clock may differ. */
+export const getServerTime = () => Date.now() / 1000 + clockOffsetS;
 export const listOtherOrigins = () => otherOrigins;
 
 export function signIn(text) {
@@ -65,7 +71,8 @@ export function deleteUnusedResources() {
 async function refreshResource(path, resource) {
   Object.assign(resource, { isLoading: true, requestTimeMs: performance.now() });
   try {
-    Object.assign(resource, { value: await fetchValue(path), error: null, answerTime: Date.now() / 1000 });
+    const value = await (path.includes("/logs?") ? fetchOutput(path, resource.value) : fetchValue(path));
+    Object.assign(resource, { value, error: null, answerTime: Date.now() / 1000 });
   } catch (error) {
     resource.error = error;
   }
@@ -73,6 +80,17 @@ async function refreshResource(path, resource) {
   if (resources.get(path) !== resource) return;
   if (resource.error?.status === 401) signOut(`The token is not accepted: ${resource.error.message}.`);
   else session.dispatchEvent(new Event("change"));
+}
+
+/** Reads what has been added since the previous value, and keeps the end. */
+async function fetchOutput(path, { tail, byteCount } = { tail: new Uint8Array(), byteCount: 0 }) {
+  for (let index = 0; index < MAX_OUTPUT_READ_COUNT; index++) {
+    const chunk = new Uint8Array(await fetchValue(`${path}&offset=${byteCount}`));
+    if (chunk.length === 0) return { tail, byteCount, isComplete: true };
+    tail = Uint8Array.from([...tail, ...chunk.slice(-MAX_TAIL_BYTES)]).slice(-MAX_TAIL_BYTES);
+    byteCount += chunk.length;
+  }
+  return { tail, byteCount, isComplete: false };
 }
 
 async function fetchValue(path) {
@@ -84,7 +102,9 @@ async function fetchValue(path) {
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
     const isJson = response.headers.get("Content-Type").startsWith("application/json");
-    value = await (isJson ? response.json() : response.text());
+    value = await (isJson ? response.json() : response.arrayBuffer());
+    const offsetS = (Date.parse(response.headers.get("Date")) - Date.now()) / 1000;
+    clockOffsetS = Math.abs(offsetS) >= MIN_CLOCK_OFFSET_S ? offsetS : 0;
   } catch {
     switchReplica(askedOrigin);
     throw new Error(`the scheduler at ${new URL(askedOrigin).host} does not answer`);

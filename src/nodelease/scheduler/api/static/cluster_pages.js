@@ -83,7 +83,7 @@ export function renderEventList() {
 }
 
 function createEventTable(events) {
-  return createTable("events", [...events].reverse(), {
+  const table = createTable("events", [...events].reverse(), {
     "Number": (event) => event.sequence,
     "Time": (event) => formatTime(event.time),
     "Event": (event) => createState(event.kind),
@@ -92,6 +92,8 @@ function createEventTable(events) {
       nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes)),
     "Detail": (event) => createProse(event.detail),
   });
+  const note = `These are the newest ${EVENT_COUNT}. \`nodelease events --after 0\` prints older ones.`;
+  return [table, events.length >= EVENT_COUNT && createNote(note)];
 }
 
 export function renderUsagePage() {

@@ -15,12 +15,34 @@ const MAX_STORED_COLOR_COUNT = 2000;
 
 const pilotColors = new Map(JSON.parse(sessionStorage.getItem("colors") ?? "[]"));
 
+/** Gives each of the present `owners` a colour that as few of the others have as possible. */
+export function assignColors(owners) {
+  const useCounts = new Map(PILOT_COLORS.map((color) => [color, 0]));
+  const pilots = owners.filter((owner) => owner.startsWith("pilot:"));
+  const maxUseCount = Math.ceil(pilots.length / PILOT_COLORS.length);
+  const unassignedPilots = [];
+  for (const pilot of pilots) {
+    const color = pilotColors.get(pilot);
+    if (useCounts.get(color) < maxUseCount) useCounts.set(color, useCounts.get(color) + 1);
+    else unassignedPilots.push(pilot);
+  }
+  for (const pilot of unassignedPilots) {
+    // The search starts at a rotating index, so that a new pilot differs from one that has just ended.
+    const colors = PILOT_COLORS.map((_, index) => PILOT_COLORS[(pilotColors.size + index) % PILOT_COLORS.length]);
+    const color = colors.reduce((best, other) => (useCounts.get(other) < useCounts.get(best) ? other : best));
+    useCounts.set(color, useCounts.get(color) + 1);
+    setColor(pilot, color);
+  }
+}
+
+function setColor(pilot, color) {
+  pilotColors.set(pilot, color);
+  sessionStorage.setItem("colors", JSON.stringify([...pilotColors].slice(-MAX_STORED_COLOR_COUNT)));
+}
+
 /** `owner` is `KIND:NAME`, or `KIND` for the sum of several. */
 export function getOwnerColor(owner) {
   if (!owner.startsWith("pilot:")) return KIND_COLORS[owner.split(":")[0]];
-  if (!pilotColors.has(owner)) {
-    pilotColors.set(owner, PILOT_COLORS[pilotColors.size % PILOT_COLORS.length]);
-    sessionStorage.setItem("colors", JSON.stringify([...pilotColors].slice(0, MAX_STORED_COLOR_COUNT)));
-  }
+  if (!pilotColors.has(owner)) setColor(owner, PILOT_COLORS[pilotColors.size % PILOT_COLORS.length]);
   return pilotColors.get(owner);
 }

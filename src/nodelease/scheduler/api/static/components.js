@@ -7,7 +7,6 @@ import { formatCount } from "./format.js";
 const DEFAULT_ROW_COUNT = 25;
 const ADDED_ROW_COUNT = 200;
 const OUTPUT_MAX_AGE_MS = 5000;
-const MAX_OUTPUT_LENGTH = 65536;
 const OWNER_PAGES = { pilot: "pilots", urgent: "urgent", job: "jobs" };
 
 const addedRowCounts = new Map(); // By table id.
@@ -22,11 +21,11 @@ export const createState = (state) =>
 /** A table cell's text that may wrap. */
 export const createProse = (text) => text && createElement("span", { class: "prose" }, text);
 
-/** Each user has their own ids of runs. Without `user`, the link prefers the viewer's run of that id. */
+/** Each user has their own ids of runs. `ID@` means the run whose owner is exactly `KIND:ID`. */
 export function createOwnerLink(owner, user) {
   if (!owner) return null;
   const [kind] = owner.split(":");
-  const suffix = user && kind !== "pilot" && !owner.includes("@") ? `@${user}` : "";
+  const suffix = kind !== "pilot" && !owner.includes("@") ? `@${user ?? ""}` : "";
   return createLink(owner, createPath(OWNER_PAGES[kind], owner.slice(kind.length + 1) + suffix));
 }
 
@@ -89,10 +88,14 @@ export function renderResource(path, maxAgeMs, render) {
   ];
 }
 
+/** `path` names one attempt or restart, whose output only grows. */
 export function renderOutput(path, command) {
-  return renderResource(path, OUTPUT_MAX_AGE_MS, (text) => [
-    text ? createElement("pre", { tabindex: 0 }, text.slice(0, MAX_OUTPUT_LENGTH)) : createNote("Empty."),
-    text.length > MAX_OUTPUT_LENGTH &&
-      createNote(`This is the start. \`nodelease ${command}\` prints all of it.`),
+  return renderResource(path, OUTPUT_MAX_AGE_MS, ({ tail, byteCount, isComplete }) => [
+    byteCount > 0 ? createElement("pre", { tabindex: 0 }, new TextDecoder().decode(tail)) : createNote("Empty."),
+    byteCount > tail.length &&
+      createNote(
+        isComplete ? "This is the end." : `This is the end of the first ${formatCount(byteCount)} bytes.`,
+        ` \`nodelease ${command}\` prints all of it.`,
+      ),
   ]);
 }

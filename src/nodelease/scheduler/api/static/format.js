@@ -1,5 +1,7 @@
 // Values as people read them. Every time is Unix time in seconds, and a missing value gives null.
 
+import { getServerTime } from "./api.js";
+
 const DURATION_UNITS = [
   ["d", 86400],
   ["h", 3600],
@@ -24,7 +26,7 @@ export function formatTime(time) {
 
 /** Adds how far ahead a future time is. */
 export function formatDueTime(time) {
-  const remainingS = Math.round(time - Date.now() / 1000);
+  const remainingS = Math.round(time - getServerTime());
   return remainingS > 0 ? `${formatTime(time)} (in ${formatDuration(remainingS)})` : formatTime(time);
 }
 

@@ -18,6 +18,7 @@ import {
   renderSearchPage,
   renderUsagePage,
 } from "./cluster_pages.js";
+import { assignColors } from "./colors.js";
 import { createLink, createSection, showMoreRows } from "./components.js";
 import { createElement, getElement, updateElement } from "./dom.js";
 import { formatTime } from "./format.js";
@@ -87,6 +88,7 @@ function render() {
 
   const route = parseRoute();
   setVisibility(".overview-only", overview && route.renderPage === renderOverviewPage);
+  if (overview) assignColors(Object.keys(overview.owned_node_counts));
   if (overview) recordSample(answerTime, overview.owned_node_counts);
   updateElement(getElement("identity"), overview && describeSession(overview));
   updateElement(getElement("page"), overview && route.renderPage({ ...route, overview }));

@@ -57,23 +57,29 @@ function createOmissionNote(count, path) {
 }
 
 /** The task counts are sums over the rows of the pilots' table. */
-function createFigures({ status, pilots }) {
+function createFigures({ status, pilots, principal }) {
+  const seesAllUsers = ["viewer", "admin"].includes(principal.role);
+  const bookedCount = status.urgent_booked_node_count;
   const countTasks = (state, isIncluded) =>
     sumValues(pilots.filter(isIncluded).map((p) => p.task_counts[state]));
   const unknownCount = countTasks("running", isPilotSilent);
   const strandedCount = countTasks("queued", (pilot) => pilot.state === "ended");
   const figures = [
     ["Nodes", status.node_count],
-    ["Available if urgent", status.urgent_available_node_count, `headroom ${status.urgent_headroom_nodes}`],
+    [
+      "Available if urgent",
+      status.urgent_available_node_count,
+      `headroom ${status.urgent_headroom_nodes}${bookedCount > 0 ? `; ${bookedCount} booked for later` : ""}`,
+    ],
     ["On loan", status.loaned_node_count],
     ["Quarantined", status.node_counts.quarantined],
     [
-      "Running tasks",
+      seesAllUsers ? "Running tasks" : "Your running tasks",
       countTasks("running", (pilot) => !isPilotSilent(pilot)),
       unknownCount > 0 && `${formatCount(unknownCount)} more are unknown`,
     ],
     [
-      "Queued tasks",
+      seesAllUsers ? "Queued tasks" : "Your queued tasks",
       countTasks("queued", () => true),
       strandedCount > 0 && `${formatCount(strandedCount)} in ended pilots`,
     ],
@@ -90,7 +96,9 @@ function createFigures({ status, pilots }) {
 }
 
 /** Urgent requests come first, so that many pilots do not hide them. */
-function createLegend({ status, owned_node_counts: ownedCounts }) {
+function createLegend({ status, owned_node_counts: allCounts, leaving_node_counts: leavingCounts }) {
+  const entries = Object.entries(allCounts).map(([owner, count]) => [owner, count - (leavingCounts?.[owner] ?? 0)]);
+  const ownedCounts = Object.fromEntries(entries.filter(([, count]) => count > 0));
   const isUrgent = (owner) => owner.startsWith("urgent:");
   const owners = Object.keys(ownedCounts).sort(
     (a, b) => isUrgent(b) - isUrgent(a) || ownedCounts[b] - ownedCounts[a],

@@ -126,15 +126,18 @@ function renderTasks(path, pilot, query) {
   const parameters = new URLSearchParams({
     state: shownState,
     after: query.get("after") ?? 0,
-    limit: TASK_PAGE_SIZE,
+    limit: TASK_PAGE_SIZE + 1, // The last shows that there is a next page.
   });
   return [
     createElement("nav", { "aria-label": "Task states" }, tabs),
-    renderResource(`${path}/tasks?${parameters}`, PILOT_MAX_AGE_MS, ({ tasks, next_after: after }) => [
-      createTaskTable(path, tasks),
-      after !== null &&
-        createNote(createLink("Next page", `${path}?${new URLSearchParams({ state: shownState, after })}`)),
-    ]),
+    renderResource(`${path}/tasks?${parameters}`, PILOT_MAX_AGE_MS, ({ tasks, next_after: nextAfter }) => {
+      const after = tasks.length > TASK_PAGE_SIZE ? tasks[TASK_PAGE_SIZE - 1].id : nextAfter;
+      return [
+        createTaskTable(path, tasks.slice(0, TASK_PAGE_SIZE)),
+        after !== null &&
+          createNote(createLink("Next page", `${path}?${new URLSearchParams({ state: shownState, after })}`)),
+      ];
+    }),
   ];
 }
 
@@ -153,10 +156,13 @@ function createTaskTable(path, tasks) {
 
 export function renderTaskPage({ segments: [, pilot, id] }) {
   const path = createPath("pilots", pilot, "tasks", id);
-  const createOutputSection = (title, stream, option) =>
+  const createOutputSection = (task, title, stream, option) =>
     createSection(
       title,
-      renderOutput(`${path}/logs?stream=${stream}`, `task logs ${id} --pilot ${pilot}${option}`),
+      renderOutput(
+        `${path}/logs?stream=${stream}&attempt=${task.attempts.at(-1).attempt}`,
+        `task logs ${id} --pilot ${pilot}${option}`,
+      ),
     );
   return renderResource(path, PILOT_MAX_AGE_MS, (task) => [
     createSection(
@@ -172,8 +178,8 @@ export function renderTaskPage({ segments: [, pilot, id] }) {
     ),
     task.attempts.length > 0 && [
       createSection("Attempts", createAttemptTable(task.attempts)),
-      createOutputSection("Standard output", "stdout", ""),
-      createOutputSection("Standard error", "stderr", " --stderr"),
+      createOutputSection(task, "Standard output", "stdout", ""),
+      createOutputSection(task, "Standard error", "stderr", " --stderr"),
     ],
   ]);
 }

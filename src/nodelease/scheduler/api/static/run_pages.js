@@ -68,7 +68,7 @@ export function createJobTable(jobs, rowCount) {
     "State": (job) => createState(job.state),
     "Nodes": (job) => job.requested_node_count,
     "User": (job) => job.user,
-    "Start": (job) => formatDueTime(job.start_time ?? job.planned_start_time),
+    "Start": (job) => formatTime(job.start_time) ?? formatDueTime(job.planned_start_time),
     "Walltime": (job) => formatDuration(job.walltime_s),
     "Reason or command": createSummary,
   };
@@ -92,12 +92,18 @@ export function renderRunPage({ segments: [kind, id], query }) {
   return renderResource(path, RUN_MAX_AGE_MS, (run) => [
     createSection(`${isUrgent ? "Urgent request" : "Batch job"} ${run.id}`, createRunFields(run, isUrgent)),
     isUrgent && createSection("Victims", createVictimTable(run)),
-    isUrgent && run.nodes.length > 0 && createSection("Return of the nodes", renderReturns(path, run)),
+    isUrgent &&
+      run.nodes.length > 0 &&
+      sumValues(Object.values(run.reclaimed_node_counts)) > 0 &&
+      createSection("Return of the nodes", renderReturns(path, run)),
     run.ranks.length > 0 && [
-      createSection("Ranks", createRankTable(path, run.ranks)),
+      createSection("Ranks", createRankTable(path, run)),
       createSection(
-        `Output of rank ${rank}`,
-        renderOutput(`${path}/logs?rank=${rank}`, `${isUrgent ? "urgent" : "job"} logs ${id} --rank ${rank}`),
+        `Output of ${run.ranks_per_node > 1 && !run.is_once ? "ranks" : "rank"} ${formatRanks(run, rank)}`,
+        renderOutput(
+          `${path}/logs?rank=${rank}&restart=${run.restart_count}`,
+          `${isUrgent ? "urgent" : "job"} logs ${id} --rank ${rank}`,
+        ),
       ),
     ],
   ]);
@@ -127,12 +133,17 @@ function describeSteps({ ranks }) {
   return nodeCount > 0 && `on ${formatCount(nodeCount)} of ${formatCount(ranks.length)} nodes`;
 }
 
+function describeAnswer({ state, status, secured_node_count: count }) {
+  if (status !== "refused") return `${status}, with ${count} nodes secured`;
+  return state === "cancelled" ? "cancelled before its grant" : `refused; ${count} nodes could be secured`;
+}
+
 function listRequestFields(request) {
   const steps = Object.entries(request.timeline).map(
     ([step, delayS]) => `${step} at ${formatDuration(delayS)}`,
   );
   return {
-    "Answer": `${request.status}, with ${request.secured_node_count} nodes secured`,
+    "Answer": describeAnswer(request),
     "Earliest start": request.start_after_s > 0 && formatDueTime(request.submit_time + request.start_after_s),
     "Deadline": formatTime(request.deadline_time),
     "Labels": formatAssignments(request.labels),
@@ -179,15 +190,20 @@ function renderReturns(path, request) {
   });
 }
 
+/** Returns the ranks of the node at `index`, as the run's reason numbers them. */
+function formatRanks({ ranks_per_node: count, is_once: isOnce }, index) {
+  return count > 1 && !isOnce ? `${index * count}-${(index + 1) * count - 1}` : index;
+}
+
 /** Failed ranks come first. */
-function createRankTable(path, ranks) {
+function createRankTable(path, run) {
   const hasFailed = ({ state, exit_code: exitCode }) =>
     !["starting", "running"].includes(state) && exitCode !== 0;
   return createTable(
     "ranks",
-    [...ranks].sort((a, b) => hasFailed(b) - hasFailed(a)),
+    [...run.ranks].sort((a, b) => hasFailed(b) - hasFailed(a)),
     {
-      "Rank": (rank) => createLink(rank.rank, `${path}?rank=${rank.rank}`),
+      "Rank": (rank) => createLink(formatRanks(run, rank.rank), `${path}?rank=${rank.rank}`),
       "Node": (rank) => createNodeLink(rank.node),
       "State": (rank) => createState(rank.state),
       "Running steps": (rank) => rank.step_count,

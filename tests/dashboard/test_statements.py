@@ -1,0 +1,112 @@
+"""What the page states about runs, owners and output, against a mock of the scheduler."""
+
+import time
+from email.utils import formatdate
+
+import pytest
+from playwright.sync_api import expect
+
+from nodelease.protocol.resources import Event, Loan, Principal, Rank, UrgentRequest
+from tests.dashboard.support import MOCK_ORIGIN, MOCK_TOKEN, MockScheduler, find_row, find_value, sign_in
+
+
+@pytest.fixture
+def page(browser, create_page):
+    return create_page(browser)
+
+
+@pytest.fixture
+def scheduler(page):
+    return MockScheduler(page, {"tomo": 6, "zeolite": 2})
+
+
+def open_request(page, scheduler, **fields):
+    defaults = {
+        "id": "scan",
+        "user": "alice",
+        "state": "failed",
+        "status": "granted",
+        "requested_node_count": 3,
+        "nodes": [],
+        "argv": ("true",),
+        "walltime_s": 9.0,
+        "reason": None,
+        "submit_time": 1.0,
+        "ranks": [],
+        "start_time": None,
+        "end_time": None,
+        "secured_node_count": 3,
+        "deadline_time": 2.0,
+        "timeline": {},
+        "reclaimed_node_counts": {},
+        "estimated_waste_slot_s": 0.0,
+    }
+    scheduler.resources["urgent/scan"] = UrgentRequest(**defaults | fields)
+    sign_in(page, f"{MOCK_ORIGIN}/#/urgent/scan", MOCK_TOKEN)
+
+
+def test_user_sees_whose_tasks_and_which_nodes_are_counted(page, scheduler):
+    scheduler.overview.principal = Principal("alice", "urgent")
+    scheduler.overview.status.urgent_booked_node_count = 3
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    expect(find_value(page, "Your running tasks")).to_have_text("8")
+    expect(page.locator("#figures")).to_contain_text("3 booked for later")
+
+
+def test_legend_counts_each_node_once_and_links_the_exact_owner(page, scheduler):
+    scheduler.overview.owned_node_counts = {"pilot:tomo": 6, "urgent:scan": 2}
+    scheduler.overview.leaving_node_counts = {"pilot:tomo": 1}
+    scheduler.overview.status.node_counts = {"owned": 7, "quarantined": 1}
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    expect(page.locator("#legend li")).to_have_text(["urgent:scan 2", "pilot:tomo 5", "quarantined 1"])
+    expect(page.get_by_role("link", name="urgent:scan")).to_have_attribute("href", "#/urgent/scan%40")
+
+
+def test_present_pilots_have_distinct_colors(page, scheduler):
+    scheduler.overview.owned_node_counts = {"pilot:tomo": 6, "pilot:zeolite": 2} | {
+        f"pilot:p{n}": 1 for n in range(6)
+    }
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    expect(page.locator("#legend li")).to_have_count(8)
+    scheduler.overview.owned_node_counts = {"pilot:tomo": 6, "pilot:zeolite": 2, "pilot:ninth": 1}
+    expect(page.locator("#legend li")).to_have_count(3)
+    assert len({swatch.get_attribute("fill") for swatch in page.locator("#legend rect").all()}) == 3
+
+
+def test_ranks_are_numbered_as_in_the_reason_and_free_nodes_have_no_return(page, scheduler):
+    ranks = [Rank(index, f"n{index}", "exited", int(index == 2)) for index in range(3)]
+    open_request(page, scheduler, ranks=ranks, ranks_per_node=2, nodes=["n0", "n1", "n2"])
+    expect(find_row(page, "ranks", "4-5")).to_contain_text("n2")
+    expect(page.get_by_role("heading", name="Return of the nodes")).to_have_count(0)
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_text"),
+    [("cancelled", "cancelled before its grant"), ("refused", "refused; 3 nodes could be secured")],
+)
+def test_answer_without_a_grant(page, scheduler, state, expected_text):
+    open_request(page, scheduler, state=state, status="refused")
+    expect(find_value(page, "Answer")).to_have_text(expected_text)
+
+
+def test_end_of_a_long_output_is_shown_and_read_once(page, scheduler):
+    scheduler.resources["urgent/scan/logs"] = b"line\n" * 600_000 + b"the error"
+    open_request(page, scheduler, ranks=[Rank(0, "n0", "exited", 1)])
+    expect(page.locator("pre")).to_contain_text("the error")
+    scheduler.resources["urgent/scan/logs"] += b" goes on"
+    expect(page.locator("pre")).to_contain_text("the error goes on")
+    assert scheduler.read_offsets.count(0) == 1
+
+
+def test_cut_list_of_events_says_so(page, scheduler):
+    scheduler.resources["events"] = [Event(n, 1.0, "granted", None, [], None, "") for n in range(200)]
+    sign_in(page, f"{MOCK_ORIGIN}/#/events", MOCK_TOKEN)
+    expect(page.locator("#page")).to_contain_text("These are the newest 200")
+
+
+def test_due_time_follows_the_clock_of_the_scheduler(page, scheduler):
+    server_time = time.time() + 600
+    scheduler.headers = {"Date": formatdate(server_time, usegmt=True)}
+    scheduler.overview.loans = [Loan("o1", "tomo", ["node000000"], server_time + 3630, "job:big")]
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    expect(page.locator("#loans")).to_contain_text("(in 1h)")
