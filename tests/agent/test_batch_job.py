@@ -22,7 +22,8 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import Holder
 directory = Path(sys.argv[1])
 holder = HolderOptions(Holder("7_1"), read_clock_s() + 3600, notice_s=float(sys.argv[2]))
-options = AgentOptions("node1", "127.0.0.1:0", directory / "run", 8, is_in_batch_job=True, holder=holder)
+batch_options = {"is_in_batch_job": True, "holder": holder, "job_state_command": globals().get("COMMAND", ())}
+options = AgentOptions("node1", "127.0.0.1:0", directory / "run", 8, **batch_options)
 sys.exit(run_agent(load_site_config(directory / "site.toml"), options))
 """
 WAIT_FOR_FILE = "touch ready; until [ -e proceed ]; do sleep 0.01; done; exit {}"
@@ -82,6 +83,39 @@ def test_sigkill_that_reaches_a_task_before_the_sentinel_is_no_result(is_sentine
         f"from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = {600 * is_sentinel_killed}"
     )
     run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_kind"),
+    [("echo ending", "reclaimed"), ("echo running", "exited"), ("false", "lost")],
+)
+def test_state_of_the_job_decides_a_sigkill_that_the_sentinel_has_not_got(command, expected_kind):
+    async def check_outcome(site, pilot):
+        assert (await pilot.receive_outcome(1)).kind == expected_kind
+
+    prelude = f"COMMAND = {tuple(command.split())}"
+    run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
+
+
+def test_sigkill_of_a_task_and_its_init_is_no_result():
+    async def check_outcome(site, pilot):
+        await wait_until(lambda: b"exited" in (site.directory / "run/spool/outcomes").read_bytes())
+        for keeper_pid in list_children(max(list_children(site.process.pid))):
+            for init_pid in list_children(keeper_pid):
+                os.kill(init_pid, signal.SIGKILL)
+        assert (await pilot.receive_outcome(1)).kind == "lost"
+
+    prelude = "from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = 600"
+    run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
+
+
+def test_holder_leaves_before_a_suspension():
+    async def check_holder_exit(site, pilot):
+        site.process.send_signal(signal.SIGTSTP)
+        assert (await pilot.receive_outcome(1)).kind == "reclaimed"
+        await confirm_and_wait_for_exit(site, pilot)
+
+    run_with_task(check_holder_exit, WAIT_FOR_FILE.format(0))
 
 
 def test_notice_is_reported_and_a_decommissioning_waits_for_the_task():

@@ -6,10 +6,12 @@ import re
 import shlex
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
+from nodelease.integrations.slurm.lease import LEASE_S
 from nodelease.verify.waiting import wait_until
 from tests.slurm.private_slurm import start_private_slurm
 
@@ -30,7 +32,7 @@ def run_command(*argv, **options):
     return subprocess.run(argv, check=True, capture_output=True, text=True, **options).stdout.strip()
 
 
-def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
+def submit_job(directory, nodes, script, time_limit="10", margin="20s", options=()):
     argv = [
         "nodelease",
         "slurm",
@@ -44,6 +46,7 @@ def submit_job(directory, nodes, script, time_limit="10", margin="20s"):
     ]
     return run_command(
         *("sbatch", "--parsable", "--exclusive", f"--nodelist={nodes}", f"--time={time_limit}"),
+        *options,
         input=f"#!/bin/sh\nexec {shlex.join(argv)}\n",
         cwd=directory,
         env={
@@ -78,7 +81,13 @@ def list_processes(directory):
 
 @pytest.fixture(autouse=True, scope="module")
 def slurm(base_port):
-    with start_private_slurm(8, config_lines=["SlurmdDebug=verbose"], base_port=base_port) as slurm:
+    lines = [
+        *("SlurmdDebug=verbose", "GresTypes=gpu"),
+        f"NodeName=n[1-5] Port=[{base_port + 1}-{base_port + 5}] CPUs=2",
+        f"NodeName=n6 Port={base_port + 6} CPUs=2 Gres=gpu:1",
+        f"NodeName=n[7-8] Port=[{base_port + 7}-{base_port + 8}] CPUs=2 Gres=gpu:2",
+    ]
+    with start_private_slurm(8, config_lines=lines, base_port=base_port) as slurm:
         yield slurm
 
 
@@ -176,3 +185,64 @@ def test_scancel_gives_running_tasks_no_result(slurm, tmp_path, trap):
     job_id = submit_job(tmp_path, "n[1-8]", START_PILOT + WAIT_FOR_TASKS)
     assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
     assert len(list(tmp_path.glob("completed-*"))) == 16
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--gpus=4",
+        "--gpus=3",
+        "--gpus=4 --ntasks-per-gpu=1",
+        "--gpus-per-node=2",
+        "--gres=gpu:2",
+        "--ntasks=4 --gpus-per-task=1",
+    ],
+)
+def test_agents_have_every_gpu_of_the_job(tmp_path, options):
+    job_id = submit_job(tmp_path, "n7,n8", "nodelease node list --json > nodes", options=options.split())
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    assert [node["gpus"] for node in json.loads((tmp_path / "nodes").read_text())] == [2, 2]
+
+
+def test_nodes_with_unequal_gpu_counts_have_all_of_them(tmp_path):
+    options = ["--nodes=3", "--gpus=5"]
+    job_id = submit_job(tmp_path, "n[6-8]", "nodelease node list --json > nodes", options=options)
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    nodes = json.loads((tmp_path / "nodes").read_text())
+    assert {node["labels"]["host"]: node["gpus"] for node in nodes} == {"n6": 1, "n7": 2, "n8": 2}
+
+
+def test_suspension_counts_against_no_time_limit(tmp_path):
+    task = "touch started; for step in 1 2 3 4 5; do sleep 1; done"
+    submit_task = f"nodelease task submit --pilot work --time-limit 10s --wait -- sh -c '{task}'\n"
+    job_id = submit_job(tmp_path, "n4", START_PILOT + submit_task)
+    wait_until((tmp_path / "started").exists, WAIT_TIMEOUT_S, "the task's start")
+    run_command("scontrol", "suspend", job_id)
+    time.sleep(13)
+    run_command("scontrol", "resume", job_id)
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+
+
+def test_cluster_works_after_a_suspension_longer_than_its_lease(tmp_path):
+    script = (
+        "touch ready; until [ -e proceed ]; do sleep 0.2; done\n"
+        + START_PILOT
+        + SUBMIT_TASKS
+        + WAIT_FOR_TASKS
+    )
+    job_id = submit_job(tmp_path, "n3", script)
+    wait_until((tmp_path / "ready").exists, WAIT_TIMEOUT_S, "the ready file")
+    run_command("scontrol", "suspend", job_id)
+    time.sleep(LEASE_S + 5)
+    (tmp_path / "proceed").touch()
+    run_command("scontrol", "resume", job_id)
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+
+
+def test_sigkill_in_a_running_job_is_the_result_of_its_task(tmp_path):
+    script = START_PILOT + "nodelease task submit --pilot work --wait -- sh -c 'kill -KILL $$' || true\n"
+    job_id = submit_job(tmp_path, "n5", script + "nodelease --json task show --pilot work 1 > task")
+    assert wait_for_job(tmp_path, job_id)[:2] == ("COMPLETED", 0)
+    assert [attempt["outcome"] for attempt in json.loads((tmp_path / "task").read_text())["attempts"]] == [
+        "exited"
+    ]

@@ -82,6 +82,12 @@ class KillAttempt(Message):
     kind: OutcomeKind
 
 
+class SetTimeLimits(Message):
+    """Replaces the `time_out_at_s` of these attempts."""
+
+    time_out_times_s: list[tuple[AttemptId, float]]
+
+
 class SignalProcesses(Message):
     """Signals the attempts that have not ended yet, which become `reclaimed`."""
 
@@ -98,5 +104,7 @@ class CloseContainment(Message):
     kind: OutcomeKind
 
 
-ContainmentEffect = OpenContainment | StartProcess | KillAttempt | SignalProcesses | CloseContainment
+ContainmentEffect = (
+    OpenContainment | StartProcess | KillAttempt | SetTimeLimits | SignalProcesses | CloseContainment
+)
 Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | RunHooks | ContainmentEffect

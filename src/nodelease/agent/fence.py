@@ -17,6 +17,7 @@ from nodelease.agent.effects import (
     SendReport,
     SendToPilot,
     SetKillTimer,
+    SetTimeLimits,
     SignalProcesses,
     SpoolOutcome,
 )
@@ -75,6 +76,7 @@ class Fence:
         self._description = description
         self._timeouts = timeouts
         self._ownership: Ownership | None = None  # Of the latest applied Grant.
+        self._suspended_at_s: float | None = None
         self._delivery = OutcomeDelivery(spooled_outcomes)
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
         self._is_shutting_down = False
@@ -111,6 +113,10 @@ class Fence:
     def has_unconfirmed_outcomes(self) -> bool:
         return self._delivery.has_outcomes
 
+    @property
+    def has_unsaved_results(self) -> bool:
+        return self._delivery.has_unsaved_results
+
     def is_running(self, queue_id: str, attempt_id: AttemptId) -> bool:
         ownership = self._get_live_ownership()
         return (
@@ -126,7 +132,8 @@ class Fence:
         ownership = self._get_live_ownership()
         if ownership is not None and ownership.close_kind is None:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
-            times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
+            if self._suspended_at_s is None:
+                times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
             if not ownership.is_signalled:
                 times_s.append(ownership.signal_at_s)
         elif ownership is not None and ownership.is_revoked and not ownership.is_faulty:
@@ -211,6 +218,25 @@ class Fence:
             ownership.log_sync_count -= 1
             ownership.output_error = ownership.output_error or error
             self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_suspension(self, now_s: float) -> list[Effect]:
+        """A batch system is about to stop every process. No task's time limit runs until the resumption."""
+        if self._suspended_at_s is None:
+            self._suspended_at_s = now_s
+        if (ownership := self._get_live_ownership()) is not None:
+            self._effects.append(SetTimeLimits([(attempt_id, math.inf) for attempt_id in ownership.running]))
+        return self._finish_step(now_s)
+
+    def handle_resumption(self, now_s: float) -> list[Effect]:
+        suspended_at_s, self._suspended_at_s = self._suspended_at_s, None
+        if suspended_at_s is not None and (ownership := self._get_live_ownership()) is not None:
+            for attempt in ownership.running.values():
+                attempt.time_out_at_s += now_s - max(suspended_at_s, attempt.started_at_s)
+            times_s = [
+                (attempt_id, attempt.time_out_at_s) for attempt_id, attempt in ownership.running.items()
+            ]
+            self._effects.append(SetTimeLimits(times_s))
         return self._finish_step(now_s)
 
     def handle_unsaved_outcome(self, queue_id: str, outcome: Outcome, now_s: float) -> list[Effect]:
@@ -398,6 +424,8 @@ class Fence:
                 return "ended"
             if (effect := ownership.start_attempt(command, now_s)) is None:
                 return "resources"
+            if self._suspended_at_s is not None:
+                effect.time_out_at_s = math.inf
             self._effects.append(effect)
         return None
 
@@ -434,7 +462,7 @@ class Fence:
             self._close_containment(ownership, "reclaimed", now_s)
         else:
             for attempt_id, attempt in ownership.running.items():
-                if now_s >= attempt.time_out_at_s:
+                if now_s >= attempt.time_out_at_s and self._suspended_at_s is None:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
             if now_s >= ownership.signal_at_s and not ownership.is_signalled:
                 ownership.is_signalled = True

@@ -55,6 +55,7 @@ class AgentOptions:
     labels: dict[str, str] = field(default_factory=dict)
     advertised_address: str | None = None  # Where pilots connect, if that is not `address`.
     is_in_batch_job: bool = False  # A batch system may signal the tasks; see sentinel.py.
+    job_state_command: tuple[str, ...] = ()  # Asks that batch system, and prints "running" or "ending".
     holder: HolderOptions | None = None
     # Keeps commands in the agent's session, so that autogroup scheduling gives many nodes on one machine one
     # CPU share and the store is not starved. Off by default, because commands then compete with the agent
@@ -110,7 +111,7 @@ def run_agent(config: SiteConfig, options: AgentOptions) -> int:
 
     if options.is_in_batch_job:
         with relay_log():
-            return run_with_sentinel(serve_node)
+            return run_with_sentinel(serve_node, options.job_state_command)
     serve_node(None)
     return 0
 

@@ -32,6 +32,10 @@ class OutcomeDelivery:
     def has_outcomes(self) -> bool:
         return bool(self._outcomes or self._unsaved)
 
+    @property
+    def has_unsaved_results(self) -> bool:
+        return any(outcome.kind == "exited" for _, outcome, _ in self._unsaved.values())
+
     def has_outcome(self, queue_id: str, epoch: int, attempt_id: AttemptId) -> bool:
         """A restore repeats attempt ids, so an outcome from a generation before `epoch` does not count."""
         outcome = self._outcomes.get(queue_id, {}).get(attempt_id)

@@ -12,22 +12,24 @@ the children's subtrees that with the lowest pid first. With cgroup v2, a step's
 See journal/slurm-allocation.md.
 """
 
+import asyncio
 import contextlib
 import logging
 import os
 import re
 import signal
-from collections.abc import Callable
+import subprocess
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
 from nodelease import linux
 from nodelease.agent.effects import RANK_ATTEMPT_ID
-from nodelease.protocol.attempts import Outcome
+from nodelease.protocol.attempts import Outcome, OutcomeKind
 from nodelease.protocol.errors import NodeleaseError
 
-FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1}
-# cgroup v1 lists by pid, so once the pids have wrapped around, SIGKILL can reach a task before the sentinel.
+FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGUSR1, signal.SIGTSTP, signal.SIGCONT}
+# So that the end of a job, which kills the agent too, causes no query to the batch system.
 KILLED_OUTCOME_DELAY_S = 1.0
 
 # These end no process by default, and a batch system also sends them to a job that continues.
@@ -35,12 +37,14 @@ _HARMLESS_SIGNALS = (signal.SIGCONT, signal.SIGTSTP, signal.SIGSTOP, signal.SIGU
 _HARMLESS_MASK = sum(1 << (signal_number - 1) for signal_number in _HARMLESS_SIGNALS)
 _PENDING_PATTERN = re.compile(rb"^ShdPnd:\s*(\w+)", re.MULTILINE)
 _RETRY_EXIT_CODE = 75
+_KINDS_BY_JOB_STATE: dict[bytes, OutcomeKind] = {b"running": "exited", b"ending": "reclaimed"}
 
 _logger = logging.getLogger(__name__)
 
 
 class Sentinel:
-    def __init__(self, pid: int) -> None:
+    def __init__(self, pid: int, job_state_command: Sequence[str] = ()) -> None:
+        self._job_state_command, self._query_lock = job_state_command, asyncio.Lock()
         self.pid = pid
         self._status_path = Path(f"/proc/{pid}/status")
 
@@ -52,6 +56,21 @@ class Sentinel:
             return True
         return match is None or bool(int(match[1], 16) & ~_HARMLESS_MASK)
 
+    async def classify_kill(self) -> OutcomeKind:
+        """Return the kind of an outcome for which `is_killed_by_others` is true.
+
+        cgroup v1 lists by pid, so once the pids have wrapped around, SIGKILL can reach a task before the
+        sentinel. The batch system changes a job's state before it sends any signal, so that decides.
+        """
+        await asyncio.sleep(KILLED_OUTCOME_DELAY_S)
+        async with self._query_lock:
+            if not self._job_state_command or self.is_signalled():  # The caller checks the latter too.
+                return "exited"
+            process = await asyncio.to_thread(
+                subprocess.run, self._job_state_command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE
+            )
+        return _KINDS_BY_JOB_STATE.get(process.stdout.strip(), "lost")
+
 
 def is_killed_by_others(outcome: Outcome) -> bool:
     """A shell reports the SIGKILL of its child as 128 plus the signal's number."""
@@ -59,22 +78,22 @@ def is_killed_by_others(outcome: Outcome) -> bool:
     return is_killed and outcome.attempt_id != RANK_ATTEMPT_ID  # Only a task is requeued.
 
 
-def run_with_sentinel(run_agent: Callable[[Sentinel], None]) -> int:
+def run_with_sentinel(run_agent: Callable[[Sentinel], None], job_state_command: Sequence[str] = ()) -> int:
     """Run `run_agent` in a child, and return its exit code once all of its descendants are dead."""
     linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_BLOCK, {*FORWARDED_SIGNALS, signal.SIGCHLD})
-    while (exit_code := _supervise_agent(run_agent)) == _RETRY_EXIT_CODE:
+    while (exit_code := _supervise_agent(run_agent, job_state_command)) == _RETRY_EXIT_CODE:
         pass
     return exit_code
 
 
-def _supervise_agent(run_agent: Callable[[Sentinel], None]) -> int:
+def _supervise_agent(run_agent: Callable[[Sentinel], None], job_state_command: Sequence[str]) -> int:
     reader, writer = os.pipe()
     parent_pid = _fork_child(lambda: _run_sentinel_parent(writer))
     os.close(writer)
     with open(reader, "rb") as pipe:
-        sentinel = Sentinel(int(pipe.readline()))
+        sentinel = Sentinel(int(pipe.readline()), job_state_command)
 
     def run_child() -> None:
         if os.getpid() < parent_pid:  # The pids have wrapped around.

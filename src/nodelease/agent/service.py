@@ -7,6 +7,7 @@ import math
 import secrets
 import signal
 import time
+from collections.abc import Callable
 from functools import partial
 from typing import Any, cast
 
@@ -52,7 +53,7 @@ from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.ownership import MAX_DEFERRAL_S
 from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.rank_spool import RankSpool
-from nodelease.agent.sentinel import KILLED_OUTCOME_DELAY_S, Sentinel, is_killed_by_others
+from nodelease.agent.sentinel import Sentinel, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import (
     Outcome,
@@ -145,7 +146,8 @@ class AgentService:
         self._timer_at_s = math.inf
         self._logged_state = (0, "clean")
         self._deferral = Deferral()  # Of the messages to pilots and the log of the node's states.
-        self._is_stopping = False
+        self._is_stopping = self._has_reported_unsaved_results = False
+        self._held_ending_tasks: set[asyncio.Task[None]] = set()
         self.failure: asyncio.Future[None] = self._loop.create_future()  # Gets an unexpected exception.
 
     async def start(self) -> None:
@@ -155,6 +157,8 @@ class AgentService:
                 f"{error}; run the agent as root, or allow unprivileged user namespaces "
                 "(sysctl user.max_user_namespaces; on Ubuntu, kernel.apparmor_restrict_unprivileged_userns=0)"
             )
+        if self._sentinel is not None and self._holder_exit is None:
+            self._pause_time_limits_in_suspensions()
         while self._unsaved_records:
             queue_id, outcome, unsaved, _ = self._unsaved_records.pop()
             assert unsaved is not None
@@ -195,7 +199,20 @@ class AgentService:
             self._request_report()
 
         self._loop.add_signal_handler(NOTICE_SIGNAL, handle_notice)
-        await holder_exit.wait_until_due(lambda: self._fence.state == "clean")
+        # A suspended holder would keep its tasks, with their memory, beside the job that has preempted it.
+        self._loop.add_signal_handler(signal.SIGTSTP, lambda: holder_exit.advance_leave_time(read_clock_s()))
+        await holder_exit.wait_until_due(
+            lambda: self._fence.state == "clean" and not self._fence.has_unsaved_results
+        )
+
+    def _pause_time_limits_in_suspensions(self) -> None:
+        """Slurm sends SIGTSTP 2 s before it stops a job's processes."""
+
+        def apply_signal(handle_event: Callable[[float], list[Effect]]) -> None:
+            self._apply_effects(handle_event(read_clock_s()))
+
+        self._loop.add_signal_handler(signal.SIGTSTP, apply_signal, self._fence.handle_suspension)
+        self._loop.add_signal_handler(signal.SIGCONT, apply_signal, self._fence.handle_resumption)
 
     def _request_report(self) -> None:
         self._handle_scheduler(Probe())
@@ -258,7 +275,10 @@ class AgentService:
         for message in self.launcher.fold_messages(messages):
             if isinstance(message, AttemptEnded):
                 if self._sentinel is not None and is_killed_by_others(message.outcome):
-                    self._loop.call_later(KILLED_OUTCOME_DELAY_S, self._apply_held_ending, message)
+                    task = self._loop.create_task(self._apply_held_ending(self._sentinel, message))
+                    self._held_ending_tasks.add(task)
+                    task.add_done_callback(self._held_ending_tasks.discard)
+                    task.add_done_callback(self._finish_task)
                 else:
                     endings.append(message)
             elif isinstance(message, CheckpointReported):
@@ -275,9 +295,10 @@ class AgentService:
                 self._answer_output_request(message.request_id, message.data)
         self._apply_endings(endings)
 
-    def _apply_held_ending(self, ending: AttemptEnded) -> None:
-        if self._is_live(ending.outcome.epoch):  # Else the spool has supplied it.
-            self._apply_endings([ending])
+    async def _apply_held_ending(self, sentinel: Sentinel, ending: AttemptEnded) -> None:
+        outcome = replace(ending.outcome, kind=await sentinel.classify_kill())
+        if self._is_live(outcome.epoch):  # Else the spool has supplied it.
+            self._apply_endings([AttemptEnded(outcome, ending.unsaved)])
 
     def _is_live(self, epoch: int) -> bool:
         return self._grant is not None and self._grant.epoch == epoch
@@ -308,6 +329,8 @@ class AgentService:
     def _save_outcome(self, queue_id: str, outcome: Outcome, unsaved: UnsavedFiles) -> None:
         def offer_outcome(saved_outcome: Outcome) -> None:
             self._apply_effects(self._fence.handle_saved_outcome(saved_outcome, read_clock_s()))
+            if self._has_reported_unsaved_results and not self._fence.has_unsaved_results:
+                self._request_report()
 
         self._apply_effects(self._fence.handle_unsaved_outcome(queue_id, outcome, read_clock_s()))
         if outcome.kind == "exited":
@@ -364,6 +387,10 @@ class AgentService:
         is_selected = partial(self._fence.is_running, grant.queue_id) if grant.queue_id else lambda _: True
         records = self._spool.read_outcomes(grant.epoch, is_selected)
         endings = [AttemptEnded(record.outcome, record.unsaved) for record in records]
+        for index, ending in enumerate(endings):
+            if grant.queue_id and self._sentinel is not None and is_killed_by_others(ending.outcome):
+                # The batch system may have killed it, and the node's handoff cannot wait for a query.
+                endings[index] = AttemptEnded(replace(ending.outcome, kind="lost"), ending.unsaved)
         if grant.queue_id:
             return endings
         return self.launcher.conclude_ranks([each for each in endings if each.outcome.kind == "exited"])
@@ -469,6 +496,7 @@ class AgentService:
     def _send_report(self, report: NodeReport) -> None:
         if self._holder_exit is not None:
             report.leave_at_s = self._holder_exit.leave_at_s
+            report.has_unsaved_results = self._has_reported_unsaved_results = self._fence.has_unsaved_results
         # A present owner's processes need no new containment, so that error does not drain them.
         report.health_error = self._health.error or (self._pool.error if self._grant is None else "")
         if (

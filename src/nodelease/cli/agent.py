@@ -68,6 +68,7 @@ def run_agent_daemon(
     from nodelease.agent.main import AgentOptions, run_agent
     from nodelease.agent.service_host import run_service_host
     from nodelease.config import load_site_config
+    from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND
     from nodelease.protocol.errors import InvalidInputError
 
     node_options = {
@@ -90,6 +91,7 @@ def run_agent_daemon(
     if is_service:
         run_service_host(config_path, name, host or host_name, run_directory)
         return
+    is_in_slurm_job = is_in_batch_job and "SLURM_JOB_ID" in os.environ
     options = AgentOptions(
         name,
         address or f"{host_name}:{DEFAULT_PORT}",
@@ -100,6 +102,7 @@ def run_agent_daemon(
         parse_assignments("--label", label),
         advertised_address,
         is_in_batch_job=is_in_batch_job,
+        job_state_command=JOB_STATE_COMMAND if is_in_slurm_job else (),
         is_dedicated=is_dedicated,
         uses_cgroups=uses_cgroups,
     )

@@ -106,6 +106,7 @@ class NodeReport(Message):
     # the agent. Up to 0.4.0 it is None.
     command_epoch: Epoch | None = None
     failed_at_s: FiniteFloat | None = None  # When that command first failed, or reached its walltime.
+    has_unsaved_results: bool = False  # Of a holder: finished tasks wait for the sync of their output.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:

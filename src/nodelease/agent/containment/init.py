@@ -38,6 +38,7 @@ from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
     OpenContainment,
+    SetTimeLimits,
     SignalProcesses,
     StartProcess,
 )
@@ -219,6 +220,8 @@ class _Init:
             case KillAttempt():
                 if (attempt := self._supervisor.attempts.get(command.attempt_id)) is not None:
                     self._supervisor.kill_attempt(attempt, command.kind)
+            case SetTimeLimits():
+                self._supervisor.set_time_limits(command.time_out_times_s)
             case SignalProcesses():
                 self._finish_notice()
                 self._notice = Notice(command, self._supervisor, self._process_table)

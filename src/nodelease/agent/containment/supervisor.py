@@ -134,6 +134,12 @@ class Supervisor:
                 attempt.spawn.is_abandoned = True
             self.end_main_process(attempt)
 
+    def set_time_limits(self, time_out_times_s: list[tuple[AttemptId, float]]) -> None:
+        for attempt_id, time_out_at_s in time_out_times_s:
+            if (attempt := self.attempts.get(attempt_id)) is not None:
+                attempt.start.time_out_at_s = time_out_at_s
+                self.time_out_at_s = min(self.time_out_at_s, time_out_at_s)
+
     def apply_time_limits(self, now_s: float) -> None:
         self.time_out_at_s = math.inf
         for attempt in list(self.attempts.values()):

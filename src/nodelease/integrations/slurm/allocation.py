@@ -3,6 +3,7 @@
 import math
 import os
 import re
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -12,6 +13,8 @@ from nodelease.integrations.slurm.command_line import run_command, show_records
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import expand_host_list
+
+JOB_STATE_COMMAND = (sys.executable, "-P", "-m", "nodelease.integrations.slurm.job_state")
 
 # srun would apply the job's options to its step of one task for each node.
 _GPU_OPTION_VARIABLES = (
@@ -58,6 +61,11 @@ class SlurmAllocation:
         """Like `read_remaining_time_s`, without a call to slurmctld from Slurm 23.02 on."""
         end_time = os.environ.get("SLURM_JOB_END_TIME")
         return int(end_time) - time.time() if end_time else self.read_remaining_time_s()
+
+    def is_ending(self) -> bool:
+        output = run_command(["squeue", "--noheader", "--all", "--format=%A %T", f"--jobs={self.job_id}"])
+        states = {state for job_id, state in map(str.split, output.splitlines()) if job_id == self.job_id}
+        return states.isdisjoint(("RUNNING", "SUSPENDED", "CONFIGURING", "RESIZING", "SIGNALING", "STOPPED"))
 
     def is_job_active(self, job_id: str) -> bool:
         # With --jobs, a purged job would be an error like an unreachable controller.

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from nodelease.agent.holder_exit import EXIT_TIMEOUT_S, HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
-from nodelease.integrations.slurm.allocation import SlurmAllocation
+from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
 from nodelease.integrations.slurm.node_types import apply_pool_settings, count_allocated_gpus, read_node_types
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
@@ -80,6 +80,7 @@ def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
             node_type.gpus,
             node_type.labels,
             is_in_batch_job=True,
+            job_state_command=JOB_STATE_COMMAND,
             holder=holder,
         )
         return run_agent(config, options)

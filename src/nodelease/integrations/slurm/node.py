@@ -33,7 +33,8 @@ def supervise_agent(state: JobStateDirectory, index: int, host_name: str, slots:
             os.read(sys.stdin.fileno(), 1)
             agent.terminate()
 
-        signal.signal(signal.SIGTERM, lambda *_: agent.terminate())
+        for signal_number in (signal.SIGTERM, signal.SIGTSTP, signal.SIGCONT):
+            signal.signal(signal_number, lambda number, _: agent.send_signal(number))
         threading.Thread(target=terminate_at_end_of_input, daemon=True).start()
         return agent.wait()
 

@@ -34,10 +34,20 @@ def list_transfers(ledger: Ledger) -> list[Transfer]:
             nodes=transfer.nodes,
             is_started=run.record.state == "running",
             is_cancelled=transfer.is_cancelled,
+            has_unsaved_results=_has_unsaved_results(ledger, run, transfer),
         )
         for run in ledger.open_runs.values()
         if (transfer := run.transfer)
     ]
+
+
+def _has_unsaved_results(ledger: Ledger, run: Run, transfer: TransferRecord) -> bool:
+    """The sync of finished tasks' output may use half of the time that is set aside for the batch system."""
+    margin_s = ledger.config.pool.transfer_margin_s if ledger.config.pool else 0.0
+    if run.record.state != "starting" or ledger.now_s >= ledger.get_start_by_time(run) - margin_s / 2:
+        return False
+    nodes = (ledger.nodes.get(name) for name in transfer.nodes)
+    return any(node and node.report and node.report.has_unsaved_results for node in nodes)
 
 
 def apply_transfer_reports(ledger: Ledger, reports: list[TransferReport]) -> None:
