@@ -244,7 +244,9 @@ class AgentService:
             min(max(0, request.offset), 2**62),
         )
         if self._saver.read_stream(
-            format_task_output_path(queue_id, attempt_id, request.stream), offset, send_chunk
+            format_task_output_path(queue_id, attempt_id, request.generation_base, request.stream),
+            offset,
+            send_chunk,
         ):
             return
         if self._containment is not None and self._fence.is_running(queue_id, attempt_id):

@@ -28,6 +28,7 @@ from nodelease.protocol.allocation import (
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, MAX_LAUNCH_USAGE_FRACTION
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import FencedError
@@ -106,7 +107,8 @@ class PilotService(PilotDriver):
         answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         self._output_requests[request_id] = answer
         queue_id = self.get_allocation().queue_id
-        self._agents.send(node, ReadOutput(request_id, queue_id, attempt_id, stream, offset))
+        generation_base = get_generation_base(self._incarnation)
+        self._agents.send(node, ReadOutput(request_id, queue_id, attempt_id, stream, offset, generation_base))
         try:
             return await asyncio.wait_for(answer, OUTPUT_TIMEOUT_S)
         except TimeoutError:

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.message import Command, Message, Part
 
 RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended", "resources"]
@@ -95,6 +96,7 @@ class ReadOutput(Message):
     attempt_id: AttemptId
     stream: Literal["stdout", "stderr"]
     offset: int
+    generation_base: int = 0
 
 
 class Output(Part, frozen=True):
@@ -141,9 +143,10 @@ class Outcome(Part, frozen=True):
         return replace(self, exit_code=1, stderr=stderr)
 
 
-def format_task_output_path(queue_id: str, attempt_id: AttemptId, stream: str) -> str:
-    """Return what follows `output_directory` in the path."""
-    return f"/tasks/{queue_id}/{attempt_id.task_id}.{attempt_id.attempt}.{stream}"
+def format_task_output_path(queue_id: str, attempt_id: AttemptId, epoch: int, stream: str) -> str:
+    """Return what follows `output_directory` in the path. A restore repeats attempt ids."""
+    infix = f".generation{generation}" if (generation := epoch >> GENERATION_SHIFT) else ""
+    return f"/tasks/{queue_id}/{attempt_id.task_id}.{attempt_id.attempt}{infix}.{stream}"
 
 
 def create_uncollected_outcome(
@@ -151,7 +154,9 @@ def create_uncollected_outcome(
 ) -> Outcome:
     """Return the outcome of an attempt that died with its init. It names its possible output files."""
     stdout, stderr = (
-        Output(path=format_task_output_path(queue_id, attempt_id, stream), error=UNCOLLECTED_OUTPUT_ERROR)
+        Output(
+            path=format_task_output_path(queue_id, attempt_id, epoch, stream), error=UNCOLLECTED_OUTPUT_ERROR
+        )
         for stream in ("stdout", "stderr")
     )
     return Outcome(attempt_id, epoch, kind, None, duration_s, stdout, stderr)

@@ -131,7 +131,7 @@ class OutputPipes:
         return bool(data)
 
     def _stage_task_file(self, attempt_id: AttemptId, stream: str) -> StagedFile:
-        suffix = format_task_output_path(self._grant.queue_id, attempt_id, stream)
+        suffix = format_task_output_path(self._grant.queue_id, attempt_id, self._grant.epoch, stream)
         return self._stage_file(self._output_directory + suffix)
 
     def _stage_file(self, path: str) -> StagedFile:
