@@ -74,6 +74,14 @@ def test_task_that_outlasts_every_holder_fails_with_the_reason():
     assert harness.replay_log().get_state(1) == "failed"
 
 
+def test_task_that_outlasts_holders_which_the_site_has_shortened_fails():
+    harness = Harness(node_count=1, holder=Holder("1", lifetime_s=45))  # The configured limit is 110 s.
+    harness.submit(create_task(1000, exit_code=-15))
+    for _ in range(MAX_OUTLASTED_HOLDER_COUNT + 1):
+        run_holder(harness, 45)
+    assert (harness.queue.get_state(1), len(harness.starts)) == ("failed", MAX_OUTLASTED_HOLDER_COUNT)
+
+
 def test_early_reclaims_of_holders_fail_no_task():
     harness = Harness(node_count=1, holder=Holder("1"))
     harness.submit(create_task(1000, exit_code=-15))

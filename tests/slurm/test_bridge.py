@@ -380,3 +380,12 @@ def test_loan_holder_is_no_longer_than_max_loan_s():
     driver.add_holders("pending")
     driver.missing_count, driver.windows = 1, [Window(frozenset({"a"}), 1800)]
     assert driver.run_until_change().time_limit_s == 300
+
+
+def test_holder_that_a_crashed_controller_has_revived_is_cancelled():
+    driver = Driver()
+    driver.add_holders("leaving")
+    assert driver.run_until_change(1) is None
+    driver.nodes = []
+    assert driver.run_until_change(29) is None
+    assert driver.run_until_change(3) == CancelJobs(["1_1"], False)

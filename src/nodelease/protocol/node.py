@@ -38,6 +38,9 @@ class Holder(Part, frozen=True):
 
     id: str
     is_loan: bool = False  # The node waits for another job, and is available until the holder's end.
+    lifetime_s: FiniteFloat = (
+        0.0  # From its start until it leaves. 0: unknown, or other holders may have more.
+    )
 
 
 NodeSize = tuple[int, int, int]  # The `slots`, `memory_mb` and `gpus` of a `NodeDescription`.

@@ -62,8 +62,13 @@ def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
     leave_at_s = _read_end_time_s(allocation.read_initial_time_left_s, timeout_s) - END_MARGIN_S
     if is_loan:  # Slurm's limit is in whole minutes.
         leave_at_s = min(leave_at_s, started_at_s + config.policy.max_loan_s)
+    # The site may shorten every holder. These kinds are each only as long as a gap in Slurm's plan.
+    is_variable = is_loan or any(option.startswith("--time-min") for option in pool.submit_options)
+    lifetime_s = 0.0 if is_variable else min(leave_at_s - started_at_s, pool.holder_time_limit_s)
     holder = HolderOptions(
-        Holder(f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}", is_loan),
+        Holder(
+            f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}", is_loan, lifetime_s
+        ),
         leave_at_s,
         None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
     )

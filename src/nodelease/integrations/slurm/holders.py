@@ -15,6 +15,8 @@ from nodelease.protocol.host_lists import format_host_list
 from nodelease.protocol.pool import NodeGroup, NodeShortage, NodeType, PoolState
 
 EXCLUSION_S = 600.0  # A node on which an agent could not start gets no holder for this long.
+# A holder whose agent has left ends within this time, unless a controller that crashed has revived its job.
+EXIT_TIMEOUT_S = 30.0
 TIME_LIMIT_STEP_S = 60.0
 ANY_NODE_KEY = ""
 
@@ -91,7 +93,8 @@ class HolderPlanner:
             return None
         pool = self._pool
         lost_ids = self._list_ids("absent", "unreachable", since_s=now_s - self._absence_timeout_s)
-        if lost_ids := [id for id in lost_ids if id in self._jobs]:
+        left_ids = self._joined_ids.intersection(self._list_ids("absent", since_s=now_s - EXIT_TIMEOUT_S))
+        if lost_ids := [id for id in sorted(left_ids.union(lost_ids)) if id in self._jobs]:
             return CancelJobs(lost_ids, is_waiting_only=False)
         shortages, incoming = self._compute_shortages(), self._list_incoming_jobs()
         waiting_ids: dict[str, list[str]] = {key: [] for key in shortages}

@@ -311,6 +311,8 @@ class Dispatcher:
             session = self._add_session(record, now_s)
         if session.grant != grant:
             session.grant, session.end_time_s = grant, grant.end_time_s
+            if description.holder is not None and description.holder.lifetime_s > 0:
+                session.holder_lifetime_s = description.holder.lifetime_s
             session.capacity = Capacity(description.slots, description.memory_mb, description.gpus)
             self.granted_sessions[node] = session
             self._mark_changed(session)
@@ -470,7 +472,7 @@ class Dispatcher:
         return (
             is_at_end
             # `lifetimes` is too short if this incarnation has only had holders that were near their end.
-            and available_s >= self._holder_time_limit_s / 2
+            and available_s >= min(self._holder_time_limit_s, session.holder_lifetime_s) / 2
             and not lifetimes.is_limited_by_walltime
             and lifetimes.covers_longest_lifetime(available_s)
         )

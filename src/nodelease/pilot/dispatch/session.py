@@ -29,6 +29,7 @@ class Session:
     has_unknown_attempts: bool = False
     grant: NodeGrant | None = None  # None once the node is revoked or released.
     end_time_s: float = math.inf  # Of the latest `grant`, in cluster time.
+    holder_lifetime_s: float = math.inf  # Of its node, if that is known.
     capacity: Capacity = field(default=Capacity(0, 0, 0))
     attempts: dict[int, RunningAttempt] = field(default_factory=dict)  # By task id.
     unsaved_task_ids: set[int] = field(default_factory=set)  # Of `attempts`, without a process or a slot.
