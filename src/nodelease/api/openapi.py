@@ -20,7 +20,7 @@ def build_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
     )
     schemas_by_endpoint: dict[Endpoint, dict[str, Any]] = {}
     for (endpoint, name), schema in zip(keys, schemas, strict=True):
-        schemas_by_endpoint.setdefault(endpoint, {})[name] = schema
+        schemas_by_endpoint.setdefault(endpoint, {})[name] = _convert_schema(schema)
     paths: dict[str, dict[str, Any]] = {}
     for endpoint, endpoint_schemas in schemas_by_endpoint.items():
         operation = _build_operation(endpoint, endpoint_schemas, error_schema)
