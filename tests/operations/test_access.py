@@ -16,7 +16,15 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from nodelease import Client, ConflictError, ForbiddenError, NodeleaseError, TaskSpec, UnauthenticatedError
+from nodelease import (
+    Client,
+    ConflictError,
+    ForbiddenError,
+    NodeleaseError,
+    NotFoundError,
+    TaskSpec,
+    UnauthenticatedError,
+)
 from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
@@ -144,6 +152,7 @@ def test_users_reach_only_their_own_work(site):
     task, _ = run_task(site, "alice", "echo", "private")
     request = site.alice.request_urgent(["sleep", "600"], nodes=1, **URGENT)
     job = site.alice.submit_job(["sleep", "600"], nodes=1, walltime_s=600, working_directory="/")
+    request_id, job_id = (f"{run.id}@{run.user}" for run in (request, job))
     private_calls = [
         lambda c: c.resize_pilot("alice", nodes=2),
         lambda c: c.stop_pilot("alice"),
@@ -152,12 +161,15 @@ def test_users_reach_only_their_own_work(site):
         lambda c: c.list_tasks("alice"),
         lambda c: c.get_task("alice", task.id),
         lambda c: c.read_task_logs("alice", task.id),
-        lambda c: c.read_urgent_logs(request.id),
-        lambda c: c.release_urgent(request.id),
-        lambda c: c.read_job_logs(job.id),
-        lambda c: c.cancel_job(job.id),
+        lambda c: c.read_urgent_logs(request_id),
+        lambda c: c.release_urgent(request_id),
+        lambda c: c.read_job_logs(job_id),
+        lambda c: c.cancel_job(job_id),
     ]
-    views = [lambda c: c.get_pilot("alice"), lambda c: c.get_urgent(request.id), lambda c: c.get_job(job.id)]
+    views = [lambda c: c.get_pilot("alice"), lambda c: c.get_urgent(request_id), lambda c: c.get_job(job_id)]
+    for view, run in ((site.bob.get_urgent, request), (site.bob.get_job, job)):
+        with pytest.raises(NotFoundError):  # A plain id means the caller's own run.
+            view(run.id)
     for client, calls in ((site.bob, private_calls + views), (site.viewer, private_calls)):
         for call in calls:
             with pytest.raises(ForbiddenError):
