@@ -1,5 +1,6 @@
 """What each release stored opens whole. create_fixture.py makes the archive of a release."""
 
+import fcntl
 import json
 import re
 import subprocess
@@ -11,20 +12,26 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client, ConflictError
+from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.configuration import create_cluster_certificates
 from nodelease.local.state_directory import StateDirectory
 from nodelease.pilot.core import SKIPPED_IDS_PER_GENERATION
 from nodelease.protocol.errors import ExpiredError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.store import backup
+from nodelease.store.process import create_membership_flags, get_peer_urls
 from tests.formats.create_fixture import LOCATION, QUEUED_JOB_OPTIONS, SAMPLE_TASKS, TIMEOUT_S, read_state
 
+ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
-@pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
-def stored_directory(request, tmp_path):
-    with tarfile.open(request.param) as archive:
+
+@pytest.fixture
+def stored_directory(archive_path, tmp_path):
+    with open(archive_path, "rb") as file, tarfile.open(fileobj=file) as archive:
+        fcntl.flock(file, fcntl.LOCK_EX)  # The clusters of one archive have the same addresses.
         archive.extractall(tmp_path / "stored", filter="data")
-    return tmp_path / "stored"
+        yield tmp_path / "stored"
 
 
 def select_known_fields(actual, expected):
@@ -45,23 +52,26 @@ def remove_times(value):
     return list(map(remove_times, value)) if isinstance(value, list) else value
 
 
+def unpack_store(state, backup_path):
+    """Create the data directory that the release had, without the new generation of a restore."""
+    config, data_directory = load_site_config(state.site_config_path), state.data_directory / "store1"
+    flags = create_membership_flags(config.store[0], data_directory, get_peer_urls(config))
+    backup._unpack_snapshot(backup_path, flags)
+
+
 @pytest.fixture
-def client(stored_directory, patch_daemons):
-    """Restore the backup and resume the stored cluster, in another directory and with new certificates."""
+def client(stored_directory, patch_daemons, is_restored):
+    """Resume the stored cluster, in another directory and with new certificates."""
     state = StateDirectory(stored_directory)
     create_cluster_certificates(state, state.read_manifest().topology.list_daemons())
     client_config = state.client_config_path.read_text()
     state.client_config_path.write_text(re.sub(r'".*/tls/', '"tls/', client_config))
-    arguments = [
-        "--config",
-        state.site_config_path,
-        "--name",
-        "store1",
-        "--data-dir",
-        state.data_directory / "store1",
-    ]
-    restore = ["store", "restore", stored_directory / "store.db", *arguments]
-    subprocess.run([sys.executable, "-m", "nodelease", *restore], check=True)
+    if is_restored:
+        restore = ["store", "restore", stored_directory / "store.db", "--config", state.site_config_path]
+        restore += ["--name", "store1", "--data-dir", state.data_directory / "store1"]
+        subprocess.run([sys.executable, "-m", "nodelease", *restore], check=True)
+    else:
+        unpack_store(state, stored_directory / "store.db")
     # On any date, the cluster resumes an hour after the backup, within the walltimes of its pilots.
     error_s = (stored_directory / "store.db").stat().st_mtime + 3600 - time.time()
     patch_daemons(f"reboot_schedulers_with_wall_clock_error({error_s})")
@@ -69,12 +79,17 @@ def client(stored_directory, patch_daemons):
         yield client
 
 
-def test_stored_cluster_resumes(stored_directory, client):
+@pytest.mark.parametrize(
+    ("archive_path", "is_restored"),
+    [*((path, True) for path in ARCHIVE_PATHS), (ARCHIVE_PATHS[-1], False)],
+    ids=[*(path.name for path in ARCHIVE_PATHS), "upgrade"],
+)
+def test_stored_cluster_resumes(stored_directory, client, is_restored):
     expected = remove_times(json.loads((stored_directory / "expected.json").read_text()))
     actual = remove_times(json.loads(json.dumps(read_state(client))))
-    # The restore starts generation 1, which repeats no cursor and no task id.
-    expected["results"]["next_cursor"] += 1 << GENERATION_SHIFT
-    if "purged_id_ranges" in expected["results"]:
+    if is_restored:  # That starts generation 1, which repeats no cursor and no task id.
+        expected["results"]["next_cursor"] += 1 << GENERATION_SHIFT
+    if is_restored and "purged_id_ranges" in expected["results"]:
         id_ranges = expected["results"]["purged_id_ranges"]
         last_id = max([expected["tasks"][-1]["id"], *(last for _, last in id_ranges)])
         id_ranges.append([last_id + 1, last_id + SKIPPED_IDS_PER_GENERATION])
