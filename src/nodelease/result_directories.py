@@ -2,6 +2,9 @@
 
 An attempt writes to `DIRECTORY/.attempts-PILOT/ID.ATTEMPT`, and the result is `DIRECTORY/ID`. Only a process
 of the task's own account may call these functions.
+
+A later queue, or a restored one, repeats those names, but no epoch. So the node creates an empty marker file,
+`ID.ATTEMPT-epochEPOCH`, beside the directory. Whoever sees that file sees the file system that the node saw.
 """
 
 import contextlib
@@ -15,8 +18,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from nodelease.files import sync_path
-from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.message import Command
 
 if TYPE_CHECKING:  # Every agent imports this module.
@@ -27,6 +29,8 @@ STALE_RETRY_DURATION_S = 1.0
 WRAPPER_ARGUMENT_COUNT = 4
 
 _STALE_RETRY_INTERVAL_S = 0.002
+# A rename that fails with one of these needs the user's action. A full or failing file system may recover.
+_REFUSAL_ERRNOS = {errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR, errno.EACCES, errno.EPERM, errno.EXDEV}
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
 
 
@@ -72,6 +76,10 @@ def get_attempt_directory(task_command: Command) -> str:
     return f"{environment[STAGING_VARIABLE]}/{name}"
 
 
+def format_marker_path(attempt_directory: Path | str, epoch: int | str) -> str:
+    return f"{attempt_directory}-epoch{epoch}"
+
+
 def require_writable_staging_directory(staging_directory: str) -> None:
     path = Path(staging_directory)
     existing_path = next(each for each in (path, *path.parents) if os.path.exists(each))
@@ -90,30 +98,27 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
 
 
 def publish_attempt(
-    staging_directory: str, task_id: int, attempt: int, original_id: int | None = None
+    staging_directory: str, task_id: int, attempt: int, original_id: int | None = None, marker_epoch: int | None = None
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
-    Return False if it was published before. Raise NotFoundError if `staging_directory` lacks the attempt.
+    Return False if it was published before. Raise NotFoundError if `staging_directory` lacks the attempt or
+    the marker of `marker_epoch`, and ConflictError if the file system refuses the rename.
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
     try:
+        if marker_epoch is not None:
+            _require_marker(Path(format_marker_path(recorded_path, marker_epoch)))
         is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:
         is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory)
-        error_type = NotFoundError if is_missing else NodeleaseError
+        is_refused = error.errno in _REFUSAL_ERRNOS
+        error_type = NotFoundError if is_missing else ConflictError if is_refused else NodeleaseError
         raise error_type(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)
     return is_new
-
-
-def sync_publications(staging_directory: str) -> None:
-    try:
-        sync_path(Path(staging_directory).parent)
-    except OSError as error:
-        raise NodeleaseError(f"cannot sync the parent of {staging_directory}: {error.strerror}") from None
 
 
 def revalidate_directories(directories: Iterable[Path | str]) -> None:
@@ -134,6 +139,12 @@ def _is_stale(directory: Path | str) -> bool:
     except OSError as error:
         return error.errno == errno.ESTALE
     return False
+
+
+def _require_marker(path: Path) -> None:
+    if not path.exists():
+        revalidate_directories(reversed(path.parents))
+        path.stat()
 
 
 def _rename_directory(recorded_path: Path, target_path: Path) -> bool:

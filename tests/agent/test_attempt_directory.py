@@ -39,6 +39,7 @@ def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(t
     assert (tmp_path / "4").exists()
     assert sorted(os.listdir(create_directory(tmp_path, is_restored=True).parent)) == [
         "9.2",
+        "9.2-epoch7",
         "before-restore-4.7",
     ]
     assert not (tmp_path / "4").exists()

@@ -83,6 +83,8 @@ def test_failed_listing_holds_dependents_of_earlier_successes_until_their_purge(
     append_success(queue, str(tmp_path / "other/.attempts-p"))
     asyncio.run(publisher.write_batch(queue.take_records()))
     assert str(tmp_path / "out/.attempts-p") in asyncio.run(load_value(store, LIST_NAME, list[str]))
+    asyncio.run(publisher.publish_new_attempts())
+    assert queue.get_state(2) == "succeeded"
     assert [queue.find_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [1, None]
     queue.append(Purged([(1, 1)]))
     assert queue.find_unpublished_task([(1, 2)]) is None

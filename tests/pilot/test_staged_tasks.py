@@ -14,7 +14,10 @@ from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.publication import PublicationRequest
-from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
+from nodelease.protocol.errors import NotFoundError
+from nodelease.result_directories import publish_attempt
+from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
 
 
 @pytest.fixture
@@ -100,9 +103,6 @@ def test_reply_after_the_timeout_counts(tmp_path, monkeypatch):
     assert queue.get_state(1) == "succeeded"
 
 
-@pytest.mark.xfail(
-    reason="a successor does not know which results a node's kernel caches under their old names"
-)
 def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, tmp_path):
     publisher, queue, records = staged_pilot
     asyncio.run(publisher.publish_new_attempts())
@@ -112,6 +112,61 @@ def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, 
     assert successor_queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
 
 
+@pytest.mark.xfail(reason="a launch revalidates only the latest `NODE_RESULT_COUNT` results of its node")
+def test_old_result_is_revalidated_on_the_node_that_wrote_it(staged_pilot, tmp_path):
+    publisher, queue, _ = staged_pilot
+    for _ in range(NODE_RESULT_COUNT):
+        append_success(queue, str(tmp_path / "out/.attempts-p"))
+    asyncio.run(publisher.write_batch(queue.take_records()))
+    assert queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
+
+
+def test_refused_rename_fails_the_attempt_at_the_timeout(staged_pilot, tmp_path, monkeypatch):
+    publisher, queue, _ = staged_pilot
+    (tmp_path / "out/1/other").mkdir(parents=True)
+    asyncio.run(publisher.publish_new_attempts())
+    assert queue.get_state(1) == "running"
+    monkeypatch.setattr("nodelease.pilot.publisher.MISSING_TIMEOUT_S", 0)
+    asyncio.run(publisher.retry_publications(None))
+    assert queue.get_state(1) == "failed"
+    assert b"Directory not empty" in queue.tasks[1].history[-1].outcome.stderr.inline
+
+
+def test_successor_without_the_mount_cancels_no_task_that_may_be_published(staged_pilot, tmp_path):
+    publisher, _, records = staged_pilot
+    asyncio.run(publisher.publish_new_attempts())  # Its `Ended` is not committed.
+    (tmp_path / "out").rename(tmp_path / "shared")
+    queue, store = TaskQueue(), MemoryStore()
+    queue.replay(records)
+    successor = Publisher(store, store, queue, InProcessPublisher())
+    asyncio.run(successor.recover())
+    queue.append(Cancelled([(1, 1)]))
+    asyncio.run(successor.publish_new_attempts())
+    (tmp_path / "shared").rename(tmp_path / "out")
+    asyncio.run(successor.retry_publications(None))
+    assert queue.get_state(1) == "succeeded"
+
+
+def test_failed_listing_holds_no_dependent_of_a_published_success(staged_pilot, monkeypatch):
+    publisher, queue, records = staged_pilot
+    asyncio.run(publisher.publish_new_attempts())
+    successor_queue, store = TaskQueue(), publisher._storage
+    successor_queue.replay(records + queue.take_records())
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "listdir", fail_listing)
+        asyncio.run(Publisher(store, store, successor_queue, InProcessPublisher()).recover())
+    assert successor_queue.find_unpublished_task([(1, 1)]) is None
+
+
+def test_existing_result_counts_as_published_only_with_the_marker_of_the_attempt(tmp_path):
+    (tmp_path / "1").mkdir()
+    (staging_directory := tmp_path / ".attempts-p").mkdir()
+    (staging_directory / "1.1-epoch6").touch()
+    assert not publish_attempt(str(staging_directory), 1, 1, marker_epoch=6)
+    with pytest.raises(NotFoundError):
+        publish_attempt(str(staging_directory), 1, 1, marker_epoch=7)
+
+
 def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():
     request = msgspec.json.decode(b'{"attempts": [["/out", 1, 2]]}', type=PublicationRequest)
-    assert request.attempts == [("/out", 1, 2, None)]
+    assert request.attempts == [("/out", 1, 2, None, None)]

@@ -3,38 +3,60 @@
 The paths come from that user, so the pilot's own privileges must never apply to them.
 """
 
+import contextlib
+import os
 import sys
+from pathlib import Path
 
 import msgspec
 
+from nodelease import linux
 from nodelease.agent.account import Account
-from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.files import sync_path
+from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import (
     list_staged_task_ids,
     publish_attempt,
     require_writable_staging_directory,
-    sync_publications,
 )
+
+
+def _sync_publications(staging_directory: str) -> None:
+    try:
+        sync_path(Path(staging_directory).parent)
+    except PermissionError:  # The user may add entries to that directory, but not read it.
+        descriptor = os.open(staging_directory, os.O_RDONLY)
+        try:
+            linux.sync_file_system(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
     reply = PublicationReply()
-    for staging_directory, task_id, attempt, original_id in request.attempts:
+    for staging_directory, task_id, attempt, original_id, marker_epoch in request.attempts:
         try:
-            publish_attempt(staging_directory, task_id, attempt, original_id)
+            publish_attempt(staging_directory, task_id, attempt, original_id, marker_epoch)
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             if isinstance(error, NotFoundError):
                 reply.missing_task_ids.add(task_id)
+            elif os.path.lexists(f"{staging_directory}/{task_id}.{attempt}"):
+                reply.unmoved_task_ids.add(task_id)
+                if isinstance(error, ConflictError):
+                    reply.refused_task_ids.add(task_id)
             reply.rename_errors[task_id] = str(error)
             reply.errors.append(str(error))
     for staging_directory in {attempt[0] for attempt in request.attempts}:
         try:
-            sync_publications(staging_directory)
-        except NodeleaseError as error:
+            _sync_publications(staging_directory)
+        except OSError as error:
             reply.settled_task_ids -= {each[1] for each in request.attempts if each[0] == staging_directory}
-            reply.errors.append(str(error))
+            reply.errors.append(f"cannot sync the parent of {staging_directory}: {error.strerror}")
+    for path in request.deleted_markers:
+        with contextlib.suppress(OSError):
+            os.unlink(path)
     for staging_directory in request.listed_directories:
         try:
             reply.staged_task_ids[staging_directory] = list_staged_task_ids(staging_directory)

@@ -1,5 +1,6 @@
 """Gives tasks a result directory, and publishes the results that their pilot could not."""
 
+import contextlib
 import os
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
@@ -29,21 +30,21 @@ def add_result_directory(
 async def publish_results(
     pilot: str, result_directory: PathLike, get_task: Callable[[int], Awaitable[TaskDetail]]
 ) -> list[int]:
-    """Publish each successful attempt that is still staged, and return the ids."""
+    """Publish each recorded success that is still staged, and return the ids.
+
+    Only a pilot up to release 0.4.0 leaves one. A task that is still `running` can be cancelled.
+    """
     staging_directory = get_staging_directory(pilot, result_directory)
     published_ids = []
     for task_id in list_staged_task_ids(staging_directory):
-        try:
+        with contextlib.suppress(NotFoundError):  # The listed directory is of another attempt or queue.
             task = await get_task(task_id)
-        except NotFoundError:  # Left by a queue of another cluster.
-            continue
-        if (
-            task.state in ("succeeded", "running")
-            and [(each.outcome, each.exit_code) for each in task.attempts[-1:]] == [("exited", 0)]
-            and task.spec.environment.get(STAGING_VARIABLE) == staging_directory
-            and publish_attempt(staging_directory, task_id, task.attempts[-1].attempt, task.original_id)
-        ):
-            published_ids.append(task_id)
+            if (
+                task.state == "succeeded"
+                and task.spec.environment.get(STAGING_VARIABLE) == staging_directory
+                and publish_attempt(staging_directory, task_id, task.attempts[-1].attempt, task.original_id)
+            ):
+                published_ids.append(task_id)
     return published_ids
 
 

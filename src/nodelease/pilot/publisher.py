@@ -1,7 +1,7 @@
 """Publishes result directories: commit `Staged`, rename and sync, and only then append the success's `Ended`.
 
 Log format versions 1 to 3 have the success before its rename. A new incarnation finds those by listing the
-staging directories of a stored list, which also gives it the `RecentPublications`.
+staging directories of the list that their writer has stored.
 """
 
 import asyncio
@@ -14,60 +14,103 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from nodelease.pilot import views
+from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.values import ValueStorage, load_value, store_value
-from nodelease.pilot.publisher_process import PublisherProcess
+from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.records import Ended, Record, Staged
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.result_directories import STAGING_VARIABLE, format_marker_path
 
-LIST_NAME = "staging_directories"
-RETENTION_S = 10.0  # A directory without a success for this long leaves the list at its next change.
-MAX_STORED_RECENT_COUNT = 1000  # Directories that stay in the list for a successor's `RecentPublications`.
+LIST_NAME = "staging_directories"  # Of log format versions 1 to 3, until their successes are published.
+RECENT_LIST_NAME = "recent_staging_directories"  # For a successor's `RecentPublications`.
+MAX_STORED_RECENT_COUNT = 1000
+RECOVERED_RESULT_COUNT = 10_000  # The latest results, whose nodes a successor looks up.
+RECOVERY_TIMEOUT_S = 2.0  # For that lookup, which may read the archive.
 MAX_REQUEST_ATTEMPT_COUNT = 50  # So that a slow file system still answers within `REPLY_TIMEOUT_S`.
 RETRY_INTERVAL_S = 2.0
 MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
-MISSING_TIMEOUT_S = 120.0  # Twice the default `acdirmax` of NFS. A result that stays absent for it is lost.
+# Twice the default `acdirmax` of NFS. An attempt fails if its result is absent, or refused, for this long.
+MISSING_TIMEOUT_S = 120.0
 
 CommitWaiter = Callable[[], Awaitable[None]]
 
 _logger = logging.getLogger(__name__)
 
 
-def _describe_attempt(task: TaskStatus) -> StagedAttempt:
-    directory, attempt_id = task.entry.spec.environment[STAGING_VARIABLE], task.history[-1].outcome.attempt_id
-    return StagedAttempt(directory, task.id, attempt_id.attempt, task.entry.get_original_id(task.id))
+def _describe_attempt(task: TaskStatus, generation_base: int) -> StagedAttempt:
+    """The marker is deleted after the success, which a restore may have undone."""
+    directory, outcome = task.entry.spec.environment[STAGING_VARIABLE], task.history[-1].outcome
+    has_marker = task.is_staged and outcome.has_result_marker and outcome.epoch >= generation_base
+    original_id, marker_epoch = task.entry.get_original_id(task.id), outcome.epoch if has_marker else None
+    return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_epoch)
+
+
+def _list_markers(task: TaskStatus) -> list[str]:
+    prefix = f"{task.entry.spec.environment[STAGING_VARIABLE]}/{task.id}"
+    outcomes = (record.outcome for record in task.history)
+    return [format_marker_path(f"{prefix}.{each.attempt_id.attempt}", each.epoch) for each in outcomes]
 
 
 class Publisher:
     """Call `recover` before the first batch, and then `write_batch` instead of the log's."""
 
     def __init__(
-        self, log: QueueLog, storage: ValueStorage, queue: TaskQueue, process: PublisherProcess
+        self,
+        log: QueueLog,
+        storage: ValueStorage,
+        queue: TaskQueue,
+        process: PublisherPool,
+        get_health: Callable[[], NodeHealth | None] = lambda: None,
     ) -> None:
         self._log = log
         self._storage = storage
         self._queue = queue
         self._process = process
-        self._used_times_s: dict[str, float] = {}  # Of the directories in the stored list.
-        self._unlisted_directories: list[str] = []  # Of the recovered list, until their listing succeeds.
-        self._new_attempts: list[StagedAttempt] = []  # Their `Staged` is committed, and no rename was tried.
+        self._get_health = get_health
+        self._stored_directories: set[str] = set()  # Under `RECENT_LIST_NAME`.
+        self._has_former_list = False  # Whether `LIST_NAME` is stored.
+        self._unlisted_directories: list[str] = []  # Of that list, until their listing succeeds.
+        # By staging directory. Their `Staged` is committed, and no rename was tried.
+        self._new_attempts: dict[str, list[StagedAttempt]] = {}
         self._has_new_attempts = asyncio.Event()
-        self._missing_since_s: dict[int, float] = {}  # By task id.
+        self._busy_directories: set[str] = set()  # Their new attempts are being published.
+        self._obsolete_markers: dict[str, list[str]] = {}  # By staging directory, of appended successes.
+        self._failing_since_s: dict[int, float] = {}  # By id of a task whose result is missing or refused.
+        self._possibly_renamed_ids: set[int] = set()  # Of staged tasks.
 
     async def recover(self) -> None:
-        for task in self._queue.unfinished_tasks.values():
+        queue = self._queue
+        former_directories = await load_value(self._storage, LIST_NAME, list[str]) or []
+        recent_directories = await load_value(self._storage, RECENT_LIST_NAME, list[str]) or []
+        for directory in (*former_directories, *recent_directories):
+            queue.recent_publications.add_tasks(directory, 1, queue.next_id, read_clock_s())
+        if former_directories or recent_directories:
+            with contextlib.suppress(TimeoutError, NodeleaseError):
+                await asyncio.wait_for(self._recover_node_results(), RECOVERY_TIMEOUT_S)
+        for task in queue.unfinished_tasks.values():
             if task.is_staged:
                 self._add_staged_task(task)
-        if directories := await load_value(self._storage, LIST_NAME, list[str]):
-            self._unlisted_directories, self._queue.unlisted_stop_id = directories, self._queue.next_id
-            for directory in directories:
-                self._queue.recent_publications.add_tasks(directory, 1, self._queue.next_id, read_clock_s())
+                self._possibly_renamed_ids.add(task.id)
+        if former_directories:
+            self._has_former_list, self._unlisted_directories = True, former_directories
+            queue.unlisted_stop_id = queue.next_id
             await self._publish_staged_attempts(None)
+
+    async def _recover_node_results(self) -> None:
+        queue, index = self._queue, max(0, len(self._queue.finished_ids) - RECOVERED_RESULT_COUNT)
+        while index < len(queue.finished_ids):
+            index, items = await queue.finished_ids.read_items(index, RECOVERED_RESULT_COUNT)
+            index += len(items)
+            for task_id in items:
+                task = await views.find_status(queue, task_id) if isinstance(task_id, int) else None
+                if task and task.phase == "succeeded" and STAGING_VARIABLE in task.entry.spec.environment:
+                    self._add_node_result(task)
+                await queue.source.yield_control()
 
     async def require_writable_directory(self, staging_directory: str) -> None:
         request = PublicationRequest(checked_directory=staging_directory)
@@ -81,37 +124,59 @@ class Publisher:
             raise UnavailableError(f"cannot check the result directory: {reply.errors[0]}")
 
     async def run_publications(self, wait_for_commit: CommitWaiter) -> None:
-        retry_at_s = read_clock_s() + RETRY_INTERVAL_S
-        while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(retry_at_s - read_clock_s()):
-                    await self._has_new_attempts.wait()
-            with contextlib.suppress(UnavailableError):
-                if self._new_attempts:
-                    await self.publish_new_attempts()
-                    await wait_for_commit()  # It wakes the clients and the dependents without a delay.
-                if read_clock_s() >= retry_at_s:
-                    retry_at_s = read_clock_s() + RETRY_INTERVAL_S
-                    await self.retry_publications(wait_for_commit)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._run_retries(wait_for_commit))
+            while True:
+                await self._has_new_attempts.wait()
+                self._has_new_attempts.clear()
+                group.create_task(self.publish_new_attempts(wait_for_commit))
 
-    async def publish_new_attempts(self) -> None:
-        attempts, self._new_attempts = self._new_attempts, []
-        self._has_new_attempts.clear()
-        await self._publish_attempts(attempts)
+    async def _run_retries(self, wait_for_commit: CommitWaiter) -> None:
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                await self.retry_publications(wait_for_commit)
+                for directory in list(self._obsolete_markers):
+                    await self._commit_successes(directory, wait_for_commit)
+
+    async def publish_new_attempts(self, wait_for_commit: CommitWaiter | None = None) -> None:
+        """A directory that an earlier call still serves is left to that call."""
+
+        async def publish_directory(directory: str) -> None:
+            while attempts := self._new_attempts.pop(directory, None):
+                await self._publish_attempts(attempts)
+                if wait_for_commit is not None:
+                    with contextlib.suppress(UnavailableError):
+                        await self._commit_successes(directory, wait_for_commit)
+            self._busy_directories.remove(directory)
+
+        directories = self._new_attempts.keys() - self._busy_directories
+        self._busy_directories |= directories
+        await asyncio.gather(*map(publish_directory, directories))
+
+    async def _commit_successes(self, directory: str, wait_for_commit: CommitWaiter) -> None:
+        """The commit wakes the clients and the dependents. Until then, a successor needs the markers."""
+        markers = self._obsolete_markers.pop(directory, [])
+        await wait_for_commit()
+        if markers:
+            await self._process.send_request(directory, PublicationRequest(deleted_markers=markers))
 
     async def retry_publications(self, wait_for_commit: CommitWaiter) -> None:
-        self._queue.recent_publications.remove_expired(read_clock_s())
-        task_ids = itertools.islice(self._queue.staging_errors, MAX_RETRIED_ATTEMPT_COUNT)
-        await self._publish_attempts([_describe_attempt(self._queue.tasks[task_id]) for task_id in task_ids])
-        unpublished = self._queue.unpublished_attempts
+        queue, unpublished = self._queue, self._queue.unpublished_attempts
+        queue.recent_publications.remove_expired(read_clock_s())
         for task_id in list(itertools.islice(unpublished, MAX_RETRIED_ATTEMPT_COUNT)):
-            if self._queue.get_state(task_id) is None:
+            if queue.get_state(task_id) is None:
                 del unpublished[task_id]
-        if attempts := list(itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)):
-            await self._publish_attempts(attempts)
+        task_ids = itertools.islice(queue.staging_errors, MAX_RETRIED_ATTEMPT_COUNT)
+        attempts = [_describe_attempt(queue.tasks[task_id], queue.generation_base) for task_id in task_ids]
+        attempts += itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)
+        await self._publish_attempts(attempts)
         if self._unlisted_directories:
             await self._publish_staged_attempts(wait_for_commit)
-        self._queue.restore_deferred_tasks()
+        queue.restore_deferred_tasks()
+        if self._has_former_list and not (self._unlisted_directories or unpublished):
+            await store_value(self._storage, LIST_NAME, None)
+            self._has_former_list = False
 
     async def write_batch(self, records: list[Record]) -> None:
         """It does not wait for a publication."""
@@ -123,12 +188,16 @@ class Publisher:
             self._add_staged_task(task)
 
     def _add_staged_task(self, task: TaskStatus) -> None:
-        self._new_attempts.append(attempt := _describe_attempt(task))
+        attempt = _describe_attempt(task, self._queue.generation_base)
+        self._new_attempts.setdefault(attempt.staging_directory, []).append(attempt)
         self._has_new_attempts.set()
-        publications, directory = self._queue.recent_publications, attempt.staging_directory
-        publications.add_tasks(directory, task.id, task.id, read_clock_s())
-        publications.add_result(
-            task.history[-1].node, task.id, directory, attempt.original_id or task.id, read_clock_s()
+        self._queue.recent_publications.add_tasks(attempt.staging_directory, task.id, task.id, read_clock_s())
+        self._add_node_result(task)
+
+    def _add_node_result(self, task: TaskStatus) -> None:
+        directory, name = task.entry.spec.environment[STAGING_VARIABLE], task.entry.get_original_id(task.id)
+        self._queue.recent_publications.add_result(
+            task.history[-1].node, task.id, directory, name or task.id, read_clock_s()
         )
 
     async def _publish_staged_attempts(self, wait_for_commit: CommitWaiter | None) -> None:
@@ -147,7 +216,7 @@ class Publisher:
                     task = await views.load_status(self._queue, task_id)
                     is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
                     if is_staged and task.phase == "succeeded":
-                        attempts.append(_describe_attempt(task))
+                        attempts.append(_describe_attempt(task, self._queue.generation_base))
         if attempts:
             if wait_for_commit is not None:
                 await wait_for_commit()
@@ -159,11 +228,14 @@ class Publisher:
             self._queue.unlisted_stop_id = 0
 
     async def _publish_attempts(self, attempts: list[StagedAttempt]) -> None:
-        for directory, group in itertools.groupby(sorted(attempts), key=lambda attempt: attempt[0]):
-            while batch := list(itertools.islice(group, MAX_REQUEST_ATTEMPT_COUNT)):
-                self._apply_reply(
-                    batch, await self._process.send_request(directory, PublicationRequest(batch))
-                )
+        async def publish_group(directory: str, group: list[StagedAttempt]) -> None:
+            for start in range(0, len(group), MAX_REQUEST_ATTEMPT_COUNT):
+                batch = group[start : start + MAX_REQUEST_ATTEMPT_COUNT]
+                reply = await self._process.send_request(directory, PublicationRequest(batch))
+                self._apply_reply(batch, reply)
+
+        groups = itertools.groupby(sorted(attempts), key=lambda attempt: attempt.staging_directory)
+        await asyncio.gather(*(publish_group(directory, list(group)) for directory, group in groups))
 
     def _apply_reply(self, attempts: list[StagedAttempt], reply: PublicationReply) -> None:
         unpublished = self._queue.unpublished_attempts
@@ -175,35 +247,42 @@ class Publisher:
                 self._update_staged_task(task, reply)
                 continue
             unpublished.pop(attempt[1], None)  # A failure moves to the end, so that the retries rotate.
-            if attempt[1] not in reply.settled_task_ids:
+            # A missing one was listed for another attempt's directory, and its result has been moved away.
+            if attempt[1] not in reply.settled_task_ids and attempt[1] not in reply.missing_task_ids:
                 unpublished[attempt[1]] = attempt
                 self._queue.publication_error = reply.errors[0]
 
     def _update_staged_task(self, task: TaskStatus, reply: PublicationReply) -> None:
-        """Only a failed rename allows another end than success, because a hung one may still take effect."""
+        """Another end than success needs proof that no rename has taken effect, or still can."""
         queue, record, now_s = self._queue, task.history[-1], read_clock_s()
         queue.staging_errors.pop(task.id, None)  # A failure moves to the end, so that the retries rotate.
-        missing_since_s = self._missing_since_s.pop(task.id, now_s)
-        is_missing = task.id in reply.missing_task_ids
+        failing_since_s = self._failing_since_s.pop(task.id, now_s)
+        is_missing, error = task.id in reply.missing_task_ids, reply.rename_errors.get(task.id)
+        is_failing = is_missing or task.id in reply.refused_task_ids
+        if is_missing or task.id in reply.unmoved_task_ids:
+            self._possibly_renamed_ids.discard(task.id)
+        elif error is None:
+            self._possibly_renamed_ids.add(task.id)
+        if (health := self._get_health()) is not None:
+            health.record_publication(task, now_s, is_missing=is_missing)
         if task.id in reply.settled_task_ids:
+            self._possibly_renamed_ids.discard(task.id)
+            directory = task.entry.spec.environment[STAGING_VARIABLE]
+            self._obsolete_markers.setdefault(directory, []).extend(_list_markers(task))
             queue.append(Ended(record.outcome))
-        elif task.is_cancel_requested and task.id in reply.rename_errors:
+        elif task.is_cancel_requested and task.id not in self._possibly_renamed_ids:
             queue.append(Ended(replace(record.outcome, kind="cancelled", exit_code=None)))
-        elif is_missing and now_s - missing_since_s >= MISSING_TIMEOUT_S:
-            error = f"{reply.rename_errors[task.id]}; check the mounts of {record.node}"
-            queue.append(Ended(record.outcome.convert_to_failure(error)))
+        elif is_failing and now_s - failing_since_s >= MISSING_TIMEOUT_S:
+            advice = f"; check the mounts of {record.node}" if is_missing else ""
+            queue.append(Ended(record.outcome.convert_to_failure(f"{error}{advice}")))
         else:
-            queue.staging_errors[task.id] = reply.rename_errors.get(task.id, reply.errors[-1])
-            if is_missing:
-                self._missing_since_s[task.id] = missing_since_s
+            queue.staging_errors[task.id] = error or reply.errors[-1]
+            if is_failing:
+                self._failing_since_s[task.id] = failing_since_s
 
     async def _store_directories(self, directories: set[str]) -> None:
-        now_s, is_stored = read_clock_s(), directories <= self._used_times_s.keys()
-        self._used_times_s.update(dict.fromkeys(directories, now_s))
-        if not is_stored:
-            self._used_times_s |= {attempt[0]: now_s for attempt in self._queue.unpublished_attempts.values()}
-            self._used_times_s |= dict.fromkeys(self._unlisted_directories, now_s)
+        if not directories <= self._stored_directories:
             recent_directories = list(self._queue.recent_publications.by_staging_directory)
-            self._used_times_s |= dict.fromkeys(recent_directories[-MAX_STORED_RECENT_COUNT:], now_s)
-            self._used_times_s = {d: t for d, t in self._used_times_s.items() if t > now_s - RETENTION_S}
-            await store_value(self._storage, LIST_NAME, list(self._used_times_s))
+            stored_directories = [*recent_directories[-MAX_STORED_RECENT_COUNT:], *sorted(directories)]
+            await store_value(self._storage, RECENT_LIST_NAME, list(dict.fromkeys(stored_directories)))
+            self._stored_directories = set(stored_directories)

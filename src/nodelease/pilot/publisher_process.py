@@ -4,16 +4,29 @@ import asyncio
 import contextlib
 import os
 import sys
+from collections import defaultdict
 from functools import partial
 
 import msgspec
 
+from nodelease.mounts import find_mount_point
 from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
 
 MAX_TRY_COUNT = 3  # Of one request, if the process dies.
 MAX_REPLY_BYTES = 2**26
-REPLY_TIMEOUT_S = 5.0  # Requests for other directories wait meanwhile.
+REPLY_TIMEOUT_S = 5.0  # Requests for other directories of the file system wait meanwhile.
 MAX_HUNG_PROCESS_COUNT = 4  # With this many, no request is sent until one of them has ended.
+
+
+class PublisherPool:
+    """One `PublisherProcess` for each mount point, so that a hung file system delays no other."""
+
+    def __init__(self, user: str) -> None:
+        self._processes: defaultdict[str, PublisherProcess] = defaultdict(lambda: PublisherProcess(user))
+
+    async def send_request(self, staging_directory: str, request: PublicationRequest) -> PublicationReply:
+        process = self._processes[find_mount_point(staging_directory)]
+        return await process.send_request(staging_directory, request)
 
 
 class PublisherProcess:

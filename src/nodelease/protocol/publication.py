@@ -13,12 +13,14 @@ class StagedAttempt(NamedTuple):
     task_id: int
     attempt: int
     original_id: int | None = None
+    marker_epoch: int | None = None  # None if the attempt may have no marker.
 
 
 class PublicationRequest(Struct):
     attempts: list[StagedAttempt] = []  # To publish.
     listed_directories: list[str] = []  # Staging directories.
     checked_directory: str = ""  # A staging directory that the user must be able to create or write to.
+    deleted_markers: list[str] = []  # Paths.
 
 
 class PublicationReply(Struct):
@@ -27,4 +29,6 @@ class PublicationReply(Struct):
     settled_task_ids: set[int] = set()  # Of `attempts`: published and synced.
     rename_errors: dict[int, str] = {}  # By task id. They are in `errors` too.
     missing_task_ids: set[int] = set()  # Of those: the staging directory exists, and lacks the attempt's.
+    unmoved_task_ids: set[int] = set()  # Of the others: the attempt's directory is still there.
+    refused_task_ids: set[int] = set()  # Of `unmoved_task_ids`: the error needs the user's action.
     check_error: str = ""  # Why `checked_directory` is not writable. It is in `errors` too.

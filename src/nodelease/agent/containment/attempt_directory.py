@@ -9,7 +9,7 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.result_directories import get_attempt_directory
+from nodelease.result_directories import format_marker_path, get_attempt_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
@@ -32,6 +32,8 @@ def create_attempt_directory(
     if not _create_directories(path, umask) and not is_abandoned():
         shutil.rmtree(path)
         _create_directories(path, umask)
+    if not is_abandoned():
+        Path(format_marker_path(path, command.environment["NODELEASE_EPOCH"])).touch()
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:

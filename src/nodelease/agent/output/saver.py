@@ -94,7 +94,8 @@ class OutputSaver:
         async def await_copies() -> None:
             sync_error = ""
             if unsaved.result_directory:
-                request = SyncDirectory(unsaved.result_directory)
+                marker_epoch = outcome.epoch if outcome.has_result_marker else None
+                request = SyncDirectory(unsaved.result_directory, marker_epoch)
                 sync_error = (await self._get_copier(unsaved.owner).send_request(request)).error
             if closers:
                 await asyncio.wait(

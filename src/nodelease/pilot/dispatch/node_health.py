@@ -101,6 +101,7 @@ class NodeHealth:
         self.has_failures = False  # Until the first one, every node accepts every task.
         self._starts = _Series(MAX_START_DELAY_S)  # Its failures stop any task from starting.
         self._programs: OrderedDict[Program, _Series] = OrderedDict()
+        self._staged_starts_s: dict[int, float] = {}  # By id of a task that awaits `record_publication`.
 
     def accepts_tasks(self, node: str, now_s: float) -> bool:
         streak = self._starts.streaks.get(node)
@@ -155,7 +156,10 @@ class NodeHealth:
         if (series := self._starts if program is None else self._programs.get(program)) is None:
             return
         if not is_failure(outcome):
-            series.record_success(node, attempt.started_at_s)
+            if outcome.has_result_marker and not task.is_cancel_requested:
+                self._staged_starts_s[task.id] = attempt.started_at_s
+            else:
+                series.record_success(node, attempt.started_at_s)
             return
         if (streak := series.streaks.get(node)) and _has_surviving_attempt(
             session, program, streak.started_at_s, now_s - 2 * outcome.duration_s - MIN_SURVIVAL_S
@@ -163,6 +167,18 @@ class NodeHealth:
             series.record_success(node, -math.inf)
         result = f"exit code {outcome.exit_code}" if outcome.kind == "exited" else "its time limit"
         self._record_failure(series, node, outcome.node_error or f"task {task.id} ended with {result}", now_s)
+
+    def record_publication(self, task: TaskStatus, now_s: float, *, is_missing: bool) -> None:
+        """The first rename of a staged result shows whether its node has the file system."""
+        started_at_s, node = self._staged_starts_s.pop(task.id, None), task.history[-1].node
+        series = self._programs.get(task.entry.program)
+        if started_at_s is None or series is None or node not in series.nodes:
+            return
+        if is_missing:
+            cause = f"the pilot does not find the result directory of task {task.id}; check the mounts"
+            self._record_failure(series, node, cause, now_s)
+        else:
+            series.record_success(node, started_at_s)
 
     def remove_nodes(self, nodes: set[str]) -> None:
         """The grants of `nodes` have ended."""
