@@ -98,7 +98,11 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
 
 
 def publish_attempt(
-    staging_directory: str, task_id: int, attempt: int, original_id: int | None = None, marker_epoch: int | None = None
+    staging_directory: str,
+    task_id: int,
+    attempt: int,
+    original_id: int | None = None,
+    marker_epoch: int | None = None,
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 

@@ -46,13 +46,16 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
     cluster = start_cluster(1, 1, replicas=REPLICA_COUNT)
     with Client(cluster.client_config_path) as client:
         client.start_pilot("p", 1)
-        client.submit_tasks("p", [[Path("true")]], result_directory="out")
-        client.wait_for_tasks("p", timeout_s=TIMEOUT_S)
+        script = 'mkdir -p out/1/other; touch "$NODELEASE_RESULT_DIRECTORY/image"'
+        client.submit_tasks("p", [[Path("sh"), "-c", script]], result_directory="out")
+        assert client.wait_for_tasks("p", timeout_s=TIMEOUT_S).unpublished_count == 1
         published_path = tmp_path / "out" / "1"
-        published_path.rename("out/.attempts-p/1.1")  # The state after a crash that follows the commit.
-        os.kill(next(p.pid for p in cluster.list_processes() if p.role == "pilot"), signal.SIGKILL)
-        wait_until(published_path.exists, TIMEOUT_S, "the publication by the next incarnation")
-        published_path.rename("out/.attempts-p/1.1")
+        pilot_pid = next(p.pid for p in cluster.list_processes() if p.role == "pilot")
+        os.kill(pilot_pid, signal.SIGKILL)
+        (published_path / "other").rmdir()
+        wait_until((published_path / "image").exists, TIMEOUT_S, "the publication by the next incarnation")
+        wait_until(lambda: client.get_task("p", 1).state == "succeeded", TIMEOUT_S, "the success")
+        published_path.rename("out/.attempts-p/1.1")  # As a pilot of release 0.4.0 can leave it.
         assert client.publish_results("p", "out") == [1] and published_path.exists()
 
         (tmp_path / "out" / "2").mkdir()  # The result of another queue.

@@ -11,13 +11,13 @@ import pytest
 from nodelease.pilot import views
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.publisher_process import PublisherProcess
+from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.protocol.publication import PublicationRequest
-from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
 from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.publication import PublicationRequest
 from nodelease.result_directories import publish_attempt
-from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
 
 
 @pytest.fixture

@@ -12,11 +12,12 @@ from nodelease.config import SiteConfig
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S
 from nodelease.pilot.dispatch.dispatcher import Connect, Send
+from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.driver import PilotDriver
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.publisher_process import PublisherProcess
+from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
     LeaseRenewed,
@@ -168,6 +169,9 @@ class PilotService(PilotDriver):
         elif (answer := self._output_requests.get(message.request_id)) is not None and not answer.done():
             answer.set_result(message.data)
 
+    def _get_node_health(self) -> NodeHealth | None:
+        return self.core.dispatcher.health if self.core.dispatcher else None
+
     async def _monitor_store_usage(self) -> None:
         """Leave the rest of the store to the running tasks' results, to purges and to the ledger."""
         while True:
@@ -190,7 +194,9 @@ class PilotService(PilotDriver):
         )
         log = QueueLog(storage, allocation.queue_id)
         queue = await retry_call(log.recover_queue)
-        self.publisher = publisher = Publisher(log, storage, queue, PublisherProcess(allocation.user))
+        self.publisher = publisher = Publisher(
+            log, storage, queue, PublisherPool(allocation.user), self._get_node_health
+        )
         await publisher.recover()
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})

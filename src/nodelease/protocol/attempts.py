@@ -128,6 +128,7 @@ class Outcome(Part, frozen=True):
         False  # The `node_error` is that the working or the result directory is absent.
     )
     kill_reason: str = ""  # Why the kernel has killed it, such as its `memory_mb`. `exit_code` is -9.
+    has_result_marker: bool = False  # The node has created one. See `nodelease.result_directories`.
 
     @property
     def output_error(self) -> str:

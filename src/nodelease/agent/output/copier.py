@@ -26,9 +26,9 @@ from nodelease.agent.containment.channel import Channel, encode_frame
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.forking import run_and_exit
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES, CopyJob, StagingDirectory
-from nodelease.result_directories import format_marker_path
 from nodelease.directory_markers import require_marker_directory
 from nodelease.protocol.message import Message
+from nodelease.result_directories import format_marker_path
 
 MAX_CHUNK_BYTES = 2**20
 _MIN_POLL_INTERVAL_S = 0.02  # It doubles while a stream does not grow.
