@@ -184,6 +184,7 @@ def test_users_reach_only_their_own_work(site):
 
 
 def test_pilots_own_endpoint_refuses_another_user(site):
+    site.admin.list_tasks("alice")  # It waits for the pilot's process, which has the endpoint.
     url = f"{site.admin.get_pilot('alice').endpoint}/v1/pilots/alice/tasks"
     context = ssl.create_default_context(cafile=Path(site.config.tls_directory, "ca.pem"))
     target = urlsplit(url)

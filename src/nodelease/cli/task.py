@@ -95,7 +95,7 @@ def publish_results(
     pilot: PilotOption,
     config: ConfigOption = None,
 ) -> None:
-    """Publish the result directories that the pilot could not rename to DIR/ID."""
+    """Publish the succeeded tasks' result directories that are not renamed to DIR/ID yet."""
     with open_client(config) as client:
         task_ids = client.publish_results(pilot, result_directory)
     print_result(task_ids, f"published {len(task_ids)} results in {result_directory}")

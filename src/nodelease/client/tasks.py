@@ -101,7 +101,7 @@ class TaskMethods(PilotMethods):
             ) from None
 
     async def publish_results(self, pilot: str, result_directory: PathLike) -> list[int]:
-        """Repeat the renames to `result_directory/ID` that the pilot could not make, and return the ids."""
+        """Make the renames to `result_directory/ID` that succeeded tasks still lack, and return the ids."""
         return await result_directories.publish_results(
             pilot, result_directory, partial(self.get_task, pilot)
         )
