@@ -20,14 +20,15 @@ install: .venv/installed
 demo: install
 	$(BIN)/nodelease demo $(ARGS)
 
-# A large cluster needs every core and most of the pids, so those tests run alone. Status 5 is "none selected".
+# A large cluster needs every core and most of the pids, and other clusters starve a test that has a limit of
+# a few seconds, so those tests run alone. Status 5 is "none selected".
 test: install
-	$(BIN)/pytest -m large_cluster $(ARGS) || test $$? = 5
-	$(BIN)/pytest -m 'not large_cluster and not slow' $(PARALLEL_OPTIONS) $(ARGS)
+	$(BIN)/pytest -m 'large_cluster or exclusive' $(ARGS) || test $$? = 5
+	$(BIN)/pytest -m 'not (large_cluster or exclusive) and not slow' $(PARALLEL_OPTIONS) $(ARGS)
 
 # The longest fault scenarios, which tests/slow.py lists.
 test-slow: install
-	$(BIN)/pytest -m 'not large_cluster and slow' $(PARALLEL_OPTIONS) $(ARGS)
+	$(BIN)/pytest -m 'not (large_cluster or exclusive) and slow' $(PARALLEL_OPTIONS) $(ARGS)
 
 SEEDS ?= 200
 test-simulator: install

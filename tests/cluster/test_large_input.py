@@ -6,11 +6,17 @@ import signal
 import pytest
 
 from nodelease import Client, InvalidInputError
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.verify.waiting import wait_until
 
 NODE_COUNT = 3
 ENVIRONMENT = {f"PADDING{index}": "x" * 100_000 for index in range(9)}
 COMMAND = ["sh", "-c", "test ${#PADDING8} = 100000"]
+
+
+def count_unsealed_events(client):
+    query = {"limit": 1000, "with_archive": "false"}
+    return len(run_synchronously(client._methods._session.request("GET", "/v1/events", list, query=query)))
 
 
 def test_large_commands_and_old_events_survive_a_restart_without_an_archive(
@@ -49,7 +55,7 @@ def test_large_commands_and_old_events_survive_a_restart_without_an_archive(
     restart_scheduler()
     client.resume_nodes(nodes)
     assert [client.wait_for_job(id, timeout_s=60).state for id in job_ids] == ["succeeded"] * 3
-    wait_until(lambda: len(client.list_events(limit=1000)) < 4, 60, "the sealing of events")
+    wait_until(lambda: count_unsealed_events(client) < 4, 60, "the sealing of events")
     restart_scheduler()
     events = client.list_events(after=0, limit=1000)
     assert [event.owner for event in events if event.kind == "submitted"] == [f"job:{id}" for id in job_ids]

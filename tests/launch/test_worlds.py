@@ -79,12 +79,9 @@ def measure_world_end_s(client, mpi, program):
     return duration_s
 
 
+@pytest.mark.exclusive
 def test_world_ends_within_2_s_of_a_crash(client, mpi, program):
-    """Load can only delay a sample, while a longer timeout in the product would delay each of them."""
-    durations_s = []
-    while len(durations_s) < 3 and min(durations_s, default=END_TIMEOUT_S) >= END_TIMEOUT_S:
-        durations_s.append(measure_world_end_s(client, mpi, program))
-    assert min(durations_s) < END_TIMEOUT_S, durations_s
+    assert measure_world_end_s(client, mpi, program) < END_TIMEOUT_S
 
 
 @pytest.mark.parametrize("absent_rank", [0, 1])

@@ -136,6 +136,7 @@ def client(start_cluster):
         yield client
 
 
+@pytest.mark.exclusive
 def test_extension_does_not_interrupt_the_borrowers_tasks(client):
     client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4)
     queue_big_job(client, window_s=12)
