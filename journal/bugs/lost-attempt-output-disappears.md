@@ -14,3 +14,6 @@ that notice, and a purge deletes the files.
 still name no file, nor does one whose start its pilot had not yet recorded. `pilot delete` removes those files.
 
 **Tests.** `tests/reproductions/tasks/lost_attempt_output_disappears.py`, `tests/pilot/test_unsaved_outcomes.py`.
+
+The fault simulator rejected every output file in a purge, because its attempts write none. It now accepts exactly those
+of a purged attempt without an exit code.

@@ -131,8 +131,13 @@ async def _cancel_task(task_id: int, dispatcher: Dispatcher) -> None:
 
 async def _purge_tasks(last_id: int, dispatcher: Dispatcher) -> None:
     async def reject_outputs(paths: list[str]) -> None:
-        if paths:
-            raise ViolationError("true_result", f"no attempt wrote the output files {paths}")
+        """No simulated attempt writes a file. Only one whose end nobody has seen may name its two."""
+        for path in paths:
+            task_id, attempt, _ = path.rpartition("/")[2].split(".")
+            history = (await views.load_status(dispatcher.queue, int(task_id))).history
+            [outcome] = [r.outcome for r in history if r.outcome.attempt_id.attempt == int(attempt)]
+            if int(task_id) > last_id or outcome.exit_code is not None or outcome.kind == "exited":
+                raise ViolationError("true_result", f"no attempt wrote the output file {path}")
 
     await selections.purge_tasks(dispatcher.queue, TaskSelection(id_ranges=[(1, last_id)]), reject_outputs)
 
