@@ -14,10 +14,12 @@ from nodelease.scheduler.ownership.states import (
     Decommission,
     Drain,
     FaultExclusion,
+    Fenced,
     HealthFailure,
     Transfer,
     get_lasting_drain,
 )
+from nodelease.scheduler.ownership.transitions import AmendRevocation, apply_event
 
 # A pilot's tasks are its user's programs, so one user's reports exclude at most this fraction of the nodes.
 MAX_FAULTY_FRACTION_PER_USER = 0.05
@@ -41,19 +43,35 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
             ledger.set_drain(node, Decommission(drain.reason, kill_time_s, drain))
         else:
             _set_lasting_drain(ledger, node, drain)
+        _limit_notice(ledger, node, kill_time_s)
     ledger.record_event("drained", None, nodes, detail=selection.reason)
     return nodes
+
+
+def _limit_notice(ledger: Ledger, node: Node, kill_time_s: float) -> None:
+    """End a notice period that has begun, such as that of a stopped pilot, by `kill_time_s`."""
+    state = node.state
+    if isinstance(state, Fenced) and state.signal_time_s < state.kill_time_s > kill_time_s:
+        apply_event(ledger, node, AmendRevocation(kill_time_s))
 
 
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = find_nodes(ledger, selection)
     avoiding_pilots = [pilot for pilot in ledger.running_pilots.values() if pilot.avoided_until_s]
+    ledger.record_event("resumed", None, nodes)
     for node in nodes:
-        _set_lasting_drain(ledger, node, None)
+        _resume_node(ledger, node)
         for pilot in avoiding_pilots:
             pilot.avoided_until_s.pop(node.name, None)
-    ledger.record_event("resumed", None, nodes)
     return nodes
+
+
+def _resume_node(ledger: Ledger, node: Node) -> None:
+    """A node whose latest report has a `health_error` stays drained."""
+    health_error = node.report.health_error if node.report else ""
+    if not (health_error and isinstance(node.drain, HealthFailure)):
+        _set_lasting_drain(ledger, node, None)
+        apply_health_report(ledger, node, health_error)
 
 
 def _set_lasting_drain(ledger: Ledger, node: Node, drain: Drain | None) -> None:
@@ -98,7 +116,9 @@ def remove_nodes(ledger: Ledger, nodes: list[Node], reason: str) -> None:
 def apply_health_report(ledger: Ledger, node: Node, health_error: str) -> None:
     """Drain `node` while its agent reports a failed health hook. Any other drain takes precedence."""
     if health_error and node.drain is None:
-        ledger.set_drain(node, HealthFailure(health_error, ledger.now_s + ledger.policy.reclaim_grace_s))
+        kill_time_s = ledger.now_s + ledger.policy.reclaim_grace_s
+        ledger.set_drain(node, HealthFailure(health_error, kill_time_s))
+        _limit_notice(ledger, node, kill_time_s)
         ledger.record_event("drained", None, [node], detail=health_error)
     elif health_error and isinstance(node.drain, HealthFailure):
         if node.drain.reason != health_error:
@@ -131,8 +151,8 @@ def set_fault_timer(ledger: Ledger, node: Node) -> None:
 
     def resume_node() -> None:
         if get_lasting_drain(node.drain) is drain:
-            _set_lasting_drain(ledger, node, None)
             ledger.record_event("resumed", None, [node], detail="the fault report has expired")
+            _resume_node(ledger, node)
 
     if isinstance(drain := get_lasting_drain(node.drain), FaultExclusion):
         ledger.timers.set(f"fault/{node.name}", drain.expiry_time_s, resume_node)

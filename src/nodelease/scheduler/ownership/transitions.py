@@ -187,6 +187,8 @@ def fence_node(
     """End the node's ownership. Its processes get SIGKILL at `kill_time_s`, and `signal_number` now."""
     if isinstance(node.state, Granted):
         kill_time_s = min(kill_time_s, node.state.end_time_s)
+    if node.drain is not None and ledger.get_reclaimable_pilot(node):
+        kill_time_s = min(kill_time_s, node.drain.kill_time_s)
     kill_time_s = max(kill_time_s, ledger.now_s)
     signal_time_s = ledger.now_s if has_notice else kill_time_s
     apply_event(

@@ -1,6 +1,7 @@
 """The queue of batch jobs and pilots: priority order, a planned start for its head, and backfill."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
 
 from nodelease.scheduler.entities import Node
@@ -18,7 +19,7 @@ from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
 MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
 MAX_STARTING_NODE_COUNT = 15_000  # Of entries that start together. It bounds the duration of a step.
-GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # An entry with little time before the head's start gives less grace.
+GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # Before the head's start, the grace can shrink to the victims' notice.
 
 
 class QueuePlanner:
@@ -171,7 +172,11 @@ class QueuePlanner:
         if quotas is None:
             return False
         assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()
-        if len(assignment.kill_times_s) < demand.node_count:
+        # A notice period can end after `kill_time_s`, and the entry would then delay the head.
+        is_late = self._plan.head is not None and _get_last_kill_time(assignment) > max(
+            kill_time_s, self._now_s
+        )
+        if is_late or len(assignment.kill_times_s) < demand.node_count:
             for node in assignment.kill_times_s:
                 claims.remove_node(node)
             return False
@@ -214,9 +219,16 @@ class QueuePlanner:
             demand, due_time_s, due_time_s, quotas
         ).select_victims_only()
         self._plan.assignments[demand.id] = assignment
+        self._plan.head = head._replace(due_time_s=max(due_time_s, _get_last_kill_time(assignment)))
         self.idle_head_counts = self._claims.count_by_pool(node for node in other_nodes if node.owner is None)
         for node in other_nodes:
             self._claims.remove_node(node)
+
+
+def _get_last_kill_time(assignment: Assignment) -> float:
+    return max(
+        (time_s for time_s in assignment.kill_times_s.values() if time_s != NO_KILL), default=-math.inf
+    )
 
 
 def list_head_nodes(ledger: Ledger, owner: str) -> list[Node]:

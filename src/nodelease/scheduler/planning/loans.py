@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import heapq
 import math
 
 from nodelease.scheduler.entities import Node, Pilot
@@ -26,6 +27,13 @@ def is_extendable(ledger: Ledger, pilot: Pilot, end_time_s: float) -> bool:
 def _is_holder_loan(node: Node) -> bool:
     holder = node.description.holder
     return holder is not None and holder.is_loan and node.description.is_firm
+
+
+def _select_surplus_loans(pilot: Pilot) -> set[Node]:
+    """Return the loans above the pilot's `node_limit`: unusable nodes, and then the first to return."""
+    surplus_count = len(pilot.nodes) - pilot.record.spec.node_limit
+    loans = pilot.loaned_nodes.values()
+    return set(heapq.nsmallest(surplus_count, loans, key=lambda n: (n.is_usable, n.end_time_s, n.name)))
 
 
 class LoanPlanner:
@@ -121,6 +129,7 @@ class LoanPlanner:
 
     def extend_loans(self) -> None:
         ledger, offers = self._ledger, self._offers
+        surplus_loans = {pilot: _select_surplus_loans(pilot) for pilot in offers.pilots}
         for group, nodes in ledger.availability.groups["firm"].items() if self._plan.head else ():
             pilot = ledger.owners[group.owner or ""]
             if not isinstance(pilot, Pilot) or not is_extendable(ledger, pilot, group.end_time_s):
@@ -136,6 +145,8 @@ class LoanPlanner:
                 pool = offers.claims.get_pool(node)
                 if (
                     pool.leave_time_s >= return_time_s
+                    and node.is_usable
+                    and node not in surplus_loans[pilot]
                     and node not in self._plan.offers
                     and node not in offers.claims.demand_ids
                     and offers.allows_offer(terms, pool, group.end_time_s)

@@ -176,7 +176,20 @@ class NodeSelector:
         return get_slow_time(self.ledger, self._get_kill_time(node))
 
     def _is_slow(self, node: Node) -> bool:
-        return self._get_slow_time(node) <= self.ledger.now_s
+        is_in_notice = self._get_notice_end_time(node) > self.latest_kill_time_s and node.owner is None
+        return is_in_notice or self._get_slow_time(node) <= self.ledger.now_s
+
+    def _get_notice_end_time(self, node: Node) -> float:
+        """Return the earliest SIGKILL for a queue entry: only its whole `grace_s` limits a notice period."""
+        state, grace_s = node.state, self.demand.grace_s
+        if self.demand.kind != "entry":
+            return -math.inf
+        if isinstance(state, Fenced):
+            return min(state.kill_time_s, state.signal_time_s + grace_s)
+        if pilot := self.ledger.get_reclaimable_pilot(node):
+            time_s = self.ledger.now_s + min(pilot.record.spec.notice_s, grace_s)
+            return min(time_s, state.kill_time_s) if isinstance(state, Reclaiming) else time_s
+        return -math.inf
 
     def _get_late_time(self, node: Node) -> float:
         return get_late_time(self.ledger, self.demand, node, self._get_kill_time(node))
@@ -193,7 +206,7 @@ class NodeSelector:
         if self.quotas.get(pool, 0) <= 0 or node in self.claims.demand_ids:
             return False
         self.quotas[pool] -= 1
-        self._kill_times_s[node] = kill_time_s
+        self._kill_times_s[node] = max(kill_time_s, self._get_notice_end_time(node))
         self.claims.add_node(node, self.demand.id)
         return True
 
@@ -223,8 +236,11 @@ class NodeSelector:
                 yield node
 
     def _take_unowned_nodes(self, status: Status, foreign_nodes: list[Node]) -> list[Node]:
-        """Take offered nodes last, add those of other demands to `foreign_nodes`, and return slow ones."""
-        offered_nodes, slow_nodes = [], []
+        """Take offered nodes last, and return slow ones.
+
+        Add those of other demands to `foreign_nodes`, after those whose notice ends after the latest SIGKILL.
+        """
+        offered_nodes, slow_nodes, notified_nodes = [], [], []
 
         def iterate_uncontested_nodes() -> Iterator[Node]:
             for node in self._iterate_nodes(status):
@@ -232,6 +248,8 @@ class NodeSelector:
                     slow_nodes.append(node)
                 elif self.claims.has_previous_demand(node):
                     foreign_nodes.append(node)
+                elif self._get_notice_end_time(node) > self.latest_kill_time_s:
+                    notified_nodes.append(node)
                 elif node.offer is None:
                     yield node
                 else:
@@ -239,6 +257,7 @@ class NodeSelector:
 
         self._take_nodes(iterate_uncontested_nodes())
         self._take_nodes(offered_nodes)
+        foreign_nodes[:0] = notified_nodes
         return sorted(slow_nodes, key=lambda node: node.expected_empty_time_s)
 
     def _is_unlikely_in_time(self, node: Node) -> bool:
