@@ -10,6 +10,7 @@ from nodelease.scheduler.ownership.states import Reclaiming, Revoked
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.failed_starts import FailedStarts
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.queue_timelines import QueueTimelines, get_required_headroom
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan, QueueHead
@@ -17,7 +18,7 @@ from nodelease.scheduler.planning.selection import NodeSelector
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
 from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
-MAX_BACKFILL_DEPTH = 1000  # Entries of the queue that one plan considers.
+MAX_BACKFILL_DEPTH = 1000  # Entries for which one plan searches a start. `FailedStarts` skips others.
 MAX_STARTING_NODE_COUNT = 15_000  # Of entries that start together. It bounds the duration of a step.
 GRACE_FRACTIONS = (1.0, 0.25, 0.0)  # Before the head's start, the grace can shrink to the victims' notice.
 
@@ -71,14 +72,26 @@ class QueuePlanner:
             for demand in itertools.filterfalse(self._is_backfilled, demands):
                 self._continue_start(demand, holds.pop(demand))
         free_count, starting_count = self._count_free_nodes(), sum(demand.node_count for demand in starting)
-        for demand in entries[: len(starting) + MAX_BACKFILL_DEPTH]:
-            if demand.id in plan.assignments or demand in holds:
+        failed_starts, search_count = FailedStarts(self._ledger, timelines.supply), 0
+        for demand in entries:
+            if search_count >= MAX_BACKFILL_DEPTH or (plan.head and not free_count):
+                break
+            if (
+                (plan.head and demand.node_count > free_count)
+                or demand.id in plan.assignments
+                or demand in holds
+            ):
                 continue
+            if failed_starts.is_ruled_out(demand, self._now_s if plan.head else math.inf):
+                continue
+            search_count += 1
             can_start = demand.node_count <= free_count and not self._takes_headroom_of_head(demand)
             is_throttled = starting_count > 0 and starting_count + demand.node_count > MAX_STARTING_NODE_COUNT
             if can_start and not is_throttled and self._start_entry(demand):
                 free_count, starting_count = self._count_free_nodes(), starting_count + demand.node_count
-            elif plan.head is None and (head := timelines.find_head(demand)):
+                continue
+            failed_starts.add_entry(demand)
+            if plan.head is None and (head := timelines.find_head(demand)):
                 plan.head = head
                 timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
         for (

@@ -16,14 +16,14 @@ _HEALTH_ORDER: dict[Health, int] = {"usable": 0, "lost": 1, "unusable": 2}
 
 class Pool(NamedTuple):
     health: Health
-    matches: tuple[bool, ...]  # For each of `Partition.constraints`.
+    matches: bytes  # 0 or 1 for each of `Partition.constraints`. Unlike a tuple, it caches its hash.
     leave_time_s: float
     label_values: tuple[str | None, ...]  # For each of `Partition.label_keys`.
 
     @property
-    def contention(self) -> tuple[int, int, tuple[bool, ...], float]:
+    def contention(self) -> tuple[int, int, bytes, float]:
         """Orders first the usable pools that the fewest demands can use."""
-        return _HEALTH_ORDER[self.health], sum(self.matches), self.matches, self.leave_time_s
+        return _HEALTH_ORDER[self.health], self.matches.count(1), self.matches, self.leave_time_s
 
 
 PoolCounts = dict[Pool, int]
@@ -44,7 +44,7 @@ class Partition(dict[NodeKind, Pool]):
     def __missing__(self, kind: NodeKind) -> Pool:
         if len(self) > MAX_CACHED_KIND_COUNT:
             self.clear()
-        matches = tuple(constraints.matches_kind(kind) for constraints in self.constraints)
+        matches = bytes(constraints.matches_kind(kind) for constraints in self.constraints)
         label_values = tuple(map(dict(kind.labels).get, self.label_keys))
         pool = self[kind] = Pool(kind.health, matches, kind.leave_time_s, label_values)
         return pool
