@@ -126,9 +126,10 @@ async def _remove_lagging_member(
 ) -> None:
     """Make a member pass its start gate, if its return would otherwise get it a possibly corrupt snapshot."""
     min_index = max(applied_indexes.values(), default=0) - MAX_REPLAYED_ENTRIES
-    names = {channel.member.name for channel in client.channels if channel not in differing_channels}
+    statuses = {c.member.name: await c.get_status() for c in client.channels if c not in differing_channels}
+    names = {name for name, status in statuses.items() if status is None or not status.leader}
     for entry in (await client.call("cluster", "MemberList", rpc.MemberListRequest())).members:
-        if entry.name in names and applied_indexes.get(entry.name, 0) < min_index:
+        if entry.name in names and not entry.isLearner and applied_indexes.get(entry.name, 0) < min_index:
             _logger.error("removing store member %s, so that it copies no corrupt database", entry.name)
             await client.call("cluster", "MemberRemove", rpc.MemberRemoveRequest(ID=entry.ID))
             return

@@ -17,13 +17,15 @@ import os
 import re
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from _helpers import start_site
-from support import Result, poll_until, read_words, require_control, require_setup, run_reproduction
+from support import Client, Result, poll_until, read_words, require_control, require_setup, run_reproduction
 
 SUBMITTED_WORD, CORRUPT_WORD = "sample-0001-of-the-scan", "sample-0009-of-the-scan"
+WRITER_COUNT = 8
 SNAPSHOT_ENTRY_COUNT = 11_000  # etcd keeps at most 10,000 entries for a member that lags.
 
 
@@ -33,10 +35,16 @@ def read_raft_index(site):
 
 def commit_entries(site, entry_count):
     target_index = read_raft_index(site) + entry_count
+    _, token = site.client.create_token("nobody", "user")
+
+    def revoke_token(_):  # Unlike the ledger's commits, these writes overlap.
+        with Client(site.client_config_path) as client:
+            for _ in range(max(1, entry_count // 100)):
+                client.revoke_token(token.id)
+
     while read_raft_index(site) < target_index:
-        for _ in range(min(entry_count, 1000)):
-            site.client.drain_nodes("node2")
-            site.client.resume_nodes("node2")
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            list(executor.map(revoke_token, range(WRITER_COUNT)))
 
 
 def corrupt_database(path):
