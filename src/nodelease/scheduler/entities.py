@@ -97,6 +97,7 @@ class Pilot:
     renewed_time_s: float = -math.inf
     opened_time_s: float = -math.inf
     seal: Seal | None = None  # Until its process has confirmed it.
+    has_unknown_costs: bool = False  # It has nodes of an earlier term, and has sent this leader no cost.
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()

@@ -51,7 +51,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport, *, has_progress
     if node.answered_time_s < node.question_time_s:  # A heartbeat does not show that a Grant would arrive.
         return
     ledger.outbox.has_handoff_report = True
-    if handoff.awaited.pop(name, None) or node.is_clean:
+    is_answer = handoff.awaited.pop(name, None) is not None
+    if is_answer or node.is_clean:
         handoff.progress_time_s = ledger.now_s
     if node.is_clean:
         handoff.ready[name] = node
@@ -63,6 +64,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport, *, has_progress
         ledger.outbox.has_complete_handoff = True
     elif (
         handoff.is_complete
+        or (is_answer and handoff.has_deferred_victims)
         or (has_progress and demand.same_label and node.is_clean)
         or (has_progress and node.expected_empty_time_s > demand.cutoff_time_s)
     ):

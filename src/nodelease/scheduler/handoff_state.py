@@ -22,6 +22,8 @@ class Handoff:
     ready: dict[str, Node] = field(default_factory=dict)  # It is clean.
     unprobed_nodes: list[Node] = field(default_factory=list)  # New ones, until the end of the reconciliation.
     failed_nodes: set[Node] = field(default_factory=set)  # Those that it has lost without a drain.
+    fenced_count: int = 0  # The victims that this leader has fenced for it.
+    has_deferred_victims: bool = False  # Their kill time has come, and they are fenced only after an answer.
     progress_time_s: float = -math.inf
     report_request_step: int = -1  # The step whose output carries the latest question.
     report_request_time_s: float = -math.inf  # When that output was sent.

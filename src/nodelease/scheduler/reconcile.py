@@ -22,6 +22,8 @@ from nodelease.scheduler.ownership.transitions import (
     WithdrawReclaim,
     apply_event,
 )
+from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.lateness import is_late
 from nodelease.scheduler.planning.results import (
     CONTINUATION_DELAY_S,
     MAX_CHANGED_NODE_COUNT,
@@ -31,6 +33,7 @@ from nodelease.scheduler.planning.results import (
     Plan,
     Scope,
 )
+from nodelease.scheduler.planning.selection import get_max_node_count
 
 HANDOFF_KINDS = ("urgent", "entry")  # The demands whose nodes a handoff commits. The others only reclaim.
 
@@ -143,11 +146,16 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     _count_victims(
         ledger, handoff, {pilot: len(nodes) for pilot, nodes in victims.items()}, assignment.waste_slot_s
     )
+    deferred_nodes = _select_deferred_victims(ledger, handoff, demand, [node for node, _, _ in due_victims])
+    handoff.has_deferred_victims = bool(deferred_nodes)
     for index, (node, pilot, kill_time_s) in enumerate(due_victims):
         if demand.kind == "drain" and index >= MAX_CHANGED_NODE_COUNT and isinstance(node.state, Reclaiming):
             plan.limit_validity(None, now_s, now_s + CONTINUATION_DELAY_S)
-        else:
-            fence_pilot_node(ledger, pilot, node, kill_time_s)
+        elif node not in deferred_nodes:
+            fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
+            handoff.fenced_count += 1
+        elif not isinstance(node.state, Reclaiming) or node.state.cause != demand.id:
+            apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
     if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
         ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
     for node in handoff.unprobed_nodes:
@@ -161,6 +169,33 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:
         record_step(ledger, run, "planned")
         ledger.save(run.record)
+
+
+def _select_deferred_victims(
+    ledger: Ledger, handoff: Handoff, demand: Demand, nodes: list[Node]
+) -> set[Node]:
+    """Return those of the due victims in `nodes` that are not fenced yet.
+
+    A fence kills the tasks of a silent node as soon as it is reachable again. So the last `node_count` of
+    `get_max_node_count` are for nodes that have answered, and beyond it only a missing node is fenced.
+    """
+    if not nodes or demand.kind not in HANDOFF_KINDS:
+        return set()
+    emptied_count, max_count = handoff.fenced_count, get_max_node_count(demand.node_count)
+    if (run := ledger.runs.get(demand.id)) and run.record.urgent:  # This count outlasts a failover.
+        reclaimed_nodes = {n for n in handoff.nodes.values() if isinstance(n.state, Reclaiming)}.union(nodes)
+        emptied_count = sum(run.record.urgent.reclaimed_node_counts.values()) - len(reclaimed_nodes)
+    unanswered_limit = max(0, max_count - demand.node_count - emptied_count)
+    if len(nodes) <= unanswered_limit:
+        return set()
+    timely_count = sum(not (node.owner or is_late(ledger, demand, node)) for node in handoff.nodes.values())
+    answered_limit = max(max_count - emptied_count, demand.node_count - timely_count)
+    nodes = sorted(nodes, key=lambda node: node.name in handoff.awaited)
+    return {
+        node
+        for index, node in enumerate(nodes)
+        if index >= (unanswered_limit if node.name in handoff.awaited else answered_limit)
+    }
 
 
 def _count_victims(

@@ -6,11 +6,12 @@ from collections import Counter
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
-from nodelease.scheduler.entities import Pilot, Run
+from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import distribute_nodes
-from nodelease.scheduler.planning.demands import create_constraints
+from nodelease.scheduler.planning.demands import ANY_NODE, create_constraints
 from nodelease.scheduler.planning.plan import create_schedule
+from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import Scope
 
 ACTIVE_STATES = ("queued", "starting", "running")
@@ -134,6 +135,37 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
                             f"$walltime_s cannot be granted: {booking.demand.id} waits for the nodes",
                             walltime_s=walltime_s,
                         )
+
+
+def select_releasable_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> list[Node]:
+    """Return `nodes` without those whose release would move the pilot's minimum onto reserved nodes."""
+    reservations = ledger.demands["reservation"].values()
+    if not (nodes and pilot.record.spec.min_nodes and any(r.constraints != ANY_NODE for r in reservations)):
+        return nodes
+    schedule = create_schedule(ledger, Scope.URGENT, end_time_s=pilot.end_time_s)
+    timeline, interval = schedule.timeline, (ledger.now_s, pilot.end_time_s)
+    allowance, moved_counts = Counter(timeline.get_allowance(pilot)), Counter[Pool]()
+
+    def can_move_minimum(source: Pool, target: Pool) -> bool:
+        return timeline.count_free_nodes(target, *interval) > moved_counts[target] or all(
+            source in timeline.list_pools(booking.demand, booking.start_time_s)
+            for booking in timeline.bookings
+            if booking.demand.kind == "reservation" and target in booking.counts
+        )
+
+    releasable_nodes = []
+    for node in nodes:
+        pool = schedule.claims.get_pool(node)
+        targets = [target for target in +allowance if target.health == "usable"]
+        if node.loan is None and allowance[pool] > 0:
+            allowance[pool] -= 1
+        elif node.loan is None and node.is_usable and targets:
+            if (target := next((t for t in targets if can_move_minimum(pool, t)), None)) is None:
+                continue
+            allowance[target] -= 1
+            moved_counts[target] += 1
+        releasable_nodes.append(node)
+    return releasable_nodes
 
 
 def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_admin: bool) -> None:

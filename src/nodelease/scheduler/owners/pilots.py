@@ -27,6 +27,7 @@ from nodelease.scheduler.owners.limits import (
     ACTIVE_STATES,
     check_larger_minimum,
     check_user_limits,
+    select_releasable_nodes,
     validate_node_count,
 )
 from nodelease.scheduler.ownership.states import Granted, Reclaiming
@@ -140,6 +141,7 @@ def recover_pilots(ledger: Ledger) -> None:
         if pilot.record.state == "queued":
             ledger.waiting[pilot.owner] = pilot
         elif pilot.record.state == "running":
+            pilot.has_unknown_costs = bool(pilot.nodes)
             _track_running_pilot(ledger, pilot)
         if pilot.record.incarnation is not None:
             set_lease_timer(ledger, pilot)
@@ -264,6 +266,9 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         if node := pilot.nodes.get(cost.node):
             node.cost = cost
             ledger.availability.mark_node_dirty(node)
+    if renew.costs and pilot.has_unknown_costs:
+        pilot.has_unknown_costs = False
+        ledger.request_plan()
     if not ledger.demands["urgent"]:
         ledger.availability.refresh()  # Now, so that no urgent request waits for it.
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
@@ -286,6 +291,8 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
         for name, epoch in release.nodes.items()
         if (node := pilot.nodes.get(name)) and node.state.epoch == epoch
     ]
+    if release.reason == "idle":  # The pilot repeats its release of the other nodes with each renewal.
+        nodes = select_releasable_nodes(ledger, pilot, nodes)
     for node in nodes:
         fence_pilot_node(ledger, pilot, node, ledger.now_s, is_lost=release.reason == "unreachable")
     if nodes and release.reason != "drained":

@@ -38,7 +38,7 @@ class UrgentSchedule:
         self.claims = Claims(ledger, partition)
         self.bookings: dict[Demand, Booking] = {}  # Of the admitted requests.
         self.waiting_requests: dict[Demand, Booking | None] = {}  # With what each gets if lost nodes rejoin.
-        self.reservations = ReservationBookings(ledger, self.timeline, self.bookings)
+        self.reservations = ReservationBookings(ledger, self.timeline, requests, self.bookings)
         self._has_competition = len(requests) > 1
         self._substitute_counts: dict[Demand, int] = {}  # Booked beyond what the request commits.
         self._reorder_budget, self._search_budget = MAX_REORDERED_BOOKING_COUNT, MAX_SEARCH_STEP_COUNT
@@ -137,7 +137,7 @@ class UrgentSchedule:
 
     def lift_reservations(self, demand: Demand) -> contextlib.AbstractContextManager[None]:
         """Meanwhile, the request can use the reservations of its user."""
-        return self.reservations.lift_reservations(demand.user, demand.end_time_s + self._margin_s)
+        return self.reservations.lift_reservations(demand.user, demand.end_time_s + self._margin_s, demand.id)
 
     def count_present_nodes(self, demand: Demand) -> Counter[Pool]:
         return self.claims.count_by_pool(self.claims.list_previous_nodes(demand.id))

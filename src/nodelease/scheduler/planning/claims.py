@@ -106,6 +106,9 @@ class Claims:
                 self.remove_node(node)
         return nodes
 
+    def get_victim_counts(self, pilot: Pilot) -> Counter[Pool]:
+        return self._victim_counts[pilot]
+
     def count_victims(self, pilot: Pilot) -> int:
         return self._victim_counts[pilot].total()
 

@@ -45,6 +45,10 @@ class Constraints(NamedTuple):
             and (not self.task_sizes or any(_fits_task(kind, size) for size in self.task_sizes))
         )
 
+    def is_subset(self, other: "Constraints") -> bool:
+        """Return whether each node with these labels and sizes has those of `other`."""
+        return other.labels <= self.labels and other.gpus <= self.gpus and other.memory_mb <= self.memory_mb
+
     def describe(self) -> str:
         """Return a phrase that can follow "nodes", such as " with the label rack=3 and 2 GPUs"."""
         parts = [f"the label {key}={value}" for key, value in sorted(self.labels)]

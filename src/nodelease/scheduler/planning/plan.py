@@ -75,7 +75,7 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
     queue = QueuePlanner(ledger, plan, claims, schedule.timeline)
     queue.plan_entries(list(ledger.demands["entry"].values()))
     plan_drains(ledger, plan, claims)
-    plan_limits(ledger, plan, claims)
+    plan_limits(ledger, plan, claims, schedule.timeline)
     requests.assign_distant_requests()
     _plan_offers(OfferPlanner(ledger, plan, claims, schedule.timeline), queue)
     return plan

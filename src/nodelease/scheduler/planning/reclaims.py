@@ -9,7 +9,7 @@ from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.claims import Claims, Source
-from nodelease.scheduler.planning.demands import Demand, create_growth_demand
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
 from nodelease.scheduler.planning.offers import OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import (
@@ -36,12 +36,20 @@ def plan_drains(ledger: Ledger, plan: Plan, claims: Claims) -> None:
         plan.limit_validity(None, ledger.now_s, ledger.now_s + CONTINUATION_DELAY_S)
 
 
-def plan_limits(ledger: Ledger, plan: Plan, claims: Claims) -> None:
-    """Reclaim what a pilot holds above its maximum. Loans are firm, and end by themselves."""
+def plan_limits(ledger: Ledger, plan: Plan, claims: Claims, urgent_timeline: Timeline) -> None:
+    """Reclaim what a pilot holds above its maximum. Loans are firm, and end by themselves.
+
+    If a booking needs certain nodes, the pilot keeps its minimum where `urgent_timeline` has it.
+    """
     for pilot in ledger.running_pilots.values():
         count = pilot.regular_node_count - pilot.record.spec.node_limit
         if count > 0 and (count := count - claims.count_victims(pilot)) > 0:
             counts = ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(plan.partition)
+            if any(
+                demand.kind != "entry" and (demand.constraints != ANY_NODE or demand.same_label)
+                for demand in (booking.demand for booking in urgent_timeline.bookings)
+            ):
+                counts = Counter(urgent_timeline.get_allowance(pilot)) - claims.get_victim_counts(pilot)
             source = Source(pilot, count, dict(counts))
             _assign_victims(ledger, plan, claims, Demand(f"limit:{pilot.name}", "limit"), [source], 0.0)
 

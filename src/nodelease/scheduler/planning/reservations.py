@@ -6,21 +6,78 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
-from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.constraints import Constraints
+from nodelease.scheduler.planning.demands import Demand, create_constraints
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
 
+class _Use(NamedTuple):
+    owner: str
+    start_time_s: float
+    end_time_s: float
+    counts: PoolCounts
+
+
 class ReservationBookings:
     def __init__(
-        self, ledger: Ledger, timeline: ShiftableTimeline, request_bookings: Mapping[Demand, Booking]
+        self,
+        ledger: Ledger,
+        timeline: ShiftableTimeline,
+        requests: list[Demand],
+        request_bookings: Mapping[Demand, Booking],
     ) -> None:
         """The caller changes `request_bookings` only within `lift_reservations`."""
         self._ledger, self._timeline, self._request_bookings = ledger, timeline, request_bookings
         self._bookings: dict[str, dict[Demand, list[Booking]]] = defaultdict(dict)  # By user.
+        self._requests = requests
+        self._covering_constraints: dict[str, dict[str, Constraints]] = {}  # By user and by request.
+
+    def _find_covering_constraints(self, user: str) -> dict[str, Constraints]:
+        """Return, by request of `user`, the constraints of the broadest reservation that guarantees it."""
+        ledger = self._ledger
+        reservations = [demand for demand in ledger.demands["reservation"].values() if demand.user == user]
+        if len({reservation.constraints for reservation in reservations}) < 2:
+            return {}
+        reservations.sort(
+            key=lambda r: (r.constraints.gpus, r.constraints.memory_mb, len(r.constraints.labels))
+        )
+        running_uses = {use.owner: use for use in self._running_uses.get(user, [])}
+        runs = sorted((ledger.runs[owner] for owner in running_uses), key=lambda run: run.record.sequence)
+        uses = [(running_uses[r.owner], create_constraints(r.record.spec), len(r.nodes)) for r in runs]
+        uses += [
+            (_Use(d.id, max(d.start_time_s, ledger.now_s), d.end_time_s, {}), d.constraints, d.node_count)
+            for d in sorted(self._requests, key=lambda demand: demand.sequence)
+            if d.user == user and d.same_label is None
+        ]
+        covered_uses: dict[Demand, list[tuple[_Use, int]]] = defaultdict(list)
+        for use, constraints, count in uses:
+            for reservation in reservations:
+                used_count = sum(
+                    other_count
+                    for other, other_count in covered_uses[reservation]
+                    if other.start_time_s < use.end_time_s and use.start_time_s < other.end_time_s
+                )
+                if (
+                    reservation.constraints.is_subset(constraints)
+                    and reservation.start_time_s <= use.start_time_s
+                    and use.end_time_s <= reservation.end_time_s
+                    and used_count + count <= reservation.node_count
+                ):
+                    covered_uses[reservation].append((use, count))
+                    break
+        return {use.owner: r.constraints for r, items in covered_uses.items() for use, _ in items}
+
+    def _may_use(self, owner: str, reservation: Demand) -> bool:
+        """A request that one reservation guarantees leaves the user's reservations of scarcer nodes whole."""
+        if (user := reservation.user) not in self._covering_constraints:
+            self._covering_constraints[user] = self._find_covering_constraints(user)
+        constraints = self._covering_constraints[user].get(owner)
+        return constraints is None or constraints.is_subset(reservation.constraints)
 
     def list_users(self) -> list[str]:
         return list(self._bookings)
@@ -72,9 +129,15 @@ class ReservationBookings:
         """
         user, start_time_s = reservation.user, reservation.start_time_s
         pending = (booking for booking in self._request_bookings.values() if booking.demand.user == user)
-        uses = self._running_uses.get(user, []) + [(b.start_time_s, b.end_time_s, b.counts) for b in pending]
-        uses = [use for use in uses if use[0] < reservation.end_time_s and start_time_s < use[1]]
-        for start_s, end_s, counts in uses:
+        uses = [_Use(b.demand.id, b.start_time_s, b.end_time_s, b.counts) for b in pending]
+        uses = [
+            use
+            for use in self._running_uses.get(user, []) + uses
+            if use.start_time_s < reservation.end_time_s
+            and start_time_s < use.end_time_s
+            and self._may_use(use.owner, reservation)
+        ]
+        for _, start_s, end_s, counts in uses:
             yield start_s, end_s, sum(counts.get(pool, 0) for pool in pools)
         for other, bookings in self._bookings[user].items() if uses else ():
             is_concurrent = other.start_time_s < reservation.end_time_s and start_time_s < other.end_time_s
@@ -83,20 +146,24 @@ class ReservationBookings:
                     yield booking.start_time_s, booking.last_time_s, booking.node_count - other.node_count
 
     @functools.cached_property
-    def _running_uses(self) -> dict[str, list[tuple[float, float, PoolCounts]]]:
+    def _running_uses(self) -> dict[str, list[_Use]]:
         ledger = self._ledger
-        uses: dict[str, list[tuple[float, float, PoolCounts]]] = {}
+        uses: dict[str, list[_Use]] = {}
         for group, nodes in ledger.availability.groups["firm"].items():
             if group.owner and group.owner.startswith("urgent:"):
-                use = (ledger.now_s, group.end_time_s, nodes.count_by_pool(self._timeline.partition))
+                counts = nodes.count_by_pool(self._timeline.partition)
+                use = _Use(group.owner, ledger.now_s, group.end_time_s, counts)
                 uses.setdefault(ledger.owners[group.owner].record.user, []).append(use)
         return uses
 
     @contextlib.contextmanager
-    def lift_reservations(self, user: str, end_time_s: float = math.inf) -> Iterator[None]:
-        """Meanwhile, free the nodes of those reservations of `user` that start before `end_time_s`."""
+    def lift_reservations(self, user: str, end_time_s: float = math.inf, owner: str = "") -> Iterator[None]:
+        """Meanwhile, free the nodes of those reservations of `user` that start before `end_time_s`.
+
+        With `owner`, free only those that this request may use.
+        """
         bookings = self._bookings.get(user, {})
-        reservations = [reservation for reservation in bookings if reservation.start_time_s < end_time_s]
+        reservations = [r for r in bookings if r.start_time_s < end_time_s and self._may_use(owner, r)]
         for reservation in reservations:
             for booking in bookings.pop(reservation):
                 self._timeline.remove_booking(booking)

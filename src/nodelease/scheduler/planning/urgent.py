@@ -7,7 +7,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
-from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.demands import DRY_RUN_ID, Demand
 from nodelease.scheduler.planning.lateness import exchange_late_nodes
 from nodelease.scheduler.planning.pools import PoolCounts
 from nodelease.scheduler.planning.results import Assignment, Plan
@@ -16,6 +16,8 @@ from nodelease.scheduler.planning.selection import NodeSelector, get_max_node_co
 MAX_IDLE_HOLD_S = 10.0  # Until this long before a request's start, pilots can use the idle nodes.
 MIN_SUBSTITUTE_GRACE_S = 5.0  # For a victim that is named shortly before a planned start.
 IDLE_REPORT_WAIT_S = 0.1  # A new leader kills no task for this long while idle nodes have not reported.
+MAX_COST_WAIT_S = 2.0  # A new leader names no victim for this long while pilots have not sent their costs,
+COST_WAIT_FRACTION = 0.05  # or for this fraction of the time until the request's latest SIGKILL.
 
 
 class RequestPlanner:
@@ -122,7 +124,25 @@ class RequestPlanner:
         if self._now_s < report_time_s and any(p.health == "lost" for p in +self._timeline.unowned_counts):
             self._plan.limit_validity(demand, self._now_s, report_time_s)
             return False
-        return self._now_s < demand.last_reclaim_time_s
+        return self._now_s < demand.last_reclaim_time_s and not self._awaits_costs(demand)
+
+    def _awaits_costs(self, demand: Demand) -> bool:
+        """Return whether a pilot that has not reported to this leader may have cheaper victims."""
+        ledger = self._ledger
+        window_s = demand.last_kill_time_s - ledger.elected_time_s
+        end_time_s = ledger.elected_time_s + min(
+            MAX_COST_WAIT_S, demand.grace_s, COST_WAIT_FRACTION * window_s
+        )
+        if self._now_s >= end_time_s or demand.id == DRY_RUN_ID:
+            return False
+        pilots, cost_lists = ledger.running_pilots.values(), ledger.availability.cost_lists
+        idle_count = sum(
+            len(cost_lists.get(p.owner, {}).get(0, ())) for p in pilots if not p.has_unknown_costs
+        )
+        if idle_count >= demand.node_count or not any(pilot.has_unknown_costs for pilot in pilots):
+            return False
+        self._plan.limit_validity(demand, self._now_s, end_time_s)
+        return True
 
     def _count_quotas(self, booking: Booking, node_count: int, delay_s: float) -> PoolCounts:
         """Return the nodes that the request may take if its victims delay its start by up to `delay_s`."""

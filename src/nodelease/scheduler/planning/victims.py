@@ -95,6 +95,10 @@ class VictimSearch:
     def _get_kill_time(self, pilot: Pilot, time_s: float) -> float:
         return compute_kill_time(self.now_s, time_s, self.latest_time_s, pilot.record.spec.notice_s)
 
+    def _estimate_unreported_cost(self, pilot: Pilot) -> float:
+        """Costs are not stored. Until a pilot reports them, each node may have a task as old as the pilot."""
+        return self.now_s - (pilot.record.start_time_s or 0.0) if pilot.has_unknown_costs else 0.0
+
     def _list_sparse_nodes(self, source: Source) -> list[Node] | None:
         nodes = self.availability.get_reclaimable_nodes(source.pilot.owner)
         if source.candidate_count >= MAX_SPARSE_FRACTION * nodes.size:
@@ -127,7 +131,8 @@ class VictimSearch:
             for busy_slots, entries in self.availability.cost_lists[source.pilot.owner].items():
                 time_s = busy_time_s if busy_slots else self.earliest_time_s
                 candidates = self.claims.skip_claimed_entries(entries)
-                streams.append(_Stream(source, candidates, busy_slots * time_s, busy_time_s))
+                offset_slot_s = busy_slots * time_s + self._estimate_unreported_cost(source.pilot)
+                streams.append(_Stream(source, candidates, offset_slot_s, busy_time_s))
         return streams
 
     def _open_streams(self, candidates: dict[Source, list[Node]], time_s: float) -> list[_Stream]:
@@ -148,7 +153,8 @@ class VictimSearch:
                 for node in nodes
             ]
             entries.sort()
-            streams.append(_Stream(source, iter(entries), 0.0, kill_time_s))
+            offset_slot_s = self._estimate_unreported_cost(source.pilot)
+            streams.append(_Stream(source, iter(entries), offset_slot_s, kill_time_s))
         return streams
 
     def _pick_cheapest(
