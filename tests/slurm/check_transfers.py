@@ -195,3 +195,19 @@ def test_script_never_starts_late_while_the_bridge_is_down(start_site):
     site.start_bridge()
     assert site.client.wait_for_urgent(future.result().id, timeout_s=TIMEOUT_S).status == "refused"
     check_gate(site)
+
+
+def test_script_on_fewer_nodes_has_its_tasks_and_its_signal(start_site, tmp_path):
+    site = start_site(min_nodes=3, max_nodes=3)
+    wait_for(lambda: sum(node.state == "free" for node in site.client.list_nodes()) == 3)
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "scan.sh").write_text(
+        "#!/bin/bash\n#SBATCH --ntasks-per-node=2 --chdir=logs\ntrap 'exit 0' USR1\n"
+        "echo $SLURM_NTASKS $(srun hostname | wc -l) > out\nwhile sleep 0.1; do :; done\n"
+    )
+    _, answer = request_script(site, tmp_path, "scan.sh", options=("--nodes=4", "--min-nodes=2"))
+    output_path = tmp_path / "logs" / "out"
+    assert wait_for(lambda: output_path.exists() and output_path.read_text()) == "6 6\n"
+    run_slurm_command("scancel", "--batch", "--signal=USR1", answer["batch_job_id"])
+    assert site.client.wait_for_urgent(answer["id"], timeout_s=TIMEOUT_S).state == "succeeded"
+    wait_for(lambda: not list((site.cluster.state_directory / "output" / "scripts").iterdir()))

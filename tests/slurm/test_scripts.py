@@ -130,6 +130,7 @@ def test_only_the_directives_before_the_first_command_count():
         ({"MinMemoryCPU": "600M", "MinCPUsNode": "2", "NumCPUs": "4"}, ["n1", "n3"], 0),
         ({"MinCPUsNode": "6", "NumCPUs": "12"}, ["n1", "n2"], 0),
         ({"NumCPUs": "12"}, [], 2),
+        ({"NumCPUs": "12-16", "NtasksPerN:B:S:C": "*:*:*:*"}, [], 2),
         ({"ExcNodeList": "n[2-3]"}, ["n2", "n3"], 0),
         ({"Partition": "other"}, ["n1", "n2", "n3"], 0),
     ],

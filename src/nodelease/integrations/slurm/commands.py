@@ -36,7 +36,7 @@ from nodelease.integrations.slurm.command_line import (
     show_records,
 )
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
-from nodelease.integrations.slurm.requirements import compute_requirements, get_node_count, get_tasks_per_node
+from nodelease.integrations.slurm.requirements import TASKS_PER_NODE_KEY, compute_requirements, parse_count
 from nodelease.integrations.slurm.scripts import ScriptDirectories, read_script
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
@@ -214,9 +214,14 @@ class SlurmSystem:
         node_list, count = format_node_list(nodes), len(nodes)
         fields = [f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
         job = _read_job(job_id)
-        if count < get_node_count(job) and (task_count := count * get_tasks_per_node(job)):
+        if count < parse_count(job, "NumNodes") and (
+            task_count := count * parse_count(job, TASKS_PER_NODE_KEY)
+        ):
             # sbatch has derived both from the full node count.
-            fields += [f"NumTasks={task_count}", f"NumCPUs={task_count * int(job['CPUs/Task'])}"]
+            fields += [
+                f"NumTasks={task_count}",
+                f"NumCPUs={task_count * max(1, parse_count(job, 'CPUs/Task'))}",
+            ]
         # Until `nodes` are free, each scheduling pass would try to preempt the jobs on `other_nodes` one at
         # a time, and block slurmctld meanwhile. See journal/slurm-start-delay.md.
         if 0 < len(other_list := format_node_list(other_nodes)) <= MAX_NODE_LIST_LENGTH:

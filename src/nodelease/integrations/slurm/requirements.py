@@ -11,6 +11,7 @@ from nodelease.protocol.pool import ScriptRequirements
 
 Fields = Mapping[str, str]
 
+TASKS_PER_NODE_KEY = "NtasksPerN:B:S:C"
 # A running holder stays on such a node, but Slurm starts no job there.
 _UNAVAILABLE_STATE_PATTERN = re.compile(r"DOWN|DRAIN|FAIL|INVALID|NOT_RESPONDING|REBOOT")
 _RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
@@ -29,20 +30,21 @@ def compute_requirements(job: Fields, nodes: Iterable[Fields]) -> ScriptRequirem
             max_cpu_count = max(max_cpu_count, count_cpus(node))
             max_gres_counts |= _count_node_gres(node)
     ratios = [count / max(1, max_gres_counts[name]) for name, count in _parse_gres(job, "TresPerJob")]
-    if not get_tasks_per_node(job) and int(job["NumCPUs"]) > get_node_count(job) * int(job["MinCPUsNode"]):
-        ratios.append(int(job["NumCPUs"]) / max_cpu_count)  # Otherwise the total follows the node count.
+    if not parse_count(job, TASKS_PER_NODE_KEY) and parse_count(job, "NumCPUs") > parse_count(
+        job, "NumNodes"
+    ) * parse_count(job, "MinCPUsNode"):
+        ratios.append(
+            parse_count(job, "NumCPUs") / max_cpu_count
+        )  # Otherwise the total follows the node count.
     return ScriptRequirements(
         excluded_nodes=sorted(excluded_names), min_node_count=math.ceil(max(ratios, default=0))
     )
 
 
-def get_tasks_per_node(job: Fields) -> int:
-    """Return 0 if the script does not set it."""
-    return int(job["NtasksPerN:B:S:C"].partition(":")[0])
-
-
-def get_node_count(job: Fields) -> int:
-    return int(job["NumNodes"].partition("-")[0])
+def parse_count(fields: Fields, key: str) -> int:
+    """Return the first number of a field such as "2-4" or "1:0:*:*", and 0 for one that is not set."""
+    match = re.match(r"\d+", fields.get(key, ""))
+    return int(match[0]) if match else 0
 
 
 def _is_suitable(job: Fields, node: Fields) -> bool:
@@ -51,7 +53,7 @@ def _is_suitable(job: Fields, node: Fields) -> bool:
         *(item for key in ("TresPerNode", "TresPerSocket", "TresPerTask") for item in _parse_gres(job, key)),
         *((name, min(1, count)) for name, count in _parse_gres(job, "TresPerJob")),
     ]
-    cpu_count = int(job["MinCPUsNode"])
+    cpu_count = parse_count(job, "MinCPUsNode")
     memory_mb = _parse_size_mb(job, "MinMemoryNode") or cpu_count * _parse_size_mb(job, "MinMemoryCPU")
     return (
         job["Partition"] in node.get("Partitions", "").split(",")
@@ -59,7 +61,7 @@ def _is_suitable(job: Fields, node: Fields) -> bool:
         and bool(_get_field(job, "Reservation") or not _RESERVED_STATE_PATTERN.search(node["State"]))
         and cpu_count <= count_cpus(node)
         and memory_mb <= int(node["RealMemory"])
-        and _parse_size_mb(job, "MinTmpDiskNode") <= int(node["TmpDisk"])
+        and _parse_size_mb(job, "MinTmpDiskNode") <= parse_count(node, "TmpDisk")
         and all(count <= gres_counts[name] for name, count in required_gres)
         and _has_features(_get_field(job, "Features"), set(node["AvailableFeatures"].split(",")))
     )

@@ -41,6 +41,7 @@ def run_script(
     # As the kernel would run it, but also on a file system that is mounted with noexec.
     interpreter = map(os.fsdecode, script.partition(b"\n")[0][2:].strip().split(None, 1))
     environment = _read_initial_environment() | variables
+    _limit_task_count(environment)
     signal.pthread_sigmask(signal.SIG_BLOCK, {*_FORWARDED_SIGNALS, signal.SIGCHLD})
     _claim_start(directory, latest_start_time)
     exit_code, is_terminated = _supervise_script([*interpreter, script_path, *arguments], environment)
@@ -54,6 +55,15 @@ def _read_initial_environment() -> dict[str, str]:
     """Python may have changed LC_CTYPE since."""
     entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
     return dict(entry.split("=", 1) for entry in entries if "=" in entry[1:] and entry[0] != "=")
+
+
+def _limit_task_count(environment: dict[str, str]) -> None:
+    """sbatch has derived these variables from the requested node count, of which the job may have a part."""
+    names = ("SLURM_NTASKS", "SLURM_NTASKS_PER_NODE", "SLURM_JOB_NUM_NODES")
+    task_count, tasks_per_node, node_count = (int(environment.get(name, 0)) for name in names)
+    if 0 < tasks_per_node * node_count < task_count:
+        environment["SLURM_NTASKS"] = environment["SLURM_NPROCS"] = str(tasks_per_node * node_count)
+        environment["SLURM_TASKS_PER_NODE"] = f"{tasks_per_node}(x{node_count})"
 
 
 def _claim_start(directory: Path, latest_start_time: float) -> None:
