@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 
 from nodelease.pilot.dispatch.duration_affinity import DurationAffinity
 from nodelease.pilot.dispatch.holder_lifetimes import HolderLifetimes
@@ -14,7 +15,18 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 
 # Added to a predicted duration. It covers the launch, and the agent's lead over its kernel timer.
 LAUNCH_OVERHEAD_S = 0.15
-MAX_SKIPPED_TASK_COUNT = 64  # Of one shape, that a node may not start.
+# One more node is reserved for a shape if it has room this many times sooner than those that are.
+RESERVATION_GAIN_FACTOR = 2.0
+RESERVATION_REFRESH_S = 1.0
+
+
+@dataclass(slots=True)
+class _Reservation:
+    """The nodes that start no task of a worse rank than a task for which they have no room yet."""
+
+    sessions: list[Session] = field(default_factory=list)
+    wait_s: float = math.inf  # Until the first of them has room, as predicted at `refreshed_at_s`.
+    refreshed_at_s: float = -math.inf
 
 
 class Placement:
@@ -36,8 +48,7 @@ class Placement:
         self._retries = RetryPolicy(granted_sessions, health)
         self._return_margin_s = return_margin_s
         self._affinity = DurationAffinity(queue)
-        # One node for each shape starts no worse-ranked task, so that small tasks cannot starve large ones.
-        self._reservations: dict[Shape, Session] = {}
+        self._reservations: dict[Shape, _Reservation] = {}  # So that small tasks cannot starve large ones.
 
     def select_task(
         self, session: Session, candidates: list[tuple[Rank, Shape]], now_s: float, clock_offset_s: float
@@ -65,11 +76,45 @@ class Placement:
                 if self._reservations:
                     self._reservations.pop(shape, None)
                 return rank, shape
-            holder = self._reservations.get(shape, session)
-            if holder is session or not holder.is_held_indefinitely:
-                self._reservations[shape] = session
+            if self._reserve_node(session, shape, now_s):
                 return None
         return None
+
+    def _reserve_node(self, session: Session, shape: Shape, now_s: float) -> bool:
+        """Return whether `session` waits for `shape`. Earlier nodes stay, as a prediction can be wrong."""
+        reservation = self._reservations.setdefault(shape, _Reservation())
+        if session in reservation.sessions:
+            return True
+        sessions = reservation.sessions = [each for each in reservation.sessions if each.is_held_indefinitely]
+        if sessions:
+            if now_s >= reservation.refreshed_at_s + RESERVATION_REFRESH_S:
+                reservation.wait_s = min(self._predict_wait_s(each, shape, now_s) for each in sessions)
+                reservation.refreshed_at_s = now_s
+            max_wait_s = reservation.wait_s / RESERVATION_GAIN_FACTOR - RESERVATION_REFRESH_S
+            if (
+                not session.is_held_indefinitely
+                or max_wait_s <= 0
+                or self._predict_wait_s(session, shape, now_s) >= max_wait_s
+            ):
+                return False
+        sessions.append(session)
+        reservation.refreshed_at_s = -math.inf
+        return True
+
+    def _predict_wait_s(self, session: Session, shape: Shape, now_s: float) -> float:
+        """Return the time until `session` has room. An overdue attempt is assumed to double its excess."""
+        ends = []
+        for task, started_at_s, _ in session.attempts.values():
+            if task.id not in session.unsaved_task_ids:
+                duration_s, is_reliable = self._queue.predict_duration(task.id)
+                age_s = now_s - started_at_s
+                ends.append((abs(duration_s - age_s) if is_reliable else age_s, task.entry.shape[:3]))
+        capacity, slots, memory_mb, gpus = session.capacity, shape.slots, shape.memory_mb, shape.gpus
+        for remaining_s, size in sorted(ends, reverse=True):
+            slots, memory_mb, gpus = slots + size[0], memory_mb + size[1], gpus + size[2]
+            if not capacity.count_tasks(Shape(slots, memory_mb, gpus, None)):
+                return remaining_s
+        return 0.0
 
     def exceeds_longest_lifetime(self, entry: Entry) -> bool:
         """Return whether the task's own estimate rules out every node but a loan, also a new one."""
@@ -82,7 +127,7 @@ class Placement:
         self, session: Session, shape: Shape, now_s: float, clock_offset_s: float
     ) -> Rank | None:
         """Return the best task of `shape`, after the first, that `session` may start."""
-        ranks = self._window.list_launchable_ranks(shape, MAX_SKIPPED_TASK_COUNT + 1)[1:]
+        ranks = self._window.list_later_ranks(shape)
         return next(
             (rank for rank in ranks if self._is_eligible(session, rank[2], now_s, clock_offset_s)), None
         )

@@ -3,7 +3,7 @@
 from bisect import insort
 from dataclasses import dataclass, field
 
-from nodelease.pilot.queue.entries import Rank, Shape
+from nodelease.pilot.queue.entries import Rank, Shape, is_failure
 from nodelease.pilot.queue.ready import TaskGroup
 from nodelease.pilot.queue.records import Admitted, Withdrawn
 from nodelease.pilot.queue.task_queue import TaskQueue
@@ -15,12 +15,16 @@ COVERED_PERIOD_S = 0.3
 MAX_EXTRA_TASK_COUNT = 4096
 MIN_TASK_CYCLE_S = 0.001  # The time for which even an empty task occupies its slot.
 MAX_DEFERRAL_COUNT = 1000  # For each shape in one refill, which bounds its duration.
+MAX_SKIPPED_TASK_COUNT = 64  # Of one list, that a node may not start.
 
 
 @dataclass(slots=True)
 class _ShapeWindow:
     launchable: list[Rank] = field(default_factory=list)  # Sorted.
     uncommitted: list[tuple[int, Rank]] = field(default_factory=list)  # With the log position of each.
+    # Launchable and sorted too. They can wait for one busy node, so the window's size does not count them.
+    retries: list[Rank] = field(default_factory=list)
+    retry_offset: int = 0  # Of the part of `retries` that `list_later_ranks` has returned last.
 
 
 class LaunchWindow:
@@ -57,29 +61,40 @@ class LaunchWindow:
                     continue
                 # Only the commit of a dependency's success shows whether its publication has failed.
                 if self._queue.find_unpublished_dependency(rank[2]) is None:
-                    if window.launchable and rank < window.launchable[-1]:
-                        insort(window.launchable, rank)
+                    ranks = window.retries if self._is_retry(rank) else window.launchable
+                    if ranks and rank < ranks[-1]:
+                        insort(ranks, rank)
                     else:
-                        window.launchable.append(rank)
+                        ranks.append(rank)
                     has_new_task = True
                 else:
                     self._queue.append(Withdrawn(rank[2]))
             window.uncommitted = [item for item in window.uncommitted if item[0] > committed_position]
-            if not window.launchable and not window.uncommitted:
+            if not (window.launchable or window.retries or window.uncommitted):
                 del self._windows[shape]
         return has_new_task
 
     def list_candidates(self) -> list[tuple[Rank, Shape]]:
         """Return the best launchable task of each shape, best first."""
-        candidates = [(w.launchable[0], shape) for shape, w in self._windows.items() if w.launchable]
+        candidates = [
+            (min(w.retries[:1] + w.launchable[:1]) if w.retries else w.launchable[0], shape)
+            for shape, w in self._windows.items()
+            if w.launchable or w.retries
+        ]
         candidates.sort()
         return candidates
 
-    def list_launchable_ranks(self, shape: Shape, max_count: int) -> list[Rank]:
-        return self._windows[shape].launchable[:max_count]
+    def list_later_ranks(self, shape: Shape) -> list[Rank]:
+        """Return the best launchable tasks of `shape` after the first, and other retries with each call."""
+        window, count = self._windows[shape], MAX_SKIPPED_TASK_COUNT + 1
+        offset = window.retry_offset + count
+        offset = window.retry_offset = offset if offset < len(window.retries) else count
+        retries = window.retries[:count] + window.retries[offset : offset + count]
+        return sorted(retries + window.launchable[:count])[1:]
 
     def take_task(self, rank: Rank, shape: Shape) -> None:
-        self._windows[shape].launchable.remove(rank)
+        window = self._windows[shape]
+        (window.retries if window.retries and self._is_retry(rank) else window.launchable).remove(rank)
 
     def withdraw_tasks(self, *, only_cancelled: bool) -> None:
         def keep_or_withdraw(rank: Rank) -> bool:
@@ -90,7 +105,12 @@ class LaunchWindow:
 
         for window in self._windows.values():
             window.launchable = [rank for rank in window.launchable if keep_or_withdraw(rank)]
+            window.retries = [rank for rank in window.retries if keep_or_withdraw(rank)]
             window.uncommitted = [item for item in window.uncommitted if keep_or_withdraw(item[1])]
+
+    def _is_retry(self, rank: Rank) -> bool:
+        history = self._queue.tasks[rank[2]].history
+        return bool(history) and any(is_failure(record.outcome) for record in history)
 
     def _predict_launch_count(self, group: TaskGroup, slot_count: int) -> int:
         """Return how many tasks of `group` follow the first of each slot within `COVERED_PERIOD_S`."""
