@@ -3,12 +3,21 @@
 import os
 import signal
 import time
+from pathlib import Path
 
+from nodelease.config import load_site_config
 from nodelease.verify.waiting import wait_until
 from nodelease.verify.workload import Workload
 from tests.cluster.support import assert_gate_passes, assert_granted
 
 KEPT_EVENT_COUNT = 10
+
+
+def count_unarchived_events(cluster, client):
+    """The name of a segment has its last sequence number as the third field."""
+    directory = Path(load_site_config(cluster.site_config_path).archive_directory, "events")
+    archived_sequence = max((int(path.name.split(".")[2]) for path in directory.glob("[0-9]*")), default=0)
+    return sum(event.sequence > archived_sequence for event in client.list_events(limit=1000))
 
 
 def test_history_survives_archiving_and_failovers(start_cluster, tmp_path):
@@ -25,7 +34,7 @@ def test_history_survives_archiving_and_failovers(start_cluster, tmp_path):
                 [leader] = [p for p in cluster.list_processes() if p.role == "scheduler" and p.is_leader]
                 os.kill(leader.pid, signal.SIGKILL)
                 cluster.start_processes([leader.name])
-        wait_until(lambda: len(client.list_events(limit=1000)) < 2 * KEPT_EVENT_COUNT, 60, "the archiving")
+        wait_until(lambda: count_unarchived_events(cluster, client) < 2 * KEPT_EVENT_COUNT, 60, "the archiving")
 
         for unix_time, call in samples:
             assert {client.get_node_history(name, at=unix_time).owner for name in call.nodes} == {call.owner}
