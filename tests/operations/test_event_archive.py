@@ -34,7 +34,9 @@ def test_history_survives_archiving_and_failovers(start_cluster, tmp_path):
                 [leader] = [p for p in cluster.list_processes() if p.role == "scheduler" and p.is_leader]
                 os.kill(leader.pid, signal.SIGKILL)
                 cluster.start_processes([leader.name])
-        wait_until(lambda: count_unarchived_events(cluster, client) < 2 * KEPT_EVENT_COUNT, 60, "the archiving")
+        wait_until(
+            lambda: count_unarchived_events(cluster, client) < 2 * KEPT_EVENT_COUNT, 60, "the archiving"
+        )
 
         for unix_time, call in samples:
             assert {client.get_node_history(name, at=unix_time).owner for name in call.nodes} == {call.owner}
