@@ -2,8 +2,8 @@
 
 **Found by.** An independent test of the core. It was a lead from reading the code.
 
-**Symptom.** It was not shown on a running site. A replica that started without the mount would have archived queues to
-its own disk.
+**Symptom.** A replica that was restarted without the archive's mount marked the empty mount point, which allows archiving
+to the local disk.
 
 **Cause.** One marker is a majority of one, and only the replica's memory knew the verified directory.
 
