@@ -4,20 +4,22 @@ import json
 import os
 import pickle
 import random
+import time
 from functools import partial
 
 import pytest
 
 from nodelease import Client
 from nodelease.local import configuration
-from tests.fault_harness.faults import save_old_disks
-from tests.fault_harness.promises import checks, corruptions, injection, mixed_load
+from tests.fault_harness.faults import FAULTS, save_old_disks
+from tests.fault_harness.promises import checks, contended_load, corruptions, injection, mixed_load
 from tests.fault_harness.promises.record import HOOK_OWNER, Record
 from tests.fault_harness.promises.recording import ThreadGroup, read_final_state, read_node_histories
 
 # The seed fixes the workloads' draws and the order of the faults, but not the timing of the processes.
 SEED = int(os.environ.get("FAULT_SEED") or random.randrange(2**32))
 OUTPUT_DISK_MB = 128
+CONTENDED_FAULT_COUNT, FAULT_FREE_DURATION_S = 2, 30.0
 # Each scheduler starts under a new kernel boot id, as on a machine of its own.
 REBOOT_PATCH = """import pathlib, sys
 if any(argument.startswith("scheduler") for argument in sys.orig_argv):
@@ -41,14 +43,32 @@ def configure_site(monkeypatch, mount_tmpfs, record):
     monkeypatch.setattr(configuration, "update_site_config", extend_site)
 
 
+def create_record(tmp_path, has_hook):
+    record = Record(tmp_path / "record", has_hook)
+    (record.directory / "nodes").mkdir(parents=True)
+    record.shared_directory.mkdir()
+    return record
+
+
+def check_record(cluster, record, task_users, load, corrupted_checks):
+    with Client(cluster.client_config_path) as client:
+        read_final_state(client, record, task_users)
+        record.load_executions()
+        read_node_histories(client, record)
+    (record_path := record.directory / "record.pickle").write_bytes(pickle.dumps(record))
+
+    print(coverage := load.count_coverage(record, cluster.state_directory / "archive"))
+    assert not checks.report_violations(record, load.CHECKS)
+    assert all(coverage.values()), coverage
+    assert corruptions.list_undetected(record_path, corrupted_checks) == []
+
+
 @pytest.mark.timeout(1800)
 def test_promises_hold_under_concurrent_faults(
     mount_tmpfs, patch_daemons, start_routed_cluster, tmp_path, monkeypatch
 ):
     print(f"FAULT_SEED={SEED}")
-    record = Record(tmp_path / "record", has_hook=SEED % 2 == 1)
-    (record.directory / "nodes").mkdir(parents=True)
-    record.shared_directory.mkdir()
+    record = create_record(tmp_path, has_hook=SEED % 2 == 1)
     configure_site(monkeypatch, mount_tmpfs, record)
     record.wall_clock_error_path.write_text("0")
     patch_daemons(REBOOT_PATCH.format(path=str(record.wall_clock_error_path)))
@@ -64,13 +84,24 @@ def test_promises_hold_under_concurrent_faults(
         kill_containment = partial(injection.kill_containment, cluster, record)
         mixed_load.start_users(users, config_path, record, task_users, kill_containment)
         injection.inject_control_faults(cluster, record, random.Random(SEED))
-    with Client(config_path) as client:
-        read_final_state(client, record, task_users)
-        record.load_executions()
-        read_node_histories(client, record)
-    (record_path := record.directory / "record.pickle").write_bytes(pickle.dumps(record))
+    check_record(cluster, record, task_users, mixed_load, mixed_load.CHECKS)
 
-    print(coverage := mixed_load.count_coverage(record, cluster.state_directory / "archive"))
-    assert not checks.report_violations(record, checks.CHECKS)
-    assert all(coverage.values()), coverage
-    assert corruptions.list_undetected(record_path, checks.CHECKS) == []
+
+@pytest.mark.timeout(900)
+def test_contended_load_kills_no_task_for_nobody(start_routed_cluster, tmp_path):
+    """Only a kill long after a fault is judged, so the faults are far apart."""
+    print(f"FAULT_SEED={SEED}")
+    record, generator = create_record(tmp_path, has_hook=False), random.Random(SEED)
+    cluster = start_routed_cluster(contended_load.NODE_COUNT, 2, policy=contended_load.POLICY)
+    task_users = contended_load.start_pilots(cluster.client_config_path, record)
+    save_old_disks(cluster)
+    single_faults = [fault for fault in FAULTS if fault in injection.CONTROL_FAULTS]
+
+    with ThreadGroup(record, generator) as users:
+        contended_load.start_users(users, cluster.client_config_path, record, task_users)
+        time.sleep(FAULT_FREE_DURATION_S)
+        for fault in generator.sample(single_faults, CONTENDED_FAULT_COUNT):
+            injection.inject_control_faults(cluster, record, generator, [fault])
+            time.sleep(contended_load.RECOVERY_S + FAULT_FREE_DURATION_S)
+    own_checks = {name: check for name, check in contended_load.CHECKS.items() if name not in checks.CHECKS}
+    check_record(cluster, record, task_users, contended_load, own_checks)

@@ -68,9 +68,11 @@ class Outage:
     def create_clock(self, boot_id, error_s):
         return ClusterClock(boot_id, lambda: self.now_s, lambda: START_UNIX_TIME_S + self.now_s + error_s)
 
-    def connect_witness(self, term, lag_s):
-        witness = ClockWitness(term, START_UNIX_TIME_S + self.now_s - lag_s)
-        self.clock.record_hello(ServiceHello("boot", witness))
+    def connect_witness(self, term, lag_s, lead_s=None, delay_s=0.0):
+        """The bounds are `lag_s` behind and `lead_s` ahead, and the hello is `delay_s` in transit."""
+        sent_time_s = START_UNIX_TIME_S + self.now_s - delay_s
+        witness = ClockWitness(term, sent_time_s - lag_s, None if lead_s is None else sent_time_s + lead_s)
+        self.clock.record_hello(ServiceHello("boot", witness), self.now_s - delay_s)
 
     def start_term(self, clock, term):
         """Return the error of cluster time."""
@@ -79,13 +81,18 @@ class Outage:
         return clock.read_time_s() - START_UNIX_TIME_S - self.now_s
 
 
-OUTAGES = {  # Test ID: (wall_clock_error_s, witnesses as (term, lag_s), expected_error_s, expected_clock_id)
+OUTAGES = {  # Test ID: (wall_clock_error_s, `connect_witness` arguments, expected_error_s, expected_clock_id)
     "clocks_agree": (0.0, [(3, 0.2)], 0.0, 0),
     "wall_clock_ahead": (3600.0, [(3, 0.2)], -0.2, 4),
     "wall_clock_behind": (-30.0, [(3, 0.2)], -0.2, 4),
     "one_witness_was_paused": (0.0, [(3, 0.2), (3, 20.0)], 0.0, 0),
     "witness_of_an_older_term": (0.0, [(2, -500.0), (3, 0.2), (1, -900.0)], 0.0, 0),
     "wall_clock_behind_by_the_downtime_and_a_late_witness": (-60.0, [(3, 90.0)], -60.0, 4),
+    "both_bounds_and_wall_clock_ahead": (3600.0, [(3, 0.2, 0.1)], 0.1, 0),
+    "both_bounds_and_wall_clock_behind": (-8.0, [(3, 0.2, 9.0), (3, 7.0, 0.1)], 0.1, 0),
+    "distant_bounds": (3600.0, [(3, 0.2, 2.0)], -0.2, 4),
+    "both_bounds_in_a_delayed_hello": (3600.0, [(3, 0.2, 0.1, 5.0)], -5.2, 4),
+    "upper_bound_of_an_older_term": (3600.0, [(2, 0.2, 0.1), (3, 0.2), (2, 0.2, 0.1)], -0.2, 4),
     "no_witness": (0.0, [], 0.0, 4),
     "no_witness_and_wall_clock_behind": (-3600.0, [], -60.0, 4),
 }
@@ -98,8 +105,8 @@ OUTAGES = {  # Test ID: (wall_clock_error_s, witnesses as (term, lag_s), expecte
 )
 def test_witnesses_bound_the_downtime(wall_clock_error_s, witnesses, expected_error_s, expected_clock_id):
     outage = Outage(wall_clock_error_s)
-    for term, lag_s in witnesses:
-        outage.connect_witness(term, lag_s)
+    for witness in witnesses:
+        outage.connect_witness(*witness)
     assert outage.clock.needs_witness == (expected_clock_id != 0)
     assert outage.start_term(outage.clock, 4) == pytest.approx(expected_error_s, abs=0.002)
     assert outage.clock.clock_id == expected_clock_id
@@ -189,9 +196,9 @@ def test_clock_id_outlives_its_term():
 
 def test_wait_for_a_witness_ends_one_backoff_after_the_first_agent():
     outage = Outage()
-    outage.clock.record_hello(ServiceHello("restarted"))
+    outage.clock.record_hello(ServiceHello("restarted"), outage.now_s)
     outage.now_s += 10
-    outage.clock.record_hello(AgentHello("restarted", NodeDescription("", 1)))
+    outage.clock.record_hello(AgentHello("restarted", NodeDescription("", 1)), outage.now_s)
     assert outage.clock.needs_witness
     outage.now_s += MAX_BACKOFF_S
     assert not outage.clock.needs_witness
@@ -216,7 +223,7 @@ def test_replica_that_would_refuse_open_requests_lets_the_others_claim_first(
 ):
     """It has restarted, and its wait for further witnesses is over."""
     outage = Outage(wall_clock_error_s)
-    outage.clock.record_hello(AgentHello("boot", NodeDescription("", 1)))
+    outage.clock.record_hello(AgentHello("boot", NodeDescription("", 1)), outage.now_s)
     outage.connect_witness(3, 0.0)
     outage.now_s += MAX_BACKOFF_S
     outage.clock.track_heartbeat(outage.payload)

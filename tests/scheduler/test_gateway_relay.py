@@ -30,6 +30,7 @@ CHANGED_FIELDS = {"state": "ended", "end_reason": "end_time"}
 class QueueConnection:
     def __init__(self, serial_number=0):
         self.peer, self.serial_number = Identity("agent", f"node{serial_number}"), serial_number
+        self.created_at_s = 0.0
         self.queue, self.is_closed = {}, False
 
     def send(self, message, collapse_key=None):

@@ -76,7 +76,8 @@ class Failover:
             inbox, self._inbox = self._inbox, []
             for name, message in inbox:
                 if isinstance(message, LeaderAnnouncement):
-                    self.greeted_names.append(name)
+                    if message.peer_clock_s is None:  # Otherwise it is a repetition.
+                        self.greeted_names.append(name)
                 elif name in self.cluster.agents:
                     self.cluster.agents[name].apply_message(message)
             for name in self.greeted_names:

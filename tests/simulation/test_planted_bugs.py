@@ -163,7 +163,7 @@ def kill_at_signal_time(monkeypatch):
 
 
 def ignore_clock_witnesses(monkeypatch):
-    monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello: None)
+    monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello, connected_at_s: None)
 
 
 def acknowledge_unconfirmed_extension(monkeypatch):

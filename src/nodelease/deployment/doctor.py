@@ -1,6 +1,7 @@
 """Checks of one machine. Its certificates determine which daemons it runs, and so which checks apply."""
 
 import asyncio
+import math
 import os
 import shutil
 import signal
@@ -42,7 +43,8 @@ from nodelease.store.status import get_store_status
 from nodelease.store.versions import find_version_defect, is_outdated
 from nodelease.transport.tls import Identity
 
-MAX_CLOCK_OFFSET_S = 5.0
+MAX_CLOCK_OFFSET_S = 0.5
+CLOCK_SAMPLE_COUNT, CLOCK_SAMPLE_INTERVAL_S = 11, 0.1  # They span a change of the Date header.
 REQUEST_TIMEOUT_S = 3.0
 
 
@@ -177,18 +179,28 @@ async def _check_scheduler(config: SiteConfig, replica: SchedulerReplica) -> Fin
     check = f"scheduler {replica.name}"
     try:
         context = ssl.create_default_context(cafile=Path(config.tls_directory, "ca.pem"))
-        async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session,
-            session.get(f"https://{replica.http_address}/", ssl=context, allow_redirects=False) as response,
-        ):
-            # The header is rounded down to a second.
-            offset_s = time.time() - parsedate_to_datetime(response.headers["Date"]).timestamp() - 0.5
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session:
+            offset_s = await _measure_clock_offset(session, f"https://{replica.http_address}/", context)
     except (OSError, aiohttp.ClientError) as error:
         return Finding(check, "error", f"{replica.http_address}: {_describe_connection_error(error)}")
     status: Literal["ok", "warning"] = "warning" if abs(offset_s) > MAX_CLOCK_OFFSET_S else "ok"
-    return Finding(
-        check, status, f"reachable; the local wall clock's offset from it is {round(offset_s):+d} s"
-    )
+    return Finding(check, status, f"reachable; the local wall clock's offset from it is {offset_s:+.1f} s")
+
+
+async def _measure_clock_offset(session: aiohttp.ClientSession, url: str, context: ssl.SSLContext) -> float:
+    """Return the offset nearest to 0 that every sample permits. A Date header is rounded down to a second."""
+    min_offset_s, max_offset_s = -math.inf, math.inf
+    for index in range(CLOCK_SAMPLE_COUNT):
+        await asyncio.sleep(CLOCK_SAMPLE_INTERVAL_S if index else 0)
+        sent_time = time.time()
+        async with session.get(url, ssl=context, allow_redirects=False) as response:
+            server_time = parsedate_to_datetime(response.headers["Date"]).timestamp()
+            min_offset_s = max(min_offset_s, sent_time - server_time - 1)
+            max_offset_s = min(max_offset_s, time.time() - server_time)
+            await response.read()
+        if min_offset_s >= -MAX_CLOCK_OFFSET_S and max_offset_s <= MAX_CLOCK_OFFSET_S:
+            break
+    return min(max(0.0, min_offset_s), max_offset_s)
 
 
 def _describe_connection_error(error: BaseException) -> str:

@@ -29,3 +29,20 @@ class PeerClock:
         """Return a time that the peer's clock reaches no later than ours reaches `local_time_s`."""
         elapsed_s = local_time_s - self._received_at_s
         return self._reading_s + elapsed_s - abs(elapsed_s) * MAX_CLOCK_DRIFT
+
+
+class PeerClockLimit:
+    """An upper bound of a peer's clock. It is a `PeerClock` with both time axes reversed."""
+
+    __slots__ = ("_reversed",)
+
+    def __init__(self) -> None:
+        self._reversed = PeerClock()
+
+    def record_limit(self, limit_s: float, local_time_s: float) -> None:
+        """The peer's clock had not passed `limit_s` when ours reached `local_time_s`."""
+        self._reversed.record_reading(-limit_s, -local_time_s)
+
+    def convert_time(self, local_time_s: float) -> float:
+        """Return a time that the peer's clock has not passed at `local_time_s`, or infinity."""
+        return -self._reversed.convert_time(-local_time_s)

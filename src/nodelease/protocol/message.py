@@ -27,13 +27,15 @@ class LeaderAnnouncement(Message):
 
     term: int
     cluster_time_s: float | None = None  # When it was sent. It is repeated, to keep `ClockWitness` accurate.
+    peer_clock_s: float | None = None  # The receiver's clock had reached this at `cluster_time_s`.
 
 
 class ClockWitness(Part, frozen=True):
-    """In a hello: a lower bound of cluster time, from the announcement of `term` and the sender's clock."""
+    """In a hello: bounds of cluster time, from the announcements of `term` and the sender's clock."""
 
     term: int
-    cluster_time_s: FiniteFloat
+    cluster_time_s: FiniteFloat  # The lower bound.
+    max_cluster_time_s: FiniteFloat | None = None  # None until an announcement has had a `peer_clock_s`.
 
 
 class LeaseTimeouts(Part, frozen=True):

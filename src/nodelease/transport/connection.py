@@ -18,6 +18,7 @@ from typing import Any, Protocol, cast
 
 import msgspec
 
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import PROTOCOL_VERSION, Message
 from nodelease.protocol.node import Probe, ProbeUnacknowledged
 from nodelease.transport.tls import Identity, get_identity
@@ -73,6 +74,7 @@ class PeerConnection(Protocol):
 
     peer: Identity
     serial_number: int
+    created_at_s: float
 
     def send(self, message: Message, collapse_key: str | None = None) -> None: ...
 
@@ -90,6 +92,7 @@ class Connection(asyncio.Protocol):
         """`select_handler` authorizes the peer: it returns None to refuse the connection."""
         self.peer = Identity("", "")
         self.serial_number = next(SERIAL_NUMBERS)  # A server draws it before it answers the TLS handshake.
+        self.created_at_s = read_clock_s()  # So the peer composes each message after this time.
         self.closed = asyncio.Event()
         self._select_handler = select_handler
         self._handler: Handler | None = None

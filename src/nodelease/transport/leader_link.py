@@ -1,6 +1,7 @@
 """Warm connections to every scheduler replica, of which the one to the leader carries messages."""
 
 import asyncio
+import math
 import ssl
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from nodelease.config import SchedulerReplica
-from nodelease.protocol.clock import PeerClock, read_clock_s
+from nodelease.protocol.clock import PeerClock, PeerClockLimit, read_clock_s
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, NodeReport, Probe, Revoke
 from nodelease.protocol.service_host import PilotFenced, PilotHello, ServiceHello
@@ -30,6 +31,7 @@ class LeaderLink:
         self._hello, self._on_message = hello, on_message
         self._read_clock_s: Callable[[], float] = read_clock_s
         self._cluster_clock: PeerClock | None = None
+        self._cluster_clock_limit = PeerClockLimit()
         self._server_name = None if isinstance(hello, AgentHello) else SERVICE_SERVER_NAME
         self._handler = Handler(message_type, self._send_hello, self._handle_message, lambda _: None)
         self._term, self._nonce = 0, 0.0
@@ -56,8 +58,12 @@ class LeaderLink:
             self._leader.send(message, collapse_key)
 
     def _send_hello(self, connection: Connection) -> None:
-        clock = self._cluster_clock
-        witness = ClockWitness(self._term, clock.convert_time(self._read_clock_s())) if clock else None
+        witness, now_s = None, self._read_clock_s()
+        if clock := self._cluster_clock:
+            limit_s = self._cluster_clock_limit.convert_time(now_s)
+            witness = ClockWitness(
+                self._term, clock.convert_time(now_s), limit_s if limit_s < math.inf else None
+            )
         connection.send(replace(self._hello, witness=witness))
 
     def _handle_message(self, connection: Connection, message: Message) -> None:
@@ -65,11 +71,13 @@ class LeaderLink:
             if message.term < self._term:
                 return
             if message.term > self._term:
-                self._cluster_clock, self._nonce = None, 0.0
+                self._cluster_clock, self._cluster_clock_limit, self._nonce = None, PeerClockLimit(), 0.0
             if message.cluster_time_s is not None:
                 self._cluster_clock = self._cluster_clock or PeerClock()
                 self._cluster_clock.record_reading(message.cluster_time_s, self._read_clock_s())
                 self._nonce = max(self._nonce, message.cluster_time_s)
+                if message.peer_clock_s is not None:
+                    self._cluster_clock_limit.record_limit(message.cluster_time_s, message.peer_clock_s)
             self._term, self._leader = message.term, connection
         elif connection is self._leader and isinstance(message, Probe | Revoke):
             self._nonce = max(self._nonce, message.nonce)

@@ -134,6 +134,12 @@ def _has_hung_file_system(record, node, start_time, end_time):
     )
 
 
+def _has_stopped_copier(record, node, start_time, end_time):
+    """The fault `keepers` stops every child of the agent, and the copier is one."""
+    faults = list_node_faults(record, node, start_time, end_time)
+    return any((fault.target, fault.kind) == ("keepers", "stop") for fault in faults)
+
+
 def check_output_loss(record):
     """Output is reported as incomplete if it is, and it is only if it needed the disk while that was full."""
     for name, task, seen, executions, _ in _iterate_results(record):
@@ -154,7 +160,10 @@ def check_output_loss(record):
             is_complete = log == f"{call.id} 0 0\n".encode()
             times = (call.ended_answer.start_time - FAILOVER_TOLERANCE_S, call.ended_answer.end_time)
             was_disk_full = list_faults(record, "full", *times)
-            if rank.output_error == PENDING_COPY_ERROR and _has_hung_file_system(record, rank.node, *times):
+            if rank.output_error == PENDING_COPY_ERROR and (
+                _has_hung_file_system(record, rank.node, *times)
+                or _has_stopped_copier(record, rank.node, *times)
+            ):
                 continue  # The copy may have ended before the log was read.
             if is_complete == bool(rank.output_error) or not (is_complete or was_disk_full):
                 yield f"{rank} of {call.id} has {log=}"

@@ -1,15 +1,11 @@
 """The checks of urgent and batch commands."""
 
-import math
-
-from nodelease.protocol.resources import UrgentRequest
 from tests.fault_harness.promises.cluster_users import JOB_WALLTIME_S
 from tests.fault_harness.promises.queries import (
     CLOCK_TOLERANCE_S,
     FAILOVER_TOLERANCE_S,
     group_by,
     has_node_fault,
-    list_faults,
     list_node_faults,
 )
 
@@ -34,17 +30,9 @@ def check_command_starts(record):
     for call in record.urgent_calls:
         is_granted = call.final_answer is not None and call.final_answer.status == "granted"
         deadline_time = call.sent_time + call.deadline_s
-        ended = call.ended_answer or call.final_answer
-        commit_time = ended.start_time - CLOCK_TOLERANCE_S if is_granted else math.inf
         for execution in commands[f"urgent:{call.id}"]:
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
-            # An init that is stopped between its check of the deadline and the spawn continues afterwards.
-            # One that was stopped before the grant's commit has not reached that check.
-            is_late &= not any(
-                (fault.target, fault.kind) == ("inits", "stop") and fault.applied_time > commit_time
-                for fault in list_node_faults(record, execution.node, deadline_time, deadline_time)
-            )
             if not (is_granted and execution.node in call.final_answer.nodes) or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
 
@@ -69,21 +57,12 @@ def _may_kill_command(faults):
     return any(fault.kind not in PARTITIONS for fault in faults)
 
 
-def _has_lost_deadline(record, run, rank):
-    """Every scheduler restarted with another wall clock before the Grant of an urgent request was sent."""
-    faults = list_faults(record, "step_wall_clock", run.start_time, run.end_time)
-    return (
-        isinstance(run, UrgentRequest)
-        and rank.state == "not_started"
-        and any(run.start_time - FAILOVER_TOLERANCE_S < fault.applied_time for fault in faults)
-    )
-
-
 def check_rank_results(record):
     """Without a fault of its node, a rank starts and is reported truly. No partition kills it."""
+    granted_ids = {call.id for call in record.urgent_calls if call.answer.status == "granted"}
     for run, rank, execution, is_feasible in iterate_ranks(record):
-        is_start_due = is_feasible and not _has_lost_deadline(record, run, rank)
         faults, name = _list_rank_faults(record, run, rank), f"{rank} of {run.id}"
+        is_start_due = is_feasible or (run.id in granted_ids and not faults)
         has_succeeded = execution is not None and "success" in execution.times
         is_endless = run.id.startswith("blocker")
         expected_state = ("timed_out" if is_endless else "exited") if execution else "not_started"

@@ -92,7 +92,7 @@ def _uncount_attempt(record):
     queue.results[task_id][0].result.task.attempt_count = 0
 
 
-def _refuse_without_clock_step(record):
+def _refuse_in_clock_step(record):
     call = next(call for call in record.urgent_calls if call.is_feasible and call.answer.status == "granted")
     call.answer.status, call.answer.reason, call.answer.secured_node_count = (
         "refused",
@@ -100,15 +100,15 @@ def _refuse_without_clock_step(record):
         0,
     )
     call.final_answer = call.answer
-    record.faults = [fault for fault in record.faults if fault.start_time > call.answered_time]
+    step_time = (call.sent_time + call.answered_time) / 2
+    record.faults.append(Fault("all_scheduler", "step_wall_clock", [], step_time, step_time))
 
 
 def _start_late_in_stopped_init(record):
-    """The init was stopped before the request was sent, so its own check must have refused the start."""
     owners = {f"urgent:{call.id}" for call in record.urgent_calls}
     execution = next(e for e in record.executions if e.owner in owners)
     execution.times["spawn"] += 60
-    record.faults.append(Fault("inits", "stop", [execution.node], 0.0, 0.0, math.inf))
+    record.faults.append(Fault("inits", "stop", [execution.node], execution.start_time))
 
 
 def _report_successes_as_timed_out(record):
@@ -250,7 +250,7 @@ CORRUPTIONS = {
     "check_no_needless_attempt": [_forget_faults],
     "check_dependencies": [_cancel_success],
     "check_result_directories": [_unpublish_result],
-    "check_urgent_answers": [_delay_answer, _refuse_without_clock_step],
+    "check_urgent_answers": [_delay_answer, _refuse_in_clock_step],
     "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
     "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
     "check_command_walltimes": [_shorten_executions, _prolong_executions],

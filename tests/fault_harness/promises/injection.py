@@ -41,9 +41,9 @@ WALL_CLOCK_STEPS_S = (50_000.0, -50_000.0, 8.0, -8.0)  # Beyond a pilot's wallti
 LONG_FAULT_S = 13.0  # Longer than the pilot lease and the node timeout.
 
 
-def inject_control_faults(cluster, record, generator):
-    """Inject each of `CONTROL_FAULTS` once."""
-    for target, kind in generator.sample(CONTROL_FAULTS, len(CONTROL_FAULTS)):
+def inject_control_faults(cluster, record, generator, faults=CONTROL_FAULTS):
+    """Inject each of `faults` once."""
+    for target, kind in generator.sample(faults, len(faults)):
         duration_s, pause_s = draw_duration(generator), generator.uniform(0.5, 2.5)
         wait_for_store_members(cluster)
         if target.startswith("all_"):

@@ -4,14 +4,7 @@ import math
 
 from nodelease.config import Timeouts
 from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S
-from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by, has_node_fault, list_faults
-
-
-def is_refused_for_clock(record, call):
-    """A request that is open while every scheduler restarts with another wall clock has no known deadline."""
-    faults = list_faults(record, "step_wall_clock", call.sent_time, call.answered_time)
-    is_refused = call.answer.status == "refused" and "no two clocks agree" in (call.answer.reason or "")
-    return is_refused and any(call.sent_time < fault.applied_time < call.answered_time for fault in faults)
+from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by, has_node_fault
 
 
 def check_urgent_answers(record):
@@ -19,7 +12,7 @@ def check_urgent_answers(record):
         answer, final = call.answer, call.final_answer
         if call.answered_time > call.sent_time + call.deadline_s:
             yield f"late answer: {call}"
-        elif call.is_feasible and answer.status != "granted" and not is_refused_for_clock(record, call):
+        elif call.is_feasible and answer.status != "granted":
             yield f"feasible, but not granted: {call}"
         elif answer.status != "unavailable" and (
             final is None or (final.status, final.nodes) != (answer.status, answer.nodes)

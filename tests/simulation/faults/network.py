@@ -53,6 +53,7 @@ class Socket:
     ) -> None:
         self.peer, self.process = peer, process
         self.serial_number = next(SERIAL_NUMBERS)
+        self.created_at_s = process.machine.read_clock_s()
         self.remote = self
         self.is_closed = False
         self.on_close: Callable[[], None] = lambda: None

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from nodelease.protocol.clock import PeerClock, read_clock_s
+from nodelease.protocol.clock import PeerClock, PeerClockLimit, read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.node import AgentHello
 from nodelease.store.client import StoreClient
@@ -65,6 +65,7 @@ class ClusterClock:
         self._advances: tuple[tuple[int, float], ...] = ()
         self._term_confirmed_at_s = -math.inf  # No later term was claimed before this time.
         self._witness_term, self._witness_estimate = 0, PeerClock()
+        self._witness_limit = PeerClockLimit()  # Of the cluster time of `_witness_term`.
         self._first_agent_hello_at_s = math.inf
 
     @property
@@ -82,27 +83,47 @@ class ClusterClock:
             return True
         if not self._tracked_payload:
             return False
-        wall_estimate_s = self._estimate_by_wall_clock(_decode_heartbeat(self._tracked_payload))
-        return self._is_confirmed_by_witness(wall_estimate_s, self._read_clock_s())
+        now_s = self._read_clock_s()
+        second_estimate_s = self._select_second_estimate(_decode_heartbeat(self._tracked_payload), now_s)
+        return self._is_confirmed_by_witness(second_estimate_s, now_s)
 
-    def _is_confirmed_by_witness(self, wall_estimate_s: float, now_s: float) -> bool:
+    def _select_second_estimate(self, heartbeat: Heartbeat, now_s: float) -> float:
+        """Return the time by the wall clock, or the witnesses' upper bound if only that is confirmed."""
+        wall_estimate_s = heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
+        limit_s = self._witness_limit.convert_time(now_s) + self._sum_advances_after(self._witness_term)
+        uses_limit = (
+            self._max_lag_s > MAX_LAG_AFTER_TWO_CHANGES_S
+            and self._witness_term >= self.clock_id
+            and not self._is_confirmed_by_witness(wall_estimate_s, now_s)
+            and self._is_confirmed_by_witness(limit_s, now_s)
+        )
+        return limit_s if uses_limit else wall_estimate_s
+
+    def _sum_advances_after(self, known_term: int) -> float:
+        return sum(advance_s for term, advance_s in self._advances if term > known_term)
+
+    def _is_confirmed_by_witness(self, second_estimate_s: float, now_s: float) -> bool:
         if self._witness_term < self._min_witness_term:
             return False
         witness_time_s = self._witness_estimate.convert_time(now_s)
         lower_bound_s = max(self._estimate.convert_time(now_s), witness_time_s)
         tolerance_s = MAX_LAG_AFTER_TWO_CHANGES_S
-        return lower_bound_s - tolerance_s <= wall_estimate_s <= witness_time_s + tolerance_s
+        return lower_bound_s - tolerance_s <= second_estimate_s <= witness_time_s + tolerance_s
 
-    def record_hello(self, hello: Hello) -> None:
+    def record_hello(self, hello: Hello, connected_at_s: float) -> None:
+        """The peer has composed `hello` after `connected_at_s`."""
         now_s, witness = self._read_clock_s(), hello.witness
         if isinstance(hello, AgentHello):
             self._first_agent_hello_at_s = min(self._first_agent_hello_at_s, now_s)
         if witness is not None:
             self._record_witness(witness.term, witness.cluster_time_s, now_s)
+            if witness.term == self._witness_term and witness.max_cluster_time_s is not None:
+                self._witness_limit.record_limit(witness.max_cluster_time_s, connected_at_s)
 
     def _record_witness(self, term: int, cluster_time_s: float, now_s: float) -> None:
         if term > self._witness_term:
             self._witness_term, self._witness_estimate = term, PeerClock()
+            self._witness_limit = PeerClockLimit()
         if term == self._witness_term:
             self._witness_estimate.record_reading(cluster_time_s, now_s)
 
@@ -152,30 +173,27 @@ class ClusterClock:
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
             self._term = leadership.writer.term
-            self._apply_downtime(self._estimate_by_wall_clock(heartbeat), now_s)
+            self._apply_downtime(self._select_second_estimate(heartbeat, now_s), now_s)
             self._followed_term = self._term
         self._offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
-    def _estimate_by_wall_clock(self, heartbeat: Heartbeat) -> float:
-        return heartbeat.cluster_time_s + self._read_unix_time_s() - heartbeat.unix_time_s
-
-    def _apply_downtime(self, wall_estimate_s: float, now_s: float) -> None:
+    def _apply_downtime(self, second_estimate_s: float, now_s: float) -> None:
         """Move the estimate on by its lag, and start a new `clock_id` unless the result is verified.
 
-        The wall clock supplies the lag unless the heartbeats or the witnesses rule its value out. A witness
-        is only a lower bound, so it verifies the result only if the wall clock agrees with it.
+        `second_estimate_s` supplies the lag unless the heartbeats or the witnesses rule its value out. The
+        witnesses' lower bound verifies the result only if `second_estimate_s` agrees with it.
         """
         is_warm = self._max_lag_s <= MAX_LAG_AFTER_TWO_CHANGES_S
-        is_verified = is_warm or self._is_confirmed_by_witness(wall_estimate_s, now_s)
+        is_verified = is_warm or self._is_confirmed_by_witness(second_estimate_s, now_s)
         has_witness = not is_warm and self._witness_term > 0
         if has_witness:
             self._estimate.record_reading(self._witness_estimate.convert_time(now_s), now_s)
         max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
         may_be_ahead = has_witness and self._witness_term < self._min_witness_term
         lower_bound_s = self._estimate.convert_time(now_s)
-        if 0 < wall_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
-            self._estimate.record_reading(wall_estimate_s, now_s)
+        if 0 < second_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
+            self._estimate.record_reading(second_estimate_s, now_s)
             may_be_ahead = True
         if is_verified:
             self._repeat_missed_advances(
@@ -187,8 +205,7 @@ class ClusterClock:
 
     def _repeat_missed_advances(self, lower_bound_s: float, known_term: int, now_s: float) -> None:
         """Deadlines from terms after `known_term` include advances that `lower_bound_s` may lack."""
-        missed_s = sum(advance_s for term, advance_s in self._advances if term > known_term)
-        self._estimate.record_reading(lower_bound_s + missed_s, now_s)
+        self._estimate.record_reading(lower_bound_s + self._sum_advances_after(known_term), now_s)
         if (advance_s := self._estimate.convert_time(now_s) - lower_bound_s) > 0:
             self._advances = (*self._advances, (self._term, advance_s))[-MAX_ADVANCE_COUNT:]
 

@@ -1,6 +1,7 @@
 """A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
 
 import itertools
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
@@ -45,6 +46,8 @@ class Peers:
         self._clock = clock
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
+        # The agents whose latest announcement had no `peer_clock_s`, because they had not yet reported.
+        self._unanchored_agents: OrderedDict[PeerConnection, None] = OrderedDict()
         self._leader: LeaderDriver | None = None
         self._hellos: dict[PeerConnection, Hello] = {}
         self._agent_hellos: dict[str, AgentHello] = {}  # By name.
@@ -87,6 +90,7 @@ class Peers:
     def set_leader(self, leader: LeaderDriver | None) -> None:
         self._leader, self._standby, self._unsent_grants = leader, None, []
         self._announced_times_s.clear()
+        self._unanchored_agents.clear()
         self._ungreeted, self._greeting_order = {}, iter(())
         if leader is None:
             return
@@ -180,6 +184,13 @@ class Peers:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
         self._greet_next_peers(self._leader)
+        self._repeat_announcements(ledger)
+
+    def _repeat_announcements(self, ledger: Ledger) -> None:
+        for connection in list(itertools.islice(self._unanchored_agents, REPEATED_ANNOUNCEMENT_BATCH_SIZE)):
+            self._unanchored_agents.move_to_end(connection)
+            if self._convert_to_agent_time(connection, ledger.now_s) is not None:
+                self._send_announcement(connection, ledger.term)
         oldest = list(itertools.islice(self._announced_times_s.items(), REPEATED_ANNOUNCEMENT_BATCH_SIZE))
         for connection, announced_time_s in oldest:
             if ledger.now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
@@ -198,7 +209,20 @@ class Peers:
     def _send_announcement(self, connection: PeerConnection, term: int) -> None:
         self._announced_times_s[connection] = now_s = self._clock.read_time_s()
         self._announced_times_s.move_to_end(connection)
-        connection.send(LeaderAnnouncement(term, now_s))
+        agent_clock_s = self._convert_to_agent_time(connection, now_s)
+        if agent_clock_s is None and connection.peer.role == "agent":
+            self._unanchored_agents[connection] = None
+        else:
+            self._unanchored_agents.pop(connection, None)
+        connection.send(LeaderAnnouncement(term, now_s, agent_clock_s))
+
+    def _convert_to_agent_time(self, connection: PeerConnection, time_s: float) -> float | None:
+        """Return None unless the peer is an agent that has reported to this leader."""
+        if self._leader is None or connection.peer.role != "agent":
+            return None
+        node = self._leader.scheduler.ledger.nodes.get(connection.peer.name)
+        clock_s = node.clock.convert_time(time_s) if node else -math.inf
+        return clock_s if clock_s > -math.inf else None
 
     def handle_message(self, connection: PeerConnection, message: Message) -> None:
         hello = self._hellos.get(connection)
@@ -209,7 +233,7 @@ class Peers:
                     return
                 self.handle_close(previous)
                 previous.close()
-            self._clock.record_hello(message)
+            self._clock.record_hello(message, connection.created_at_s)
             self._hellos[connection] = message
             self._connections[_get_key(connection, message)] = connection
             if isinstance(message, AgentHello):
@@ -242,6 +266,7 @@ class Peers:
     def handle_close(self, connection: PeerConnection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
             self._announced_times_s.pop(connection, None)
+            self._unanchored_agents.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
             is_known = self._ungreeted.pop(connection, None) is None
             if isinstance(hello, AgentHello):

@@ -37,6 +37,7 @@ class AgentOpened(Message):
 
     serial_number: int
     name: str
+    created_at_s: float
 
 
 class FromAgent(Message):

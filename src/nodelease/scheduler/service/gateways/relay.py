@@ -50,7 +50,7 @@ class GatewayEnd:
 
     def handle_open(self, agent: PeerConnection) -> None:
         self._agents[agent.serial_number] = agent
-        self._link.send(AgentOpened(agent.serial_number, agent.peer.name))
+        self._link.send(AgentOpened(agent.serial_number, agent.peer.name, agent.created_at_s))
 
     def handle_close(self, serial_number: int) -> None:
         for index in (self._agents, self._reports, self._heartbeats):
@@ -106,10 +106,11 @@ class GatewayEnd:
 class RelayedConnection:
     """An agent's connection that ends in a gateway."""
 
-    __slots__ = ("_end", "is_closed", "peer", "report", "serial_number")
+    __slots__ = ("_end", "created_at_s", "is_closed", "peer", "report", "serial_number")
 
-    def __init__(self, end: "ReplicaEnd", serial_number: int, name: str) -> None:
-        self.peer, self.serial_number = Identity("agent", name), serial_number
+    def __init__(self, end: "ReplicaEnd", opened: AgentOpened) -> None:
+        self.peer, self.serial_number = Identity("agent", opened.name), opened.serial_number
+        self.created_at_s = opened.created_at_s
         self.report: NodeReport | None = None  # The latest.
         self.is_closed = False
         self._end = end
@@ -157,7 +158,7 @@ class ReplicaEnd:
         elif isinstance(message, GatewayStatus):
             self._handle_heartbeats(message.heartbeats)
         elif isinstance(message, AgentOpened):
-            self.agents[message.serial_number] = RelayedConnection(self, message.serial_number, message.name)
+            self.agents[message.serial_number] = RelayedConnection(self, message)
         else:
             self._remove_agent(message.serial_number)
 
