@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.protocol.allocation import Release
-from nodelease.protocol.resources import PilotResize, ReservationSpec
+from nodelease.protocol.errors import ConflictError, ForbiddenError
+from nodelease.protocol.resources import NodeSelection, PilotResize, Principal, ReservationSpec
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 
@@ -74,3 +75,45 @@ def test_release_that_would_move_the_minimum_onto_reserved_nodes_waits(reserved_
     cluster.scheduler.delete_reservation("gpu", cluster.now_s)
     cluster.send_as_pilot("a", release)
     assert pilot.nodes.keys().isdisjoint(cluster.plain_names)
+
+
+def extend_run(cluster, run_id, walltime_s, **arguments):
+    run = cluster.scheduler.get_run("urgent" if run_id[0] == "u" else "job", run_id)
+    cluster.scheduler.extend_run(run, walltime_s, cluster.now_s, **arguments)
+
+
+def test_extension_of_a_quarantined_node_does_not_break_a_reservation():
+    cluster = create_cluster(2, 0)
+    request_id = cluster.request_urgent(1, "other", walltime_s=100)
+    create_reservation(cluster, "beamtime", 2, gpus=0, start_after_s=200)
+    cluster.scheduler.handle_agent_disconnect(cluster.get_run(request_id).nodes[0], cluster.now_s)
+    with pytest.raises(ConflictError, match="reservation:beamtime waits for the nodes"):
+        extend_run(cluster, request_id, 500)
+    extend_run(cluster, request_id, 150)
+
+
+def test_job_is_not_extended_into_its_users_reservation():
+    cluster = create_cluster(2, 0)
+    job_id = cluster.submit_job(1, 100)
+    create_reservation(cluster, "beamtime", 2, gpus=0, start_after_s=200)
+    with pytest.raises(ConflictError, match="reservation:beamtime waits for the nodes"):
+        extend_run(cluster, job_id, 500)
+
+
+def test_extension_is_held_to_the_quota_once_the_reservation_is_gone():
+    cluster, principal = create_cluster(4, 0), Principal("user", "urgent", urgent_node_quota=1)
+    create_reservation(cluster, "beamtime", 3, gpus=0)
+    request_id = cluster.request_urgent(3)
+    extend_run(cluster, request_id, 200, principal=principal)
+    cluster.scheduler.delete_reservation("beamtime", cluster.now_s)
+    with pytest.raises(ForbiddenError, match="the 3 nodes of open requests exceed urgent_node_quota=1"):
+        extend_run(cluster, request_id, 300, principal=principal)
+
+
+def test_drain_that_breaks_a_reservation_records_an_event():
+    cluster = create_cluster(2, 3)
+    create_reservation(cluster, "gpu", 2, gpus=1, start_after_s=5000)
+    for name in [cluster.plain_names[0], *cluster.gpu_names[:2]]:
+        cluster.scheduler.drain_nodes(NodeSelection(nodes=[name]), cluster.now_s)
+    details = [event.detail for event in cluster.scheduler.ledger.events if event.kind == "reservation_short"]
+    assert details == ["reservation:gpu of user lacks 1 of its 2 nodes"]

@@ -255,9 +255,20 @@ class Scheduler:
         """`is_admin` lifts the limits for users, here and for pilots."""
         return submissions.submit_job(self._set_time(now_s), spec, user, secret, is_admin=is_admin)
 
-    def extend_run(self, run: Run, walltime_s: float, now_s: float, *, is_admin: bool = False) -> None:
+    def extend_run(
+        self,
+        run: Run,
+        walltime_s: float,
+        now_s: float,
+        *,
+        is_admin: bool = False,
+        principal: Principal | None = None,
+    ) -> None:
+        """`principal` is the caller, whose urgent quota applies."""
         if not is_admin:
             limits.check_walltime_limit(self.ledger, walltime_s)
+        if principal and run.record.urgent and run.ranks and walltime_s > run.record.spec.walltime_s:
+            limits.check_urgent_quota(self._set_time(now_s), principal, 0, now_s)
         runs.extend_run(self._set_time(now_s), run, walltime_s)
 
     def cancel_run(self, run: Run, now_s: float) -> None:

@@ -10,6 +10,7 @@ from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import apply_release
+from nodelease.scheduler.owners.reservations import report_shortages
 from nodelease.scheduler.ownership.states import (
     Decommission,
     Drain,
@@ -45,6 +46,7 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
             _set_lasting_drain(ledger, node, drain)
         _limit_notice(ledger, node, kill_time_s)
     ledger.record_event("drained", None, nodes, detail=selection.reason)
+    report_shortages(ledger)
     return nodes
 
 

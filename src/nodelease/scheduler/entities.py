@@ -142,6 +142,7 @@ class Run:
     unconfirmed_names: set[str] = field(default_factory=set)  # Of the nodes that lack the latest extension.
     starting_rank_count: int = 0
     node_list: str = ""
+    probe_time_s: float | None = None  # When its refusal began to wait for the nodes that it counts.
 
     @property
     def deadline_time_s(self) -> float:

@@ -14,7 +14,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
-from nodelease.scheduler.owners.refusals import refuse_request
+from nodelease.scheduler.owners.refusals import refuse_request, refuse_requests
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
 from nodelease.scheduler.ownership.states import Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
@@ -177,8 +177,7 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
 
 def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
     """Commit the complete handoffs of the fresh `plan`, and refuse the requests that it cannot meet."""
-    for demand_id, secured_count in plan.refusals.items():
-        refuse_request(ledger, ledger.open_runs[demand_id], secured_count)
+    refuse_requests(ledger, plan.refusals)
     for demand_id, assignment in plan.assignments.items():
         demand, handoff = assignment.demand, ledger.handoffs[demand_id]
         if ledger.now_s >= demand.cutoff_time_s:

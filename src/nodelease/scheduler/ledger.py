@@ -126,6 +126,7 @@ class Ledger:
         self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
         self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
         self.isolation_check: IsolationCheck | None = None
+        self.probed_nodes: set[Node] = set()  # A refusal waits for their answers, to count them.
         self.isolation_sample: tuple[int, list[Node]] = (0, [])  # With the number of nodes that it was of.
         self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
@@ -340,6 +341,16 @@ class Ledger:
     @property
     def is_recovering(self) -> bool:
         return self.now_s < self.recovery_time_s and self.count_unreported_nodes() > 0
+
+    def list_restarting_runs(self) -> list[Run]:
+        """Return the runs that may restart once their ranks have stopped. The first failure can change."""
+        return [
+            run
+            for run in dict.fromkeys(self.stopping_runs.values())
+            if run.owner in self.open_runs
+            and run.record.first_failure is not None
+            and run.record.restart_count < run.record.spec.restarts
+        ]
 
     def get_headroom(self) -> int:
         return self.policy.get_headroom(len(self.nodes))

@@ -32,6 +32,7 @@ from nodelease.scheduler.ownership.transitions import (
     fence_node,
     resend_terms,
 )
+from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import NodeRecord
 
 RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
@@ -121,6 +122,10 @@ def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
     node.answered_time_s = ledger.now_s if nonce is None or nonce > ledger.now_s else nonce
     if ledger.isolation_check is not None:
         isolation.record_answer(ledger, ledger.isolation_check, node)
+    if node in ledger.probed_nodes:
+        ledger.probed_nodes.remove(node)
+        if not ledger.probed_nodes:
+            ledger.request_plan(due_scope=Scope.URGENT)
     if node.name in ledger.unreported_names:
         ledger.unreported_names.remove(node.name)
         ledger.first_report_time_s = ledger.now_s
@@ -196,6 +201,7 @@ def apply_heartbeats(ledger: Ledger, heartbeats: Iterable[tuple[str, NodeReport]
             and node.demand_id is None
             and now_s < node.refresh_time_s
             and node not in sample
+            and node not in ledger.probed_nodes
             and (report.lease_until_s is None or report.lease_until_s - report.clock_s >= min_lease_s)
         ):
             node.clock.record_reading(report.clock_s, now_s)

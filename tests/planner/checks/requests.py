@@ -12,6 +12,8 @@ A request is *feasible* from the moment at which `_is_feasible` finds an assignm
 decisions do not end that; only a change that it cannot predict does.
 """
 
+import math
+
 from tests.planner.assignment import Demand, can_assign
 from tests.planner.bounds import compute_lower_limits, may_be_met
 from tests.planner.checks.base import COMMIT_MARGIN_S, Check
@@ -29,6 +31,7 @@ class RequestCheck(Check):
         super().__init__(state)
         self._feasible_counts = {}  # By request: (node count, since when).
         self._covered_requests = {}  # By request: the reservation that guarantees it.
+        self._refusal_deadlines_s = {}  # By request that could not be met on arrival.
 
     def handle_change(self, kind):
         if kind in ADVERSE_CHANGES or len(self.state.pending_requests) > 1:
@@ -55,17 +58,31 @@ class RequestCheck(Check):
         return node.fault == "silent" or (node.is_slow and not node.has_reported_estimate)
 
     def check_state(self):
-        state, conditions = self.state, {}
+        state = self.state
         self._update_feasibility()
         for request in state.pending_requests:
             if state.now_s > request.deadline_s and not self.is_after_failover():
                 state.report_violation("answer_time", f"{request.owner} is pending after its deadline")
-            groups = group_nodes(request.matching_nodes, request.spec)
-            is_impossible = max(map(len, groups)) < request.min_node_count
-            is_new = request.submit_time_s == state.now_s
-            if is_new and (is_impossible or (request.spec.is_immediate and not may_be_met(state, request))):
-                conditions["late_refusal", f"{request.owner} is not refused at once"] = -1
-        self.report_lasting_conditions(conditions)
+            if request.submit_time_s == state.now_s and self._must_be_refused(request):
+                # Only a probe's timeout shows that a silent node must not be in the refusal's count.
+                has_silent_node = any(node.fault == "silent" for node in request.matching_nodes)
+                timeout_s = state.config.timeouts.substitution_timeout_s + 0.001 if has_silent_node else -1
+                self._refusal_deadlines_s[request] = state.now_s + timeout_s
+            self._check_refusal_time(request)
+
+    def _must_be_refused(self, request):
+        groups = group_nodes(request.matching_nodes, request.spec)
+        is_impossible = max(map(len, groups)) < request.min_node_count
+        return is_impossible or (request.spec.is_immediate and not may_be_met(self.state, request))
+
+    def _check_refusal_time(self, request):
+        state = self.state
+        if (
+            state.now_s > self._refusal_deadlines_s.get(request, math.inf)
+            and self._must_be_refused(request)
+            and not state.has_changed(["failover"], request.submit_time_s)
+        ):
+            state.report_violation("late_refusal", f"{request.owner} is not refused at once")
 
     def handle_answer(self, request):
         if request.kind != "urgent":
@@ -85,6 +102,7 @@ class RequestCheck(Check):
                 state.report_violation("too_few_nodes", detail)
             return
         detail = f"{request.owner} is refused ({resource.reason})"
+        self._check_refusal_time(request)
         if state.now_s > request.deadline_s and not self.is_after_failover():
             state.report_violation("answer_time", f"{detail} after its deadline")
         if reservation is not None:

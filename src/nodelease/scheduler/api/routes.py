@@ -486,7 +486,9 @@ async def _extend_urgent(
     if call.find_receipt():  # Another call may have raised the walltime further, within its own limit.
         call.scheduler.extend_run(run, run.record.spec.walltime_s, call.now_s, is_admin=True)
     else:
-        call.scheduler.extend_run(run, body.walltime_s, call.now_s, is_admin=is_admin)
+        call.scheduler.extend_run(
+            run, body.walltime_s, call.now_s, is_admin=is_admin, principal=call.principal
+        )
         call.save_receipt()
     await call.leader.wait_for_commit()
     await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)

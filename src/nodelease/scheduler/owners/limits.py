@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterator
 
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
@@ -9,7 +10,7 @@ from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import distribute_nodes
-from nodelease.scheduler.planning.demands import ANY_NODE, create_constraints
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_constraints
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import Scope
@@ -91,29 +92,32 @@ def count_urgent_nodes(ledger: Ledger, user: str, *, with_restarts: bool = False
 
 
 def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
-    """The user's reservations for the request's start raise the quota to their size."""
     if principal.role != "admin":
         check_user_limits(ledger, spec, principal.user)
-    quota = principal.urgent_node_quota
-    if principal.has_default_quota:
-        node_count = _count_site_nodes(ledger)
-        quota = max((node_count + 1) // 2, ledger.policy.get_headroom(node_count))
-    if quota is None:
-        return
     age_s = 0.0 if spec.sent_cluster_time_s is None else max(0.0, ledger.now_s - spec.sent_cluster_time_s)
     # The planner starts a request as early as it can, and counts `start_after_s` from the send time.
-    start_time_s = ledger.now_s + max(0.0, spec.start_after_s - age_s)
+    check_urgent_quota(ledger, principal, spec.nodes, ledger.now_s + max(0.0, spec.start_after_s - age_s))
+
+
+def check_urgent_quota(ledger: Ledger, principal: Principal, node_count: int, start_time_s: float) -> None:
+    """An extension adds a `node_count` of 0. The user's reservations at `start_time_s` raise the quota."""
+    quota = principal.urgent_node_quota
+    if principal.has_default_quota:
+        site_count = _count_site_nodes(ledger)
+        quota = max((site_count + 1) // 2, ledger.policy.get_headroom(site_count))
+    if quota is None:
+        return
     reserved_count = sum(
         record.spec.nodes
         for record in ledger.reservations.values()
         if record.spec.user == principal.user and record.start_time_s <= start_time_s < record.end_time_s
     )
     held_count = count_urgent_nodes(ledger, principal.user, with_restarts=True)
-    if held_count + spec.nodes > max(quota, reserved_count):
+    if held_count + node_count > max(quota, reserved_count):
         raise ForbiddenError(
-            f"$nodes and the {held_count} nodes of open requests exceed "
+            f"{'$nodes and ' if node_count else ''}the {held_count} nodes of open requests exceed "
             f"$urgent_node_quota of user {principal.user!r}; ask for a token with a larger one",
-            nodes=spec.nodes,
+            **({"nodes": node_count} if node_count else {}),
             urgent_node_quota=quota,
         )
 
@@ -122,19 +126,33 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
     """Reject an extension of `run` to `end_time_s` if a pending request or a reservation needs its nodes."""
     schedule = create_schedule(ledger, Scope.URGENT, end_time_s=end_time_s)
     timeline, start_time_s = schedule.timeline, max(run.record.end_time_s or 0.0, ledger.now_s)
-    with schedule.reservations.lift_reservations(run.record.user):
+    reservations, interval = schedule.reservations, (start_time_s, end_time_s)
+
+    def iterate_waiting_demands(pool: Pool, count: int) -> Iterator[Demand]:
+        if timeline.count_free_nodes(pool, *interval, count) < count:
+            for booking in timeline.bookings:
+                if (
+                    pool in booking.counts
+                    and booking.start_time_s < end_time_s
+                    and start_time_s < booking.end_time_s
+                ):
+                    yield booking.demand
+        # Nothing is booked on a node that is out of service, but a reservation may need it after its return.
+        for reservation in reservations.list_reservations():
+            if reservations.count_missing_nodes(reservation, *interval) and timeline.partition.filter_pools(
+                reservation, [pool], start_time_s
+            ):
+                yield reservation
+
+    # A job does not use the reservations of its user.
+    with reservations.lift_reservations(
+        run.record.user, math.inf if run.record.urgent else -math.inf, run.owner
+    ):
         for pool, count in schedule.claims.count_by_pool(run.nodes.values()).items():
-            if timeline.count_free_nodes(pool, start_time_s, end_time_s, count) < count:
-                for booking in timeline.bookings:
-                    if (
-                        pool in booking.counts
-                        and booking.start_time_s < end_time_s
-                        and start_time_s < booking.end_time_s
-                    ):
-                        raise ConflictError(
-                            f"$walltime_s cannot be granted: {booking.demand.id} waits for the nodes",
-                            walltime_s=walltime_s,
-                        )
+            if demand := next(iterate_waiting_demands(pool, count), None):
+                raise ConflictError(
+                    f"$walltime_s cannot be granted: {demand.id} waits for the nodes", walltime_s=walltime_s
+                )
 
 
 def select_releasable_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> list[Node]:

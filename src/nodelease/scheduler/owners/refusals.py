@@ -1,21 +1,83 @@
 """The refusal of an urgent request, its dry run, and the explanation of who holds the nodes."""
 
+import itertools
+import math
 from collections import Counter
 
+from nodelease.protocol.node import Probe
 from nodelease.protocol.resources import UrgentEstimate
-from nodelease.scheduler.entities import Run
+from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_ends import end_run
 from nodelease.scheduler.planning.availability import NodeSet
+from nodelease.scheduler.planning.bookings import Booking
 from nodelease.scheduler.planning.constraints import NodeKind
 from nodelease.scheduler.planning.demands import Demand, create_urgent_demand
 from nodelease.scheduler.planning.plan import compute_plan, create_schedule
+from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import NO_KILL, Scope
 
 MAX_NAMED_OWNER_COUNT = 10
+MAX_REPORT_AGE_S = 1.0  # A refusal counts a node without a probe if it reported this long before the request.
+MAX_PROBED_NODE_COUNT = 5000  # With more older reports, the probes would delay other requests.
 
 
-def refuse_request(ledger: Ledger, run: Run, secured_count: int) -> None:
+def refuse_requests(ledger: Ledger, secured_counts: dict[str, int]) -> None:
+    """Refuse each request once the nodes that it counts have answered, or the timeout has expired."""
+    probed_nodes, ledger.probed_nodes = ledger.probed_nodes, set()
+    for owner, secured_count in secured_counts.items():
+        run, demand = ledger.open_runs[owner], ledger.demands["urgent"][owner]
+        nodes = _list_unconfirmed_nodes(ledger, run, demand) if secured_count else []
+        probe_time_s = ledger.now_s if run.probe_time_s is None else run.probe_time_s
+        end_time_s = probe_time_s + ledger.timeouts.substitution_timeout_s
+        if nodes and ledger.now_s < end_time_s < demand.cutoff_time_s:
+            for node in nodes if run.probe_time_s is None else ():
+                if node not in probed_nodes and node not in ledger.probed_nodes:
+                    ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
+            run.probe_time_s = probe_time_s
+            ledger.probed_nodes.update(nodes)
+            ledger.timers.set(
+                f"refusal/{owner}", end_time_s, lambda: ledger.request_plan(due_scope=Scope.URGENT)
+            )
+            continue
+        ledger.timers.cancel(f"refusal/{owner}")
+        if nodes and run.probe_time_s is not None:
+            refuse_request(ledger, run, _count_without_nodes(ledger, demand, nodes), silent_count=len(nodes))
+        else:
+            refuse_request(ledger, run, secured_count)
+
+
+def _list_unconfirmed_nodes(ledger: Ledger, run: Run, demand: Demand) -> list[Node]:
+    """Return the nodes that `demand` could take now, and whose latest report is too old to count them."""
+    min_time_s, kinds = run.demand_time_s - MAX_REPORT_AGE_S, ledger.availability.kinds
+    old_nodes = itertools.takewhile(
+        lambda n: n.last_report_time_s < min_time_s, ledger.reporting_nodes.values()
+    )
+    nodes = list(itertools.islice(old_nodes, MAX_PROBED_NODE_COUNT + 1))
+    return [
+        node
+        for node in (nodes if len(nodes) <= MAX_PROBED_NODE_COUNT else ())
+        if node.is_usable
+        and (node.owner is None or ledger.get_reclaimable_pilot(node))
+        and demand.constraints.matches_kind(kinds[node])
+    ]
+
+
+def _count_without_nodes(ledger: Ledger, demand: Demand, nodes: list[Node]) -> int:
+    """Return how many nodes `demand` could get if `nodes` were lost. A pilot then keeps others instead."""
+    schedule = create_schedule(ledger, Scope.URGENT)
+    timeline, counts, pilot_counts = schedule.timeline, Counter[Pool](), Counter[Pilot]()
+    for node in nodes:
+        if pilot := ledger.get_reclaimable_pilot(node):
+            pilot_counts[pilot] += 1
+        if pilot is None or pilot_counts[pilot] <= sum(timeline.get_allowance(pilot).values()):
+            counts[schedule.claims.get_pool(node)] += 1
+    with schedule.lift_reservations(demand):
+        timeline.add_booking(Booking(demand, ledger.now_s, math.inf, dict(counts)))
+        return schedule.count_obtainable_nodes(demand)
+
+
+def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: int = 0) -> None:
     urgent, demand = run.record.urgent, ledger.demands["urgent"][run.owner]
     assert urgent is not None
     urgent.secured_node_count = secured_count
@@ -30,6 +92,7 @@ def refuse_request(ledger: Ledger, run: Run, secured_count: int) -> None:
         )
     else:
         reason = explain_shortage(ledger, demand, secured_count, "can be had by the deadline")
+        reason += f"; {silent_count} do not answer" if silent_count else ""
     end_run(ledger, run, "refused", reason)
 
 

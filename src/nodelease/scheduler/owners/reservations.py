@@ -1,5 +1,7 @@
 """Reservations: each guarantees one user a number of nodes for urgent requests during a period."""
 
+import math
+
 from nodelease.protocol.errors import (
     ConflictError,
     InvalidInputError,
@@ -57,6 +59,17 @@ def create_reservation(ledger: Ledger, spec: ReservationSpec, start_time_s: floa
     ledger.request_plan(f"{record.demand_id} was created", Scope.ALL)
     _set_expiry_timer(ledger, record)
     return record
+
+
+def report_shortages(ledger: Ledger) -> None:
+    """Record an event for each reservation that the nodes in service cannot keep."""
+    if not ledger.reservations:
+        return
+    bookings = create_schedule(ledger, Scope.URGENT, end_time_s=math.inf).reservations
+    for demand in ledger.demands["reservation"].values():
+        if missing_count := bookings.count_missing_nodes(demand):
+            detail = f"{demand.id} of {demand.user} lacks {missing_count} of its {demand.node_count} nodes"
+            ledger.record_event("reservation_short", None, detail=detail)
 
 
 def _set_expiry_timer(ledger: Ledger, record: ReservationRecord) -> None:

@@ -9,7 +9,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming, Revoked
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.claims import Claims
-from nodelease.scheduler.planning.demands import Demand
+from nodelease.scheduler.planning.demands import Demand, create_entry_demand
 from nodelease.scheduler.planning.failed_starts import FailedStarts
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.queue_timelines import QueueTimelines, get_required_headroom
@@ -71,6 +71,7 @@ class QueuePlanner:
             holds.update({demand: self._hold_previous_nodes(demand) for demand in demands})
             for demand in itertools.filterfalse(self._is_backfilled, demands):
                 self._continue_start(demand, holds.pop(demand))
+        self._book_restarts()
         free_count, starting_count = self._count_free_nodes(), sum(demand.node_count for demand in starting)
         failed_starts, search_count = FailedStarts(self._ledger, timelines.supply), 0
         for demand in entries:
@@ -105,6 +106,21 @@ class QueuePlanner:
                 assignment.is_deferred = self._is_exempt(assignment.demand)
         if plan.head:
             self._reclaim_for_head(plan.head)
+
+    def _book_restarts(self) -> None:
+        """A run is a demand only once its ranks have stopped. Until then, its nodes are held for it."""
+        ledger, claims = self._ledger, self._claims
+        for run in ledger.list_restarting_runs():
+            demand = create_entry_demand(ledger.config, run)
+            if run.record.urgent:
+                nodes = filter(None, map(ledger.nodes.get, run.record.nodes))
+                counts = claims.count_by_pool(node for node in nodes if node not in claims.demand_ids)
+                self.timelines.add_bookings(demand, self._now_s, self._now_s, dict(counts))
+            elif head := self.timelines.find_head(demand):
+                self.timelines.add_bookings(demand, head.due_time_s, head.due_time_s, head.counts)
+            for node in filter(None, map(ledger.nodes.get, run.record.nodes)):
+                if node.owner is None and node not in claims.demand_ids:
+                    claims.add_node(node, demand.id)
 
     def _is_backfilled(self, demand: Demand) -> bool:
         head = self._ledger.plan and self._ledger.plan.head

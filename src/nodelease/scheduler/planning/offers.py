@@ -207,7 +207,8 @@ class OfferPlanner:
             pilot = self.ledger.running_pilots.get(group.preferred_pilot or "")
             if pilot is None or pilot.endpoint is None:
                 continue
-            terms, can_offer = OfferTerms(pilot, "regrow"), self.can_offer(pilot, "regrow")
+            # A backoff does not apply: each node is offered once, since a decline ends the preference.
+            terms, can_offer = OfferTerms(pilot, "regrow"), not self._is_ending(pilot)
             for node in nodes:
                 if isinstance(node.state, Clean) and node.state.signal_time_s > last_fence_time_s:
                     continue

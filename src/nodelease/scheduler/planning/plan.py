@@ -7,7 +7,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.backfill import QueuePlanner
-from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_entry_demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import get_partition
@@ -41,6 +41,7 @@ def create_schedule(
     label_keys = [demand.same_label for demand in first_demands]
     if scope == Scope.ALL:
         others = sorted(demands["entry"].values(), key=lambda demand: demand.queue_position)
+        others += (create_entry_demand(ledger.config, run) for run in ledger.list_restarting_runs())
         others += map(create_growth_demand, ledger.running_pilots.values())
         constraints += (demand.constraints for demand in others)
         label_keys += (demand.same_label for demand in others)

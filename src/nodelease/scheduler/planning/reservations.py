@@ -35,6 +35,8 @@ class ReservationBookings:
         self._ledger, self._timeline, self._request_bookings = ledger, timeline, request_bookings
         self._bookings: dict[str, dict[Demand, list[Booking]]] = defaultdict(dict)  # By user.
         self._requests = requests
+        # By reservation: the start, the end and the count of what it lacked when it was last booked.
+        self._shortages: dict[Demand, list[tuple[float, float, int]]] = {}
         self._covering_constraints: dict[str, dict[str, Constraints]] = {}  # By user and by request.
 
     def _find_covering_constraints(self, user: str) -> dict[str, Constraints]:
@@ -87,7 +89,7 @@ class ReservationBookings:
         return user in self._bookings
 
     def book_reservation(self, reservation: Demand) -> int:
-        """Return the most nodes that `reservation` lacks at any time."""
+        """Book `reservation`, and return the most nodes that it lacks at any time."""
         timeline = self._timeline
         start_time_s, end_time_s = max(reservation.start_time_s, self._ledger.now_s), reservation.end_time_s
         pools = self._list_pools(reservation, start_time_s)
@@ -97,7 +99,7 @@ class ReservationBookings:
         if sum(free_counts.values()) < reservation.node_count:  # It gets each node when that becomes free.
             times_s |= timeline.list_gain_times(pools, start_time_s, end_time_s)
         bookings = self._bookings[reservation.user][reservation] = []
-        missing_count = 0
+        shortages = self._shortages[reservation] = []
         for start_s, end_s in itertools.pairwise([start_time_s, *sorted(times_s), end_time_s]):
             used_count = max(0, sum(count for s, e, count in uses if s <= start_s < e))
             count = max(0, reservation.node_count - used_count)
@@ -113,8 +115,20 @@ class ReservationBookings:
             bookings.append(
                 timeline.add_booking(Booking(reservation, start_s, max(start_s, end_s), counts, {}))
             )
-            missing_count = max(missing_count, count - bookings[-1].node_count)
-        return missing_count
+            if count > bookings[-1].node_count:
+                shortages.append((start_s, end_s, count - bookings[-1].node_count))
+        return self.count_missing_nodes(reservation)
+
+    def count_missing_nodes(
+        self, reservation: Demand, start_time_s: float = -math.inf, end_time_s: float = math.inf
+    ) -> int:
+        """Return the most nodes that the booked `reservation` lacks at any time of the interval."""
+        shortages = self._shortages.get(reservation, ())
+        return max((count for s, e, count in shortages if s < end_time_s and start_time_s < e), default=0)
+
+    def list_reservations(self) -> list[Demand]:
+        """Return those that are booked and not lifted."""
+        return [reservation for bookings in self._bookings.values() for reservation in bookings]
 
     def _list_pools(self, reservation: Demand, start_time_s: float) -> list[Pool]:
         """A new leader books first the nodes that are yet to report, so that no open handoff is displaced."""
