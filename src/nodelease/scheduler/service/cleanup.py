@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from nodelease.config import SiteConfig
+from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import start_file_call
 from nodelease.output_files import delete_output_directory
 from nodelease.protocol.errors import UnavailableError
@@ -26,6 +27,7 @@ from nodelease.scheduler.service.leader import Leader
 from nodelease.store.client import StoreClient
 
 RETRY_INTERVAL_S = 1.0
+MOUNT_RETRY_INTERVAL_S = 5.0
 FILE_TIMEOUT_S = 10.0  # After it, the files of a deleted pilot no longer keep its name in use.
 EXPIRY_INTERVAL_S = 3600.0
 FIRST_EXPIRY_DELAY_S = 60.0  # A new leader has other work first.
@@ -48,8 +50,11 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
                 _logger.warning("cannot delete the queue of %s yet: %s", pilot.owner, error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            deletion = _start_deletion(partial(_delete_queue_files, config, pilot.record.queue_id))
+            deletion = start_file_call(partial(_delete_mounted_queue_files, config, pilot.record.queue_id))
             await asyncio.wait([deletion], timeout=FILE_TIMEOUT_S)
+            if deletion.done() and not deletion.result():
+                await asyncio.sleep(MOUNT_RETRY_INTERVAL_S)
+                continue
             remove_pilot(ledger, pilot)
             leader.request_step()
 
@@ -70,9 +75,8 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
                 or (run.record.end_time_s or 0.0) > ledger.now_s - retention_s
             }
             directory = Path(config.output_directory, "runs")
-            deletion = _start_deletion(
-                partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
-            )
+            delete_logs = partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
+            deletion = start_file_call(partial(_log_deletion_error, delete_logs))
         await asyncio.sleep(min(EXPIRY_INTERVAL_S, retention_s or math.inf))
 
 
@@ -107,6 +111,18 @@ def _delete_run_directory(path: Path, oldest_time: float) -> None:
         path.rmdir()
 
 
+def _delete_mounted_queue_files(config: SiteConfig, queue_id: str) -> bool:
+    """Return False if this machine lacks a mount, under which the files would stay for good."""
+    try:
+        for directory in filter(None, (config.archive_directory, config.output_directory)):
+            require_mounted_directory(Path(directory), [replica.name for replica in config.scheduler])
+    except OSError as error:
+        _logger.warning("cannot delete the files of queue %s yet: %s", queue_id, error)
+        return False
+    _log_deletion_error(partial(_delete_queue_files, config, queue_id))
+    return True
+
+
 def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
     if config.archive_directory is not None:
         pattern = re.compile(rf"{re.escape(queue_id)}\.(segment)?[0-9]+\.[0-9]+")
@@ -116,11 +132,8 @@ def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
         delete_output_directory(Path(config.output_directory, "tasks", queue_id))
 
 
-def _start_deletion(function: Callable[[], None]) -> asyncio.Future[None]:
-    def delete_files() -> None:
-        try:
-            function()
-        except OSError as error:
-            _logger.warning("cannot delete files: %s", error)
-
-    return start_file_call(delete_files)
+def _log_deletion_error(function: Callable[[], None]) -> None:
+    try:
+        function()
+    except OSError as error:
+        _logger.warning("cannot delete files: %s", error)
