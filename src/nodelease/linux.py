@@ -93,6 +93,26 @@ def read_process_stat(path: str) -> list[bytes]:
     return read_proc_file(f"{path}/stat").rpartition(b")")[2].split()
 
 
+def list_thread_ids(proc_pid: int) -> list[str]:
+    with contextlib.suppress(OSError):
+        return os.listdir(f"/proc/{proc_pid}/task")
+    return []
+
+
+def list_children(proc_pid: int) -> list[int]:
+    paths = (f"{proc_pid}/task/{thread_id}/children" for thread_id in list_thread_ids(proc_pid))
+    return [int(child) for path in paths for child in read_proc_file(path).split()]
+
+
+def iterate_descendants(proc_pid: int) -> Iterator[int]:
+    """It may miss a process that is forked or adopted meanwhile."""
+    parents = [proc_pid]
+    while parents:
+        children = list_children(parents.pop())
+        parents += children
+        yield from children
+
+
 def get_status_field(status: bytes, name: bytes) -> list[bytes]:
     return status.partition(b"\n%b:" % name)[2].partition(b"\n")[0].split()
 

@@ -43,3 +43,13 @@ def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(t
         "before-restore-4.7",
     ]
     assert not (tmp_path / "4").exists()
+
+
+def test_restored_task_replaces_only_a_result_that_is_newer_than_those_of_other_pilots(tmp_path):
+    (tmp_path / ".attempts-other/4.1").mkdir(parents=True)
+    (tmp_path / ".attempts-other/4.1").rename(tmp_path / "4")
+    with pytest.raises(ValueError, match="already has 4"):
+        create_directory(tmp_path, is_restored=True)
+    os.utime(tmp_path / ".attempts-other", (0, (tmp_path / "4").stat().st_ctime - 60))
+    create_directory(tmp_path, is_restored=True)
+    assert not (tmp_path / "4").exists()

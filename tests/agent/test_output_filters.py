@@ -59,7 +59,8 @@ async def test_cancel_and_revoke_do_not_wait_for_a_filter(site):
         else:
             await site.revoke(2)
         outcome = await asyncio.wait_for(pilot.receive_outcome(task_id), 8)
-        assert (outcome.kind, outcome.stdout) == ("exited", Output(b"result\n", error=KILLED_FILTER_ERROR))
+        assert outcome.kind == ("cancelled" if task_id == 1 else "reclaimed")
+        assert outcome.stdout == Output(b"result\n", error=KILLED_FILTER_ERROR)
         assert not is_alive(site, "filter")
 
 
@@ -71,3 +72,11 @@ async def test_reader_of_a_named_pipe_finishes_and_a_reader_of_a_file_is_killed(
     )
     pilot.launch(1, script)
     assert (await pilot.receive_outcome(1)).stdout == Output(b"result\n")
+
+
+@with_agent
+async def test_pipeline_in_a_subshell_finishes_unless_it_has_its_own_source(site):
+    pilot = await site.grant_to_pilot(1)
+    script = "mkfifo p; (sleep 600 | cat; :) & (cat p | (sleep 1; cat); :) & echo result >p; sleep 0.3"
+    pilot.launch(1, ("bash", "-c", script))
+    assert (await asyncio.wait_for(pilot.receive_outcome(1), 8)).stdout == Output(b"result\n")

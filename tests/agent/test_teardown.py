@@ -14,13 +14,13 @@ import pytest
 
 from nodelease import linux
 from nodelease.agent.containment.channel import RankStarted
-from nodelease.agent.containment.process_table import iterate_descendants, read_proc_file
 from nodelease.agent.effects import CloseContainment, KillAttempt, OpenContainment, SignalProcesses
 from nodelease.agent.teardown import huge_pages, kernel, manager, parallel_release
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
 from nodelease.agent.teardown.manager import TeardownManager, TeardownSettings
 from nodelease.agent.teardown.memory import COLLAPSE_PERIOD_S, MemoryTable
 from nodelease.agent.teardown.parallel_release import allocate_threads, release_at_exit
+from nodelease.linux import iterate_descendants, read_proc_file
 from nodelease.protocol.attempts import AttemptId
 from tests.agent.harness import open_site, wait_until
 

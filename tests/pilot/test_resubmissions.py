@@ -115,3 +115,11 @@ def test_range_index_finds_each_overlapping_range():
             assert index.pop_value(id_range := generator.choice(expected)) == id_range
         else:
             index.add_value((first, last), (first, last))
+
+
+def test_skipped_dependent_is_reported_by_each_call_that_selects_it():
+    harness = fail_tasks(create_task(0.1, 2, key="a"), create_task(0.1, after=("a",)), create_task(0.1))
+    harness.queue.append(Purged([(1, 1)]))
+    assert [resubmit(harness, (2, 2)).skipped_id_ranges for _ in range(2)] == [[(3, 3)]] * 2
+    assert resubmit(harness, (4, 4)).skipped_id_ranges == []
+    assert resubmit(harness).skipped_id_ranges == [(3, 3)]

@@ -9,12 +9,12 @@ import signal
 import subprocess
 from collections.abc import Callable, Sequence
 
-from nodelease.agent.containment.process_table import list_children, send_signal
+from nodelease.agent.containment.process_table import send_signal
 from nodelease.agent.effects import RunHooks
 from nodelease.agent.process_tags import read_tags, set_attempt_tag, set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
 from nodelease.config import BaseHook, Hook
-from nodelease.linux import bind_to_parent, create_memory_file, open_pidfd
+from nodelease.linux import bind_to_parent, create_memory_file, list_children, open_pidfd
 
 OUTPUT_TAIL_BYTES = 2048  # Of a failed hook, for the log.
 MAX_DETAIL_LENGTH = 200  # Of its last line, for the node's report.

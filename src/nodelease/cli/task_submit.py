@@ -161,6 +161,9 @@ def _reject_ambiguous_ids(client: Client, pilot: str, texts: list[str]) -> None:
 
 
 def _parse_dependencies(texts: list[str]) -> list[int | str]:
+    for text in texts:
+        if "-" in text and all(map(_ID_PATTERN.fullmatch, _split_items([text]))):
+            parse_ranges("--after", text)  # It refuses a range that may have a thousands separator.
     dependencies: list[int | str] = []
     for item in _split_items(texts):
         if not _ID_PATTERN.fullmatch(item):

@@ -9,6 +9,8 @@ from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE
 
 MPI_VARIABLE = "NODELEASE_MPI"  # With the value "none", each MPI program is a world of its own.
 SOCKET_VARIABLE = "NODELEASE_LAUNCH_SOCKET"
+# It identifies the run from whose command the process stems. In a step from outside it is empty.
+RUN_DIGEST_VARIABLE = "NODELEASE_LAUNCH_RUN"
 TOKEN_VARIABLE = "NODELEASE_SERVER_TOKEN"
 OPEN_MPI_HOSTFILE_SUFFIX = ".openmpi"
 MASTER_PORTS = range(20_000, 30_000)  # Below the kernel's ephemeral ports.
@@ -34,10 +36,21 @@ def derive_pmix_namespace(secret: bytes, step_id: str) -> str:
     return f"nodelease-{derive_key(secret, f'pmix {step_id}'.encode())[:16].hex()}"
 
 
+def derive_run_digest(secret: bytes) -> str:
+    return derive_key(secret, b"run digest")[:8].hex()
+
+
+def is_external_process(secret: bytes) -> bool:
+    """Return whether this process does not stem from the command of the run that has `secret`."""
+    digest = derive_run_digest(secret)  # An agent up to release 0.4.0 sets none.
+    return SOCKET_VARIABLE not in os.environ or os.environ.get(RUN_DIGEST_VARIABLE, digest) != digest
+
+
 def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_once: bool) -> dict[str, str]:
     """`step` is the run's command."""
     variables = {
         "NODELEASE_NODE_RANK": str(step.node_index),
+        RUN_DIGEST_VARIABLE: derive_run_digest(secret),
         "NODELEASE_HOSTFILE": hostfile_path,
         "NODELEASE_RSH": _REMOTE_SHELL_PATH,
         "NODELEASE_PYTHON": sys.executable,

@@ -64,7 +64,7 @@ class StartStep(Message):
     terminal_size: tuple[int, int] | None = None  # Rows and columns of a pseudo-terminal.
     # Like ssh: `command` gets the environment and the directory of the run's command, and joins no world.
     is_remote_shell: bool = False
-    is_external: bool = False  # No process of a run has started it, so the node does not wait for its end.
+    is_external: bool = False  # It does not stem from the run's command, so the node does not wait for it.
 
 
 class Input(Message):

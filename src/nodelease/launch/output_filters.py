@@ -1,7 +1,8 @@
 """Lets a command's filters finish after its main process has exited, and kills whatever else it has left.
 
 A *filter* is an orphan that reads a named pipe, or whose standard input is a pipe, as in `exec > >(tee log)`.
-A shell does not wait for it, so it may still hold output that the command has already written.
+A shell does not wait for it, so it may still hold output that the command has already written. An orphan with
+such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ import stat
 from nodelease.linux import (
     STAT_FLAGS,
     get_status_field,
+    iterate_descendants,
     read_file_identity,
     read_proc_file,
     read_process_stat,
@@ -28,6 +30,7 @@ KILLED_FILTER_ERROR = (
 _PF_EXITING = 0x4
 _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS = 0, 11, 12
 _MAX_STARTUP_TICK_COUNT = 2
+_DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
 
 
 class FilterWait:
@@ -39,6 +42,7 @@ class FilterWait:
         self._end_at_s = read_clock_s() + (
             FAILED_RANK_FILTER_TIMEOUT_S if is_failed_rank else FILTER_TIMEOUT_S
         )
+        self._startup_end_s = read_clock_s() + _DESCENDANT_STARTUP_TIMEOUT_S
         self._input_pipe = input_pipe
         self._filter_pids: set[int] = set()  # One that closes its input stays a filter.
 
@@ -48,7 +52,9 @@ class FilterWait:
         other_pids = []
         for pid, proc_pid in orphans:
             # In this order, no filter is missed that opens its input or exits between two reads.
-            is_starting = _is_starting(proc_pid)
+            is_starting = _is_starting(proc_pid) or (
+                read_clock_s() < self._startup_end_s and any(map(_is_starting, iterate_descendants(proc_pid)))
+            )
             is_filter = pid in self._filter_pids or self._is_filter(proc_pid)
             if _is_exiting(proc_pid):
                 self._filter_pids.discard(pid)
@@ -66,22 +72,39 @@ class FilterWait:
         self.is_ended, self.error = True, KILLED_FILTER_ERROR if self._filter_pids else ""
 
     def _is_filter(self, proc_pid: int) -> bool:
-        directory = f"/proc/{proc_pid}/fd"
-        with contextlib.suppress(OSError):
-            return any(self._is_input_pipe(f"{directory}/{name}") for name in os.listdir(directory))
-        return False
+        ignored_pipes, own_paths = {self._input_pipe}, _list_descriptor_paths(proc_pid)
+        if any(_is_input_pipe(path, ignored_pipes) for path in own_paths):
+            return True
+        paths = [path for each in iterate_descendants(proc_pid) for path in _list_descriptor_paths(each)]
+        for path in (*own_paths, *paths):
+            with contextlib.suppress(OSError):
+                if _is_writable(path):
+                    ignored_pipes.add(os.readlink(path))
+        return any(_is_input_pipe(path, ignored_pipes) for path in paths)
 
-    def _is_input_pipe(self, path: str) -> bool:
-        """Many daemons hold anonymous pipes, so one of those counts only as the standard input."""
-        with contextlib.suppress(OSError):
-            if os.lstat(path).st_mode & stat.S_IWUSR:  # The link has the descriptor's access mode.
-                return False
-            if (target := os.readlink(path)).startswith("pipe:"):
-                return path.endswith("/0") and target != self._input_pipe
-            identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
-            os.close(descriptor)
-            return identity is not None and identity.file_type == stat.S_IFIFO
-        return False
+
+def _list_descriptor_paths(proc_pid: int) -> list[str]:
+    directory = f"/proc/{proc_pid}/fd"
+    with contextlib.suppress(OSError):
+        return [f"{directory}/{name}" for name in os.listdir(directory)]
+    return []
+
+
+def _is_writable(path: str) -> bool:
+    return bool(os.lstat(path).st_mode & stat.S_IWUSR)  # The link has the descriptor's access mode.
+
+
+def _is_input_pipe(path: str, ignored_pipes: set[str]) -> bool:
+    """Many daemons hold anonymous pipes, so one of those counts only as the standard input."""
+    with contextlib.suppress(OSError):
+        if _is_writable(path):
+            return False
+        if (target := os.readlink(path)).startswith("pipe:"):
+            return path.endswith("/0") and target not in ignored_pipes
+        identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+        os.close(descriptor)
+        return identity is not None and identity.file_type == stat.S_IFIFO
+    return False
 
 
 def list_group_orphans(group_id: int) -> list[tuple[int, int]]:

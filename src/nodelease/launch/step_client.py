@@ -14,7 +14,7 @@ import msgspec
 
 from nodelease.launch.channel import Channel, connect_channel
 from nodelease.launch.control import MAX_PACKET_BYTES
-from nodelease.launch.environment import SOCKET_VARIABLE
+from nodelease.launch.environment import SOCKET_VARIABLE, is_external_process
 from nodelease.launch.layout import Step
 from nodelease.launch.line_buffer import LineBuffer
 from nodelease.launch.messages import (
@@ -134,9 +134,9 @@ class StepClient:
         """The step starts on all of its nodes or on none. The first rank gets the input."""
         with contextlib.ExitStack() as stack:
             await self._connect_nodes(stack)
+            is_external = is_external_process(self._secret)
             for channel, step in zip(self._channels, self._create_steps(), strict=True):
                 has_input = read_input is not None and step.node_index == 0
-                is_external = SOCKET_VARIABLE not in os.environ
                 channel.send(StartStep(step, command, has_input, terminal_size, is_remote_shell, is_external))
             if read_input is not None:
                 stack.callback(asyncio.create_task(self._copy_input(read_input)).cancel)

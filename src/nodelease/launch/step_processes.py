@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from nodelease import linux
 from nodelease.launch.channel import Channel
 from nodelease.launch.control import LOST_FILES_EXIT_CODE, DirectoryReply, DirectoryRequest
-from nodelease.launch.environment import create_rank_variables
+from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.launch.messages import (
     Input,
@@ -171,6 +171,8 @@ class StepProcesses:
         environment |= create_rank_variables(
             self._context, request.step, local_rank, environment, is_launcher=request.is_remote_shell
         )
+        if request.is_external:
+            environment[RUN_DIGEST_VARIABLE] = ""
         cpu_indices = select_cpus(self._context.cores, local_rank, request.step.ranks_per_node)
 
         def prepare_child() -> None:

@@ -189,6 +189,7 @@ class RunRecord(StoredRecord):
     restart_count: int = 0
     restart_time_s: float | None = None  # When it last became a demand again.
     generation_base: int = 0  # At its submission. A restore repeats the values of `sequence`.
+    start_generation_bases: dict[int, int] = {}  # By restart, of the starts that followed a restore.
     epoch: int = 0  # Of its latest start. Up to 0.4.0 it is 0.
 
     @property

@@ -29,7 +29,7 @@ class Attempt(Struct, eq=False):
     pipes: list[tuple[int, int]] = field(default_factory=list)
     awaited_pidfds: set[int] = field(default_factory=set)  # Of processes that may still write a checkpoint.
     filter_wait: FilterWait | None = None  # Set by the main process's own exit.
-    signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process before its end.
+    signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process or a filter.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
     duration_s: float = 0.0

@@ -12,6 +12,7 @@ from nodelease.protocol.message import Command
 from nodelease.result_directories import format_marker_path, get_attempt_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
+_RENAME_DURATION_S = 1.0  # The most by which the timestamps that one rename sets may differ.
 
 
 def create_attempt_directory(
@@ -22,7 +23,7 @@ def create_attempt_directory(
     umask = command.inheritance.umask if command.inheritance else None
     result_path = path.parent.parent / str(target.result_id)
     if result_path.exists():
-        if not target.is_restored:
+        if not target.is_restored or _may_be_foreign(result_path, path.parent):
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
         _create_directories(path.parent, umask)
         if is_abandoned():  # A later attempt may have published it meanwhile.
@@ -34,6 +35,13 @@ def create_attempt_directory(
         _create_directories(path, umask)
     if not is_abandoned():
         Path(format_marker_path(path, command.environment["NODELEASE_EPOCH"])).touch()
+
+
+def _may_be_foreign(result_path: Path, staging_path: Path) -> bool:
+    """Return whether another pilot may have published it. That rename modifies its staging directory."""
+    published_at_s = result_path.stat().st_ctime - _RENAME_DURATION_S
+    other_paths = set(result_path.parent.glob(".attempts-*")) - {staging_path}
+    return any(path.stat().st_mtime >= published_at_s for path in other_paths)
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:

@@ -4,8 +4,7 @@ import contextlib
 import time
 from typing import NamedTuple
 
-from nodelease.agent.containment.process_table import iterate_descendants
-from nodelease.linux import read_proc_file
+from nodelease.linux import iterate_descendants, read_proc_file
 
 # Less CPU time than this is no progress: a process that polls a hung server uses some too.
 _MIN_CPU_TIME_S = 0.01

@@ -13,7 +13,7 @@ from nodelease.agent.containment.channel import (
 )
 from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper_handle import KeeperHandle
-from nodelease.agent.containment.process_table import is_stopped, list_children
+from nodelease.agent.containment.process_table import is_stopped
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import (
     CloseContainment,
@@ -24,6 +24,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
+from nodelease.linux import list_children
 
 
 class Containment:

@@ -4,7 +4,6 @@ import contextlib
 import os
 import signal
 import threading
-from collections.abc import Iterator
 
 from msgspec import Struct
 
@@ -15,7 +14,15 @@ from nodelease.agent.process_tags import (
     read_tags,
     set_attempt_tag,
 )
-from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_proc_file, read_process_stat
+from nodelease.linux import (
+    PF_FORKNOEXEC,
+    STAT_FLAGS,
+    get_status_field,
+    iterate_descendants,
+    list_thread_ids,
+    read_proc_file,
+    read_process_stat,
+)
 
 _READ_BYTES = 2**14
 _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 20, 49  # Indices among the fields after the name.
@@ -26,26 +33,6 @@ def send_signal(pid: int, signal_number: int) -> None:
         os.kill(pid, signal_number)
     except OSError:
         pass
-
-
-def list_thread_ids(proc_pid: int) -> list[str]:
-    with contextlib.suppress(OSError):
-        return os.listdir(f"/proc/{proc_pid}/task")
-    return []
-
-
-def list_children(proc_pid: int) -> list[int]:
-    paths = (f"{proc_pid}/task/{thread_id}/children" for thread_id in list_thread_ids(proc_pid))
-    return [int(child) for path in paths for child in read_proc_file(path).split()]
-
-
-def iterate_descendants(proc_pid: int) -> Iterator[int]:
-    """It may miss a process that is forked or adopted meanwhile."""
-    parents = [proc_pid]
-    while parents:
-        children = list_children(parents.pop())
-        parents += children
-        yield from children
 
 
 def has_ended(proc_pid: int) -> bool:

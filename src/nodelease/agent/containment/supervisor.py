@@ -123,8 +123,8 @@ class Supervisor:
         attempt.start_by_s = None
         for pidfd in list(attempt.awaited_pidfds):
             self.close_pidfd(pidfd)
-        if attempt.filter_wait is not None:
-            attempt.filter_wait.end_wait()
+        if attempt.is_awaiting_filters:
+            self._end_filter_wait(attempt, kind)
         if attempt.pid in self.running:
             attempt.kill_kind = attempt.kill_kind or kind
             send_signal(attempt.pid, signal.SIGKILL)
@@ -142,6 +142,7 @@ class Supervisor:
 
     def apply_time_limits(self, now_s: float) -> None:
         self.time_out_at_s = math.inf
+        self.reap_children()  # A main process that has exited may have left filters.
         for attempt in list(self.attempts.values()):
             if now_s >= attempt.start.time_out_at_s:
                 self.kill_attempt(attempt, "timed_out")
@@ -149,6 +150,7 @@ class Supervisor:
                 self.time_out_at_s = min(self.time_out_at_s, attempt.start.time_out_at_s)
 
     def kill_all_attempts(self, kind: OutcomeKind) -> None:
+        self.reap_children()  # A main process that has exited may have left filters.
         self.is_closed = True
         for attempt in list(self.attempts.values()):
             self.kill_attempt(attempt, kind)
@@ -195,7 +197,7 @@ class Supervisor:
             ended.sort(key=lambda attempt: attempt.get_kind() != "exited")
         if not ended or (may_postpone and self.running and ended[0].get_kind() != "exited"):
             return
-        if orphans := self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers}):
+        if orphans := self._list_orphans():
             ended = [attempt for attempt in ended if not self._await_filters(attempt, orphans)]
             if not ended:
                 return
@@ -219,6 +221,16 @@ class Supervisor:
         for pid, attempt in self.running.items():
             attempt.exit_code, attempt.duration_s = exit_codes[pid], read_clock_s() - attempt.started_at_s
         self.outcomes.spool_outcomes([each for each in self.attempts.values() if not each.is_starting])
+
+    def _list_orphans(self) -> list[tuple[int, int]]:
+        return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
+
+    def _end_filter_wait(self, attempt: Attempt, kind: OutcomeKind) -> None:
+        """A filter that is cut short may leave a truncated result, so the attempt is no success."""
+        if attempt.filter_wait is not None and self._await_filters(attempt, self._list_orphans()):
+            attempt.filter_wait.end_wait()
+            if attempt.exit_code == 0:
+                attempt.signal_kind = attempt.signal_kind or kind
 
     def _await_filters(self, attempt: Attempt, orphans: list[tuple[int, int]]) -> bool:
         """Return whether `attempt`, which has no main process any more, still waits for its filters."""

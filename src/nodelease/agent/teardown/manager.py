@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from functools import partial
 
 from nodelease.agent.containment.channel import AgentToInit, InitToAgent
-from nodelease.agent.containment.process_table import iterate_descendants, list_children
 from nodelease.agent.effects import CloseContainment, OpenContainment, SignalProcesses
 from nodelease.agent.teardown.child import Child, open_tagged_process
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
@@ -27,6 +26,7 @@ from nodelease.agent.teardown.memory import (
     read_small_page_bytes,
 )
 from nodelease.agent.teardown.parallel_release import allocate_threads, release_at_exit
+from nodelease.linux import iterate_descendants, list_children
 from nodelease.protocol.clock import read_clock_s
 
 SAMPLE_INTERVAL_S = 1.0

@@ -70,10 +70,10 @@ class FreeSlots:
 def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue, node: str) -> Launch:
     entry, spec = task.entry, task.entry.spec
     command = create_command(spec, entry.submission)
-    is_restored = task.id < queue.restored_stop_id
     result_target = None
     if (argv := get_submitted_command(spec)) != spec.command:
         original_id = entry.get_original_id(task.id)
+        is_restored = (original_id or task.id) < queue.restored_stop_id
         result_target = ResultTarget(original_id or task.id, is_restored)
         command = replace(command, argv=wrap_command(argv, original_id, is_restored=is_restored))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)

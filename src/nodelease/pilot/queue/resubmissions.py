@@ -54,7 +54,13 @@ async def resubmit_tasks(
     plan = _CopyPlan(queue)
     await plan.add_request(request)
     if not plan.specs:
-        return Receipt(0, [], is_duplicate=False, earlier_id_ranges=plan.earlier_ranges)
+        return Receipt(
+            0,
+            [],
+            is_duplicate=False,
+            earlier_id_ranges=plan.earlier_ranges,
+            skipped_id_ranges=plan.skipped_ranges,
+        )
     submission = Submission(key=request.key, tasks=list(plan.specs.values()))
     validated = await validate_submission(submission, queue.source, MAX_DEPENDENCY_COUNT)
     validated.digest, validated.inheritances = digest, plan.inheritances
@@ -94,10 +100,12 @@ class _CopyPlan:
             states.StateColumn()
         )  # FAILED marks the selection, its copies and its dependents.
         self._dependency_count = 0
+        self._is_whole_queue = False  # The selection names no ids.
 
     async def add_request(self, request: Resubmission) -> None:
         queue = self._queue
         if request.selection is not None:
+            self._is_whole_queue = request.selection.id_ranges is None
             for first, last in merge_ranges(queue, request.selection):
                 await self._add_originals(range(first, last + 1), states.IS_FAILED, is_selected=True)
             if request.selection.id_ranges and not self._visited_keys:
@@ -195,7 +203,12 @@ class _CopyPlan:
                         after.append(key)
                     await queue.source.yield_control()
         if missing_codes:
-            if states.PURGED_FAILURE in missing_codes and not self.specs.keys().isdisjoint(after):
+            is_selected = (
+                self._is_whole_queue
+                or self._selected_ids.find_id(original.id_runs[0], states.IS_FAILED)
+                or not self.specs.keys().isdisjoint(after)
+            )
+            if states.PURGED_FAILURE in missing_codes and is_selected:
                 self.skipped_ranges += _convert_runs(original.id_runs)
             return None
         after = list(dict.fromkeys(after))

@@ -47,6 +47,8 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     record.state, record.start_time_s, record.reason = "running", ledger.now_s, None
     record.end_time_s = ledger.now_s + record.spec.walltime_s
     record.nodes, record.epoch = [node.name for node in nodes], epoch
+    if ledger.generation_base != record.generation_base:  # The backup may lack an earlier such start.
+        record.start_generation_bases[record.restart_count] = ledger.generation_base
     record.rank_states = ["starting" for _ in nodes]
     record.exit_codes = [None for _ in nodes]
     if record.urgent:
@@ -89,7 +91,8 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
 def get_output_path(ledger: Ledger, run: Run, index: int, restart: int | None = None) -> str:
     """Each restart has new files, because a lost node may still write. The default is the latest one."""
     restart = run.record.restart_count if restart is None else restart
-    directory_name = f"{run.owner.replace(':', '-')}-{run.record.generation_base + run.record.sequence}"
+    generation_base = run.record.start_generation_bases.get(restart, run.record.generation_base)
+    directory_name = f"{run.owner.replace(':', '-')}-{generation_base + run.record.sequence}"
     file_name = f"{index}.restart{restart}.log" if restart else f"{index}.log"
     return f"{ledger.config.output_directory}/runs/{directory_name}/{file_name}"
 
