@@ -137,7 +137,7 @@ def lose_the_epoch_counter(monkeypatch):
         original(scheduler, config, term, records, *arguments)
 
     # The ledger's own checks would stop the leader first.
-    monkeypatch.setattr("nodelease.scheduler.core.check_nodes", lambda ledger, nodes: None)
+    monkeypatch.setattr("nodelease.scheduler.core.check_invariants", lambda ledger: None)
     for key in TRANSITIONS:
         if key[1] in (FenceNode, GrantNode):
             monkeypatch.setitem(TRANSITIONS, key, lambda state, event: event.state)

@@ -1,19 +1,40 @@
 """`make test` runs fixed examples. `make test-fuzz` sets `NODELEASE_FUZZ_FACTOR` for more, at random."""
 
+import functools
+import importlib
 import os
 
 import pytest
 from hypothesis import HealthCheck, settings
-from hypothesis.internal.constants_ast import Constants
+from hypothesis.internal.constants_ast import Constants, constants_from_module
+
+PARSER_MODULES = (
+    "nodelease.client.task_template",
+    "nodelease.client.times",
+    "nodelease.config",
+    "nodelease.protocol.durations",
+    "nodelease.protocol.host_lists",
+    "nodelease.protocol.identifiers",
+    "nodelease.protocol.limits",
+    "nodelease.simulation.replay.swf",
+)
+
+
+@functools.cache
+def collect_parser_constants():
+    constants = Constants()
+    for name in PARSER_MODULES:
+        constants |= constants_from_module(importlib.import_module(name))
+    return constants
 
 
 @pytest.fixture
 def create_settings(monkeypatch):
     factor = int(os.environ.get("NODELEASE_FUZZ_FACTOR", 0))
     if not factor:
-        # Hypothesis also draws constants from the imported modules, which depend on the earlier tests.
+        # By default, Hypothesis draws constants from all imported modules, which depend on earlier tests.
         providers = "hypothesis.internal.conjecture.providers"
-        monkeypatch.setattr(f"{providers}._get_local_constants", Constants)
+        monkeypatch.setattr(f"{providers}._get_local_constants", collect_parser_constants)
         monkeypatch.setattr(f"{providers}.CONSTANTS_CACHE", {})
 
     def create(quick_example_count):

@@ -21,9 +21,10 @@ def get_status(cluster, nodes, user):
     return cluster.get_run(cluster.request_urgent(nodes, user=user, is_immediate=True)).status
 
 
+@pytest.mark.parametrize("lends_nodes", [False, True])
 @pytest.mark.parametrize("has_failover", [False, True])
-def test_reserved_nodes_go_to_pilots_and_to_their_user_only(has_failover):
-    cluster = Cluster(6, lends_nodes=False)
+def test_reserved_nodes_go_to_pilots_and_to_their_user_only(has_failover, lends_nodes):
+    cluster = Cluster(6, lends_nodes=lends_nodes)
     create_reservation(cluster, 4)
     if has_failover:
         cluster.elect_leader()
@@ -31,7 +32,10 @@ def test_reserved_nodes_go_to_pilots_and_to_their_user_only(has_failover):
     cluster.start_pilot("a", 1, max_nodes=6, priority=1)
     cluster.advance_time(1)
     assert (cluster.get_run(job_id).state, len(cluster.list_nodes_of("pilot:a"))) == ("queued", 6)
-    assert [get_status(cluster, count, "other") for count in (3, 2)] == ["refused", "granted"]
+    # Nothing shortens a loan, so only the unreserved nodes may be lent.
+    assert len(cluster.scheduler.ledger.pilots["a"].loaned_nodes) == (2 if lends_nodes else 0)
+    expected_statuses = ["refused", "refused" if lends_nodes else "granted"]
+    assert [get_status(cluster, count, "other") for count in (3, 2)] == expected_statuses
     assert [get_status(cluster, count, "beamline") for count in (3, 1, 1)] == [
         "granted",
         "granted",

@@ -53,6 +53,17 @@ def test_urgent_script_gets_exactly_the_chosen_nodes(start_site, partition):
     assert check_gate(site).requeued_task_count == 3 * 2
 
 
+def test_urgent_script_is_granted_under_defer(start_site):
+    """With `defer`, Slurm starts the script only in its next periodic pass."""
+    site = start_site(pass_spacing="defer")
+    site.workload.start_pilot("work", 8)
+    site.workload.wait_until_busy(TIMEOUT_S)
+    call = site.workload.request_urgent(3, deadline_s=60)
+    assert call.status == "granted"
+    assert site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S).state == "succeeded"
+    assert check_gate(site).requeued_task_count == 3 * 2
+
+
 def request_script(site, directory, *arguments, options=("--nodes=2",)):
     command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
     command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]

@@ -14,10 +14,8 @@ from tests.slurm.support import (
 # It fits in a holder. The first task of a slot takes a random part of it, and should outlast the test.
 LONG_TASK_DURATION_S = 14_000
 POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
-SCHEDULER_LINE = (
-    "SchedulerParameters=sched_min_interval=200000,"
-    "sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
-)
+SCHEDULER_LINE = "SchedulerParameters={},sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
+PASS_SPACING = "sched_min_interval=200000"
 CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
 
 
@@ -31,13 +29,19 @@ def base_port():
 def start_site(base_port):
     with contextlib.ExitStack() as stack:
 
-        def start(*config_lines, task_duration_s=LONG_TASK_DURATION_S, starts_bridge=True, **pool):
+        def start(
+            *config_lines,
+            task_duration_s=LONG_TASK_DURATION_S,
+            starts_bridge=True,
+            pass_spacing=PASS_SPACING,
+            **pool,
+        ):
             site = stack.enter_context(
                 start_slurm_site(
                     NODE_COUNT,
                     2,
                     POOL | pool,
-                    [SCHEDULER_LINE, *config_lines],
+                    [SCHEDULER_LINE.format(pass_spacing), *config_lines],
                     base_port,
                     CLUSTER_OPTIONS,
                     task_duration_s=task_duration_s,

@@ -192,7 +192,9 @@ def _describe_answer(answer: UrgentRequest) -> str:
 def _describe_status(answer: UrgentRequest) -> str:
     if answer.status == "granted":
         recipient = f" to batch job {answer.batch_job_id}" if answer.batch_job_id else ""
-        return f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"
+        text = f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"
+        names = [rank.node for rank in answer.ranks if rank.state in ("starting", "not_started")]
+        return text + (f"; no start is confirmed on {format_nodes(names)}" if names else "")
     if answer.state == "cancelled":
         return f"{answer.id}: cancelled before its grant"
     if answer.status == "refused":

@@ -41,7 +41,7 @@ from nodelease.scheduler.owners import (
     runs,
     submissions,
 )
-from nodelease.scheduler.ownership.invariants import check_nodes
+from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
@@ -81,7 +81,7 @@ class Scheduler:
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
         self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
         pilots.recover_pilots(ledger)
-        check_nodes(ledger, node_index.list_representative_nodes())
+        check_invariants(ledger)
         runs.recover_runs(ledger)
         handoff.recover_handoffs(ledger)
         reservations.recover_reservations(ledger)

@@ -28,7 +28,6 @@ class NodeIndex:
         self.disconnected_nodes: dict[Node, None] = {}
         self.linked_nodes: dict[Node, None] = {}  # Those with a handoff, a preferred pilot or a loan.
         self._hellos = hellos
-        self._newest_node: Node | None = None  # Of the highest epoch that was loaded.
 
     def put_record(self, record: NodeRecord) -> None:
         if previous := self.nodes.get(record.name):
@@ -38,8 +37,6 @@ class NodeIndex:
             self.nodes_by_owner[record.owner][node.name] = node
         if node.demand_id or node.preferred_pilot or record.loan_id is not None:
             self.linked_nodes[node] = None
-        if self._newest_node is None or record.epoch >= self._newest_node.state.epoch:
-            self._newest_node = node
         self.update_connection(node.name)
 
     def remove_node(self, name: str) -> None:
@@ -61,12 +58,6 @@ class NodeIndex:
         else:
             self.awaited_names.add(name)
         self.availability.mark_node_dirty(node)
-
-    def list_representative_nodes(self) -> list[Node]:
-        """Return nodes such that, if the records contradict each other, one of them violates an invariant."""
-        nodes = [*self.linked_nodes, *(next(iter(nodes.values())) for nodes in self.nodes_by_owner.values())]
-        newest_node = self._newest_node and self.nodes.get(self._newest_node.name)
-        return [*nodes, newest_node] if newest_node else nodes
 
     def _remove_from_indexes(self, node: Node) -> None:
         self.availability.remove_node(node)

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
-from nodelease.scheduler.records import EventRecord, NodeRecord, OfferRecord, decode_records
+from nodelease.scheduler.records import LOADED_PREFIX, EventRecord, NodeRecord, OfferRecord, decode_records
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
 
@@ -31,6 +31,7 @@ class LedgerChecker:
         self.lost_nodes: dict[str, set[str]] = defaultdict(
             set
         )  # By owner: those that its events name as lost.
+        self.values: dict[str, bytes] = {}  # What a load must yield, by the keys of the records.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.
@@ -38,8 +39,13 @@ class LedgerChecker:
         self._accepted_nodes: dict[str, set[str]] = defaultdict(set)
         self._rescinded_nodes: dict[str, set[str]] = defaultdict(set)
 
-    def record_commit(self, puts: Mapping[str, bytes], cluster_offset_s: float) -> None:
-        """`cluster_offset_s` is the writer's cluster time minus true time."""
+    def record_commit(
+        self, puts: Mapping[str, bytes], deleted_keys: list[str], cluster_offset_s: float
+    ) -> None:
+        """Take the changes before `BatchLog`. `cluster_offset_s` is cluster time minus true time."""
+        for key in deleted_keys:
+            self.values.pop(key, None)
+        self.values |= {key: value for key, value in puts.items() if key.startswith(LOADED_PREFIX)}
         for record in decode_records(puts):
             self._loop.log("store", record)
             if isinstance(record, NodeRecord):

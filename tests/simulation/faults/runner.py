@@ -4,8 +4,10 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from unittest.mock import patch
 
-from nodelease.config import Hook, Policy, Pool, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.config import Gateway, Hook, Policy, Pool, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.scheduler.service import batch_log
 from tests.simulation.faults.checker import Checker
 from tests.simulation.faults.cluster import Cluster
 from tests.simulation.faults.event_loop import EventLoop
@@ -21,6 +23,8 @@ HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
 LIVENESS_TIMEOUT_S = 600.0
 PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "node": 1, "mixed": 8}
+# So that a small ledger has its batches split, merged and deleted.
+BATCH_LIMITS = {"BATCH_BYTES": 1000, "SPARE_BYTES": 4000, "SPARE_BATCH_COUNT": 20}
 WALL_CLOCK_ERRORS_S = (-3600.0, -100.0, 0.0, 100.0, 3600.0)
 FEASIBILITY_PROFILES = ("none", "pilot")  # Their schedulers and nodes are healthy.
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
@@ -62,6 +66,7 @@ def _create_config(loop: EventLoop, profile: Profile, seed: int) -> SiteConfig:
         tls_directory="tls",
         output_directory="output",
         timeouts=timeouts,
+        gateway=Gateway(process_count=int(seed % 7 < 3)),  # It selects the commit format of `BatchLog`.
         policy=policy,
         hook=(HOOK,) if profile == "mixed" and seed % 4 == 3 else (),
         pool=POOL if profile == "mixed" and seed % 4 == 1 else None,
@@ -88,7 +93,10 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
         site.wall_clock_errors_s = WALL_CLOCK_ERRORS_S
     failed_check, detail = None, ""
     try:
-        _run_phases(Cluster(site, loop.random.randint(4, 7)), profile, has_workers=seed % 4 == 1)
+        cluster = Cluster(site, loop.random.randint(4, 7))
+        with patch.multiple(batch_log, **BATCH_LIMITS):
+            # Long worlds leave fewer feasible requests to check, so only some seeds have them.
+            _run_phases(cluster, profile, has_workers=seed % 4 == 1, has_long_worlds=seed % 5 < 2)
     except ViolationError as error:
         failed_check, detail = error.check, str(error)
     except Exception:
@@ -97,9 +105,9 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     return SeedResult(seed, profile, failed_check, detail, loop.now_s, checker.counts)
 
 
-def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool) -> None:
+def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool, has_long_worlds: bool) -> None:
     loop = cluster.site.loop
-    workload = Workload(cluster, HEAL_TIME_S, has_long_worlds=profile == "node")
+    workload = Workload(cluster, HEAL_TIME_S, has_long_worlds=has_long_worlds or profile == "node")
     injector = Injector(cluster, profile)
     loop.run_until(STARTUP_S)
     workload.start(has_workers=has_workers)

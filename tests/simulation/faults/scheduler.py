@@ -5,6 +5,7 @@ from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.records import LOADED_PREFIX
+from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog, Changes
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
@@ -14,6 +15,7 @@ from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
 from nodelease.transport.tls import Identity
 from tests.simulation.faults.event_loop import Future, Machine, Process
+from tests.simulation.faults.evidence import ViolationError
 from tests.simulation.faults.site import Site
 from tests.simulation.faults.store import Guard, Writer
 
@@ -122,23 +124,48 @@ class SimulatedLeader(LeaderDriver):
         super().__init__(replica.site.config, replica.clock, replica.machine.read_clock_s)
         self._replica, self._site, self._writer = replica, replica.site, writer
         self._has_work: Future[None] = Future()
+        self._record_changes: tuple[dict[str, bytes], list[str]] = ({}, [])  # Of the next commit.
 
     async def run(self) -> None:
         replica, store, term = self._replica, self._site.store, self._writer.term
         await self._commit({}, [])
-        values = await store.call(replica, lambda: store.get_prefix(LOADED_PREFIX))
-        earlier_values = replica.mirrored_values
-        replica.standby.add_changes(
-            {key: None for key in earlier_values if key not in values}
-            | {key: value for key, value in values.items() if earlier_values.get(key) != value}
+        values, expected_values = await store.call(
+            replica, lambda: (store.get_prefix(LOADED_PREFIX), dict(self._site.checker.ledger.values))
         )
+        earlier_values = replica.mirrored_values
+        changes: Changes = {key: None for key in earlier_values if key not in values}
+        changes |= {key: value for key, value in values.items() if earlier_values.get(key) != value}
+        self._check_load(earlier_values, changes, expected_values)
+        replica.standby.add_changes(changes)
         self._load_ledger(term, replica.standby)
+        self._observe_record_changes(self.codec.batch_log)
         now_s = self.clock.read_time_s()
         replica.loop.log(replica.name, "leads term", term, "at cluster time", now_s)
         self._site.checker.record_term(now_s)
         replica.leader = self
         replica.peers.set_leader(self)
         await self._run_steps(replica.peers.deliver)
+
+    def _check_load(
+        self, earlier_values: dict[str, bytes], changes: Changes, expected_values: dict[str, bytes]
+    ) -> None:
+        """A follower's copy and the changes since yield exactly what the leaders have committed."""
+        batch_log = BatchLog()
+        decoded = batch_log.decode_changes(earlier_values) | batch_log.decode_changes(changes)
+        if keys := sorted(
+            k for k in decoded.keys() | expected_values if decoded.get(k) != expected_values.get(k)
+        ):
+            raise ViolationError("stored_ledger", f"the load differs from the commits in {keys=}")
+        self._site.checker.counts["loaded_batches"] += sum(key.startswith(BATCH_PREFIX) for key in changes)
+
+    def _observe_record_changes(self, batch_log: BatchLog) -> None:
+        encode_changes = batch_log.encode_changes
+
+        def observe(puts: dict[str, bytes], deleted_keys: list[str]) -> tuple[dict[str, bytes], list[str]]:
+            self._record_changes = (dict(puts), list(deleted_keys))
+            return encode_changes(puts, deleted_keys)
+
+        batch_log.encode_changes = observe  # type: ignore[method-assign]
 
     def request_step(self) -> None:
         self._replica.call_later(0, partial(self._has_work.resolve, None))
@@ -153,7 +180,7 @@ class SimulatedLeader(LeaderDriver):
     ) -> None:
         site = self._site
         cluster_offset_s = self.clock.read_time_s() - site.loop.now_s
-        record_commit = partial(site.checker.ledger.record_commit, puts, cluster_offset_s)
+        record_commit = partial(site.checker.ledger.record_commit, *self._record_changes, cluster_offset_s)
         if puts:
             site.on_step(self._replica)
         await self._writer.commit(puts, deleted_keys, record_commit, heartbeat, timeout_s)

@@ -42,6 +42,7 @@ from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.api.step_routes import get_run_access
+from nodelease.scheduler.api.urgent_answer import wait_for_answer
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.drains import find_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
@@ -55,7 +56,6 @@ from nodelease.scheduler.service.command_quota import require_launch_size
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 
-MAX_START_WAIT_S = 1.0  # A grant is answered once every rank has started, or after this time.
 OPEN_WAIT_S = 1.0
 TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
 DELETION_WAIT_S = 10.0
@@ -384,18 +384,7 @@ async def _request_urgent(
     _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
     is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
-    wait_end_time_s = call.now_s + wait
-    await call.leader.wait_until(
-        run.owner, lambda: run.record.state != "starting" or bool(run.record.nodes), wait
-    )
-    if run.record.state == "running":
-        start_wait_s = min(
-            (run.record.start_time_s or 0.0) + MAX_START_WAIT_S - call.now_s,
-            wait_end_time_s - call.now_s,
-            (run.deadline_time_s - call.now_s) / 2,
-        )
-        await call.leader.wait_until(run.owner, lambda: run.starting_rank_count == 0, start_wait_s)
-    return replace(_build_run(call, run, resources.UrgentRequest), is_replay=is_replay)
+    return replace(await wait_for_answer(call, run, wait), is_replay=is_replay)
 
 
 async def _estimate_urgent(

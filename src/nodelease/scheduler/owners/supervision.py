@@ -168,6 +168,7 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
     was_starting, rank_states[index] = rank_states[index] == "starting", state
     if was_starting and run.starting_rank_count:
         run.starting_rank_count -= 1
+        ledger.outbox.topics[run.owner] = None  # The answer to an urgent request awaits the first start.
         if run.starting_rank_count == 0:
             if "lost" not in rank_states and "not_started" not in rank_states:
                 record_step(ledger, run, "started")

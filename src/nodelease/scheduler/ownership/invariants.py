@@ -1,6 +1,4 @@
-"""What holds between any two steps. A new leader checks its nodes, and tests all after every step."""
-
-from collections.abc import Iterable
+"""What holds between any two steps. A new leader checks it after the load, and tests after every step."""
 
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.scheduler.entities import Node, Pilot
@@ -12,15 +10,11 @@ class InvariantError(NodeleaseError):
     """The ledger contradicts itself, so this replica must not lead with it."""
 
 
-def check_nodes(ledger: Ledger, nodes: Iterable[Node]) -> None:
-    for node in nodes:
+def check_invariants(ledger: Ledger) -> None:
+    for node in ledger.nodes.values():
         if violation := _find_violation(ledger, node):
             history = [entry for entry in ledger.transition_log if entry[1] == node.name]
             raise InvariantError(f"node {node.name!r} in {node.state} {violation}, after {history=}")
-
-
-def check_invariants(ledger: Ledger) -> None:
-    check_nodes(ledger, ledger.nodes.values())
     for owner in ledger.owners.values():
         if names := [node.name for node in owner.nodes.values() if node.owner != owner.owner]:
             raise InvariantError(f"{owner.owner} lists the nodes {names}, which it does not own")

@@ -1,0 +1,53 @@
+"""The answer to an urgent request whose Grants the leader cannot send after the commit."""
+
+import time
+
+import pytest
+
+from nodelease import Client
+
+# The leader sends no Grant to a node while a file has that node's name.
+GRANT_PATCH = """import sys
+if any(argument.startswith("scheduler") for argument in sys.orig_argv):
+    from nodelease.scheduler.service.peers import Peers
+    send_grants = Peers._send_grants
+    def send_unblocked_grants(self):
+        grants = self._unsent_grants
+        self._unsent_grants = [each for each in grants if each[0].peer.name not in os.listdir({path!r})]
+        send_grants(self)
+    Peers._send_grants = send_unblocked_grants
+"""
+DEADLINE_S = 6.0
+
+
+@pytest.fixture
+def request_with_blocked_grants(start_cluster, patch_daemons, tmp_path):
+    """Return a function of the number of blocked nodes, of two. It returns the answer."""
+    (directory := tmp_path / "blocked").mkdir()
+    patch_daemons(GRANT_PATCH.format(path=str(directory)))
+    with Client(start_cluster(2, 1, replicas=1).client_config_path) as client:
+
+        def request(blocked_count):
+            for node in client.list_nodes()[:blocked_count]:
+                (directory / node.name).touch()
+            return client.request_urgent(["true"], id="a", nodes=2, deadline_s=DEADLINE_S, walltime_s=60)
+
+        yield request
+
+
+def test_request_that_starts_nowhere_is_not_granted(request_with_blocked_grants):
+    sent_at_s = time.monotonic()
+    assert request_with_blocked_grants(2).status == "unavailable"
+    assert time.monotonic() > sent_at_s + DEADLINE_S - 1  # Until then, a Grant could have arrived.
+    retry = request_with_blocked_grants(2)
+    assert (retry.status, "its nodes were committed" in retry.reason) == ("unavailable", True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="K-12: one confirmed start suffices for `granted`"
+)
+def test_granted_request_has_started_on_every_node(request_with_blocked_grants):
+    answer = request_with_blocked_grants(1)
+    states = [rank.state for rank in answer.ranks]
+    if answer.status == "granted" and "starting" in states:
+        raise TimeoutError(f"the request is granted with {states=}")
