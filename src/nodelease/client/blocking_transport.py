@@ -102,14 +102,15 @@ class BlockingTransport:
         tls_socket.settimeout(get_timeout(deadline_s))
         connection.request(method, target, body, self._headers)
         tls_socket.settimeout(get_timeout(deadline_s))
-        response = connection.getresponse()
-        tls_socket.settimeout(get_timeout(deadline_s))
-        return Response(
-            response.status,
-            response.getheader("Location"),
-            response.read(),
-            response.getheader(QUEUE_ID_HEADER),
-        )
+        # Otherwise its finalizer calls `close`, and silently discards a KeyboardInterrupt raised there.
+        with connection.getresponse() as response:
+            tls_socket.settimeout(get_timeout(deadline_s))
+            return Response(
+                response.status,
+                response.getheader("Location"),
+                response.read(),
+                response.getheader(QUEUE_ID_HEADER),
+            )
 
 
 def _close_connections(idle: deque[http.client.HTTPSConnection]) -> None:
