@@ -1,10 +1,14 @@
 """Whether a command could start on this machine. Any call here can hang on a file system."""
 
 import os
+import re
 import stat
 
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.message import Command
+
+_MAX_SHEBANG_BYTES = 256  # As in the kernel, which takes a carriage return as a part of a name.
+_SHEBANG_PATTERN = re.compile(rb"#![ \t]*([^ \t\n]+)[ \t]*(.*?)[ \t]*\n")
 
 
 def get_search_path(command: Command) -> str | None:
@@ -14,7 +18,9 @@ def get_search_path(command: Command) -> str | None:
     return unpack_variables(command.inheritance).get("PATH")
 
 
-def explain_missing_program(program: str, working_directory: str, search_path: str) -> str | None:
+def explain_missing_program(
+    program: str, working_directory: str, search_path: str, *, checks_interpreter: bool = True
+) -> str | None:
     """Return why `program` cannot start, or None if it can. Raise `OSError` if that is unknown."""
     if not stat.S_ISDIR(_read_mode(working_directory)):
         return f"the working directory {working_directory!r} is not a directory"
@@ -23,12 +29,32 @@ def explain_missing_program(program: str, working_directory: str, search_path: s
     if program.startswith("/"):
         cause = "does not exist"
     for directory in directories:
-        mode = _read_mode(os.path.join(working_directory, directory, program))
+        mode = _read_mode(path := os.path.join(working_directory, directory, program))
         if stat.S_ISREG(mode) and mode & 0o111:
-            return None
-        if mode:
+            errors = (
+                explain_missing_program(name, working_directory, search_path, checks_interpreter=False)
+                for name in (_read_interpreters(path) if checks_interpreter else ())
+            )
+            if (error := next(filter(None, errors), None)) is None:
+                return None
+            cause = f"lacks the interpreter of its first line: {error}"
+        elif mode:
             cause = "is not an executable file"
     return f"{program=} {cause}"
+
+
+def _read_interpreters(path: str) -> list[str]:
+    """Return the programs that a script's first line names: a path, and the one that `env` searches for."""
+    try:
+        with open(path, "rb") as file:
+            match = _SHEBANG_PATTERN.match(file.readline(_MAX_SHEBANG_BYTES))
+    except PermissionError:  # A binary can be executable without being readable.
+        return []
+    if match is None:
+        return []
+    interpreter, argument = os.fsdecode(match[1]), os.fsdecode(match[2])
+    is_searched = os.path.basename(interpreter) == "env" and re.fullmatch(r"[^-= \t][^= \t]*", argument)
+    return [os.path.join(".", interpreter), *([argument] if is_searched else [])]
 
 
 def _read_mode(path: str) -> int:

@@ -84,9 +84,9 @@ OFFER_CASES = {  # Test id: (kind, offered nodes, seconds until the return, node
     "regrow_without_backlog": ("regrow", "xyz", None, 0, "xyz"),
     "grow_as_far_as_the_backlog": ("grow", "xyz", None, 4, "xy"),
     "grow_without_backlog": ("grow", "xyz", None, 1, ""),
-    "loan_that_fits": ("loan", "xyz", 12, 9, "xyz"),
-    "loan_that_fits_only_without_the_margin": ("loan", "xyz", 10.5, 9, ""),
-    "extension_with_backlog": ("extension", "ab", 12, 9, "ab"),
+    "loan_that_fits": ("loan", "xyz", 14, 9, "xyz"),
+    "loan_that_fits_only_without_the_margin": ("loan", "xyz", 12.5, 9, ""),
+    "extension_with_backlog": ("extension", "ab", 14, 9, "ab"),
     "extension_of_the_busy_node_only": ("extension", "ab", 5, 9, "a"),
 }
 

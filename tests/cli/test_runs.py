@@ -1,6 +1,7 @@
 """Waiting, supervision, true answers and deletions, on one real cluster."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -161,18 +162,38 @@ def test_command_that_cannot_start_is_rejected(client, run_json, arguments, caus
         client.get_urgent("typo")
 
 
-@pytest.mark.parametrize("local_lookup", ["missing", "hung"])
-def test_program_that_only_the_nodes_can_find_is_granted(client, monkeypatch, local_lookup):
-    is_finished = threading.Event()
+def test_program_that_only_the_client_can_find_is_rejected(client):
+    with Path("program").open("w") as file:
+        os.fchmod(file.fileno(), 0o755)
+        descriptor = fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, 900)
+    try:
+        with pytest.raises(InvalidInputError, match="does not exist"):
+            client.request_urgent([f"/proc/self/fd/{descriptor}"], nodes=1, **OPTIONS)
+    finally:
+        os.close(descriptor)
 
-    def explain_missing_program(*_):
-        is_finished.wait(TIMEOUT_S if local_lookup == "hung" else 0)
-        return "it is not installed on the login node"
 
-    monkeypatch.setattr("nodelease.client.program_check.explain_missing_program", explain_missing_program)
-    request = client.request_urgent(["true"], nodes=1, **OPTIONS)
-    is_finished.set()
+@pytest.mark.parametrize(
+    "first_line", ["#!/bin/sh", "#! /bin/sh -e ", "#!/usr/bin/env sh", "#!/usr/bin/env -S sh -e"]
+)
+def test_script_with_an_interpreter_is_granted(client, first_line):
+    Path("script").write_text(f"{first_line}\ntrue\n")
+    Path("script").chmod(0o755)
+    request = client.request_urgent(["./script"], nodes=1, **OPTIONS)
     assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+
+
+@pytest.mark.parametrize("first_line", ["#!/no/python", "#!/usr/bin/env no-python", "#!/bin/sh\r"])
+def test_script_without_its_interpreter_is_rejected(client, first_line):
+    Path("script").write_text(f"{first_line}\ntrue\n")
+    Path("script").chmod(0o755)
+    with pytest.raises(InvalidInputError, match="lacks the interpreter"):
+        client.request_urgent(["./script"], nodes=1, **OPTIONS)
+
+
+def test_overlong_working_directory_is_rejected(client):
+    with pytest.raises(InvalidInputError, match="5001 characters"):
+        client.submit_job(["true"], nodes=1, walltime_s=10, working_directory="/" + "a" * 5000)
 
 
 def test_deleted_pilot_leaves_no_results_or_output_and_frees_its_name(cluster, client, run_json):

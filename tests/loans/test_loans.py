@@ -80,7 +80,8 @@ def test_loans_return_on_time(start_cluster, tmp_path, fault):
         client, evidence = workload.client, workload.evidence
         workload.start_loan_observer()
         client.drain_nodes(["node0005"])  # So that it is among the idle nodes.
-        client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4)
+        # Without a notice, only the SIGKILL of the return ends a task.
+        client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4, notice_s=0)
         queue_big_job(client, evidence.create_command("job:big", 0.1))
         client.resume_nodes(["node0005"])
         # The estimate is wrong, so the tasks still run at the return time. Some resist SIGTERM.

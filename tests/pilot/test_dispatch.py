@@ -287,8 +287,8 @@ def test_node_with_younger_tasks_is_proposed_instead():
 def test_loan_runs_only_tasks_that_end_before_the_return(estimate_s):
     harness = Harness(node_count=1, slots=1)
     harness.submit(create_task(3, 100, estimate_s=estimate_s))
-    harness.grant(loan_s=13)
-    harness.run_for(15)
+    harness.grant(loan_s=13 + harness.notice_s)
+    harness.run_for(17)
     assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
 
 

@@ -237,7 +237,7 @@ def test_regrowth_does_not_wait_for_the_plan_of_a_waiting_job(monkeypatch):
 
 @pytest.mark.parametrize(
     ("fields", "walltime_notice_s", "loan_notice_s"),
-    [({}, 2, 0), ({"signal_number": 10}, 2, 2), ({"notice_s": 20}, 20, 20), ({"notice_s": 5000}, 1000, 1000)],
+    [({}, 2, 2), ({"signal_number": 10}, 2, 2), ({"notice_s": 20}, 20, 20), ({"notice_s": 5000}, 1000, 1000)],
 )
 def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loan_notice_s):
     cluster = Cluster(3)

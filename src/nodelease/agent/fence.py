@@ -201,6 +201,11 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None and attempt_id in ownership.running:
             ownership.running[attempt_id].saved_s = saved_s
 
+    def record_teardown_estimate(self, teardown_s: float) -> None:
+        """The next step moves the kernel timer of a loan."""
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.record_teardown_estimate(teardown_s)
+
     def handle_rank_output_error(self, error: str, now_s: float) -> list[Effect]:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.output_error = error

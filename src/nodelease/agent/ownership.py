@@ -21,6 +21,8 @@ EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no 
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
 MAX_DEFERRAL_S = 0.5
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
+# Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
+TEARDOWN_MARGIN_FACTOR = 4.0
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
 
 
@@ -100,6 +102,11 @@ class Ownership:
     @property
     def faulty_at_s(self) -> float:
         return max(self.kill_at_s, self.exit_progress_at_s) + EXIT_PROGRESS_TIMEOUT_S
+
+    def record_teardown_estimate(self, teardown_s: float) -> None:
+        """End a loan earlier if its processes may need more than `return_margin_s` to free their memory."""
+        if teardown_s and self.grant.is_loan and not self.is_signalled and self.close_kind is None:
+            self._end_margin_s = max(self._end_margin_s, TEARDOWN_MARGIN_FACTOR * teardown_s)
 
     def get_expiry_reason(self, now_s: float) -> EndReason | None:
         end_at_s = self.end_at_s

@@ -206,7 +206,7 @@ class Negotiator:
 
     def get_end_margin_s(self, *, is_loan: bool) -> float:
         """Return the time from the first signal until the end of the walltime, or a loan's return time."""
-        notice_s = self.allocation.spec.get_end_notice_s(is_loan=is_loan) if self.allocation else 0.0
+        notice_s = self.allocation.spec.get_end_notice_s() if self.allocation else 0.0
         return notice_s + (self._timeouts.return_margin_s if is_loan else 0.0)
 
     def _get_progress(self) -> Progress:

@@ -9,7 +9,6 @@ from urllib.parse import quote
 import msgspec
 
 from nodelease.client.inheritance import Export
-from nodelease.client.program_check import start_program_lookup
 from nodelease.client.session import RESPONSE_TIMEOUT_S, Session
 from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
 from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
@@ -88,7 +87,7 @@ class RunMethods:
         """Take `nodes` nodes and start `command` on each. Returns by the deadline.
 
         With `is_batch_script`, `command` is a Slurm script and its arguments, and one job gets the nodes.
-        With `check_program`, a program that this machine and the nodes lack is an `InvalidInputError`.
+        With `check_program`, a program that the nodes lack is an `InvalidInputError`.
         `on_progress` gets the request while it is pending, and must return quickly.
 
         The result's `status` is "granted", "refused" or "unavailable". The last means that the outcome is
@@ -258,7 +257,6 @@ class RunMethods:
         self, spec: UrgentSpec, check_program: bool, on_progress: Callable[[UrgentRequest], object] | None
     ) -> UrgentRequest:
         sent_at_s = read_clock_s()
-        is_found = start_program_lookup(spec.command) if check_program else None
         deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
         timeout_s = min(RESPONSE_TIMEOUT_FRACTION * spec.deadline_s, MAX_RESPONSE_TIMEOUT_S)
         reading = await self._session.request(
@@ -281,7 +279,7 @@ class RunMethods:
                 spec,
                 query={
                     "clock_id": reading.clock_id,
-                    "check_program": None if is_found and not is_found.is_set() else "false",
+                    "check_program": None if check_program else "false",
                 },
                 wait_s=URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s),
                 response_timeout_s=max(RESPONSE_TIMEOUT_S, timeout_s),

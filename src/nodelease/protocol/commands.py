@@ -3,6 +3,7 @@
 from nodelease.protocol.errors import InvalidInputError
 
 MAX_QUOTED_LENGTH = 200
+MAX_PATH_LENGTH = 4095  # In characters. `chdir` takes no more bytes.
 
 
 def validate_arguments(prefix: str, command: tuple[str, ...]) -> int:
@@ -22,6 +23,11 @@ def validate_context(prefix: str, working_directory: str | None, environment: di
     if working_directory is not None and "\0" in working_directory:
         raise InvalidInputError(
             f"{prefix}working_directory={working_directory[:MAX_QUOTED_LENGTH]!r} contains a NUL character"
+        )
+    if working_directory is not None and len(working_directory) > MAX_PATH_LENGTH:
+        raise InvalidInputError(
+            f"{prefix}working_directory={working_directory[:MAX_QUOTED_LENGTH]!r} has "
+            f"{len(working_directory)} characters, above {MAX_PATH_LENGTH=}"
         )
     length = 0
     for name, value in environment.items():

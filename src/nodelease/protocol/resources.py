@@ -61,13 +61,8 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     def node_limit(self) -> int:
         return self.max_nodes or self.nodes
 
-    def get_end_notice_s(self, *, is_loan: bool) -> float:
-        """Return the notice period before the end of the walltime, or of a loan.
-
-        It shortens every loan, so there it is only for a pilot that has asked for more than the default.
-        """
-        if is_loan and self.signal_number == DEFAULT_SIGNAL_NUMBER and self.notice_s <= DEFAULT_NOTICE_S:
-            return 0.0
+    def get_end_notice_s(self) -> float:
+        """Return the notice period before the end of the walltime, or of a loan."""
         return min(self.notice_s, self.walltime_s / 4)
 
 

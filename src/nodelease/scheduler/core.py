@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import ForbiddenError, NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, AgentToScheduler, NodeReport, ProbeUnacknowledged
@@ -236,7 +236,11 @@ class Scheduler:
         run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id, secret)
         if duplicate := run_history.find_duplicate(ledger, run):
             return duplicate
-        limits.check_urgent_limits(ledger, spec, principal)
+        try:
+            limits.check_urgent_limits(ledger, spec, principal)
+        except ForbiddenError as error:
+            ledger.record_event("rejected", run.owner, detail=str(error), user=principal.user)
+            raise
         submissions.add_run(ledger, run)
         transfers.set_transfer_timer(ledger, run)
         ledger.request_stream.record_request(ledger.now_s)

@@ -251,6 +251,7 @@ class Ledger:
         epoch: int | None = None,
         detail: str = "",
         work: Work | None = None,
+        user: str | None = None,
     ) -> None:
         names = [node.name for node in nodes]
         overdue_s = {}
@@ -259,7 +260,8 @@ class Ledger:
                 self.outbox.revoked_nodes.pop(name, None)
                 if name in self.outbox.overdue_s:
                     overdue_s[name] = self.outbox.overdue_s.pop(name)
-        user = entry.record.user if (entry := self.owners.get(owner or "")) else None
+        if user is None and (entry := self.owners.get(owner or "")):
+            user = entry.record.user
         event = EventRecord(
             self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work, overdue_s
         )

@@ -331,7 +331,7 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.lease_until_s = convert_time(ledger.now_s + ledger.timeouts.node_lease_s)
         grant.queue_id, grant.incarnation = owner.record.queue_id, owner.record.incarnation_number
         grant.credential = derive_credential(owner, node)
-        grant.notice_s = spec.get_end_notice_s(is_loan=grant.is_loan)
+        grant.notice_s = spec.get_end_notice_s()
         grant.signal_number, grant.signal_target = spec.signal_number, spec.signal_target
     else:
         add_run_terms(ledger, owner, node, grant)

@@ -89,9 +89,15 @@ class Workload:
         self.client.close()
 
     def start_pilot(
-        self, name: str, node_count: int, *, min_nodes: int = 0, max_nodes: int | None = None
+        self,
+        name: str,
+        node_count: int,
+        *,
+        min_nodes: int = 0,
+        max_nodes: int | None = None,
+        notice_s: float | None = None,
     ) -> None:
-        self.client.start_pilot(name, node_count, min_nodes=min_nodes, max_nodes=max_nodes)
+        self.client.start_pilot(name, node_count, min_nodes=min_nodes, max_nodes=max_nodes, notice_s=notice_s)
         self.pilots.append(name)
         self.history.accepted_task_ids[format_owner("pilot", name)] = []
         slot_count = (max_nodes or node_count) * self.slots

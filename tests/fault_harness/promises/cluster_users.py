@@ -26,7 +26,7 @@ BLOCKER_NODE_COUNT, BIG_JOB_NODE_COUNT = 2, 8
 OVERSIZED_NODE_COUNT = 10_000
 MAX_WORKER_COUNT = 12
 EXPIRING_PILOT = "expiring"
-LONG_NOTICE_S = 3.0  # Above the default, so that the end of a loan is signalled too.
+LONG_NOTICE_S = 3.0
 
 
 def send_urgent_requests(config_path, record, interface_name, generator, is_finished):

@@ -156,7 +156,7 @@ class Dispatcher:
         self.clock_offset_s = clock_offset_s
         self._leases = allocation.lease_timeouts or self._leases
         self.placement.notice_s = allocation.spec.notice_s
-        self.placement.loan_notice_s = allocation.spec.get_end_notice_s(is_loan=True)
+        self.placement.loan_notice_s = allocation.spec.get_end_notice_s()
         self.is_active = allocation.phase == "active"
         if not self.is_active:
             grants = {}

@@ -262,12 +262,11 @@ class WorkerPool:
         return session.grant is None and self._negotiator.is_releasing(session.record.node)
 
     def _is_reclaimed(self, session: Session) -> bool:
-        """The end of a loan counts as a reclaim from the notice period before it, also without a signal."""
+        """The end of a grant counts as a reclaim from its notice period on."""
         grant = session.grant
         if grant is None or grant.reclaim_time_s is not None:
             return True
-        is_signalled = not grant.is_loan or self._dispatcher.placement.loan_notice_s > 0
-        return self._compute_remaining_s(session) <= (0.0 if is_signalled else self._get_notice_s())
+        return self._compute_remaining_s(session) <= 0.0
 
     def _compute_remaining_s(self, session: Session) -> float:
         if (grant := session.grant) is None:

@@ -20,7 +20,7 @@ LEAVE_TIME_STEP_S = 2.0  # Holders whose leave times round down to the same mult
 
 def is_extendable(ledger: Ledger, pilot: Pilot, end_time_s: float) -> bool:
     """Return whether a later return time reaches the agent well before its signal or its timer."""
-    notice_s = pilot.record.spec.get_end_notice_s(is_loan=True)
+    notice_s = pilot.record.spec.get_end_notice_s()
     return end_time_s - notice_s > ledger.now_s + 2 * ledger.timeouts.return_margin_s
 
 

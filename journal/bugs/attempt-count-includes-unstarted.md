@@ -1,0 +1,6 @@
+# `attempt_count` can include an attempt that never started (open)
+
+- **Found by** a reading of `dispatch.md`. On virtual time, the loss of a pilot's process and of its node counted an attempt for all 10 tasks, of which one had started.
+- **Cause.** Any task of the launch window may have been sent to the lost node, and both witnesses are gone.
+- **Why it stays.** No exact count is possible: even a launch that is logged first can be lost on its way. The promise is that every started attempt is counted, so the doubtful ones are too.
+- **Test.** `tests/pilot/test_attempt_count.py`, marked as expected to fail.

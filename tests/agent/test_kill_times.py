@@ -1,0 +1,40 @@
+"""When the kernel timer of a pilot's node fires."""
+
+import pytest
+
+from nodelease.agent.effects import SetKillTimer
+from nodelease.agent.fence import Fence
+from nodelease.config import Timeouts
+from nodelease.protocol.node import NodeDescription
+from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE
+
+
+def run_fence(grant, *, teardown_s=0.0, revoke=None):
+    """Return the last time of the kernel timer, for a node that runs one task."""
+    fence = Fence("node1", "boot", NodeDescription("host:1", 2), Timeouts())
+    effects = fence.handle_scheduler_message(grant, 0.0)
+    for message in (ATTACH, LAUNCH):
+        effects += fence.handle_pilot_message("peer", message, 0.0)
+    fence.record_teardown_estimate(teardown_s)
+    effects += fence.handle_scheduler_message(revoke, 1.0) if revoke else fence.handle_timer(1.0)
+    return [effect.kill_at_s for effect in effects if isinstance(effect, SetKillTimer)][-1]
+
+
+@pytest.mark.parametrize(("teardown_s", "margin_s"), [(0.0, 2.0), (0.25, 2.0), (2.0, 8.0)])
+def test_loan_of_tasks_with_much_memory_ends_earlier(teardown_s, margin_s):
+    assert run_fence(LOAN, teardown_s=teardown_s) == LOAN.end_by_s - margin_s
+
+
+def test_teardown_estimate_shortens_no_other_grant():
+    assert run_fence(GRANT, teardown_s=50.0) == GRANT.lease_until_s
+
+
+@pytest.mark.xfail(strict=True, reason="only the pilot renews the node lease during a notice period")
+def test_notice_outlasts_the_node_lease_without_the_pilot():
+    assert run_fence(GRANT, revoke=LONG_REVOKE) >= LONG_REVOKE.kill_at_s
+
+
+@pytest.mark.xfail(strict=True, reason="a frozen agent cannot move the timer when its tasks allocate more")
+def test_loan_has_time_for_memory_that_no_prediction_has_covered():
+    exit_duration_s = 4.4  # Of 24 GiB without the agent; see journal/heavy-victims.md.
+    assert run_fence(LOAN) + exit_duration_s <= LOAN.end_by_s
