@@ -43,11 +43,30 @@ REGRESSION_SEEDS = {
     "waiting_requests_refused_in_turn": 46379,
     "exempt_job_beside_a_starting_one": 70062,
     "release_before_a_reservations_node_returns": 136195,
+    "job_ends_within_a_victims_notice": 7701225,
+    "request_ends_within_a_victims_notice": 7701413,
+    "dry_run_with_a_node_that_ends_within_the_notice": 3203,
+    "growth_shortly_before_an_advance_notice": 1013135,
+    "growth_shortly_before_a_waiting_request": 1013496,
+    "offer_of_an_emptied_node_beside_the_head": 1004025,
+}
+FAILING_SEEDS = {
+    "floor_would_have_to_move_over_time": 1005243,
+    "optional_node_held_by_an_earlier_request": 1013780,
+    "backfill_moves_the_head_beside_a_reservation": 1007982,
+    "returned_node_stays_idle": 1008686,
+    "node_of_a_lost_command_counts_as_feasible": 540,
 }
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS.values(), ids=REGRESSION_SEEDS)
 def test_oracle_finds_no_fault_in_a_rare_situation(seed):
+    assert not run_seed(seed).violations
+
+
+@pytest.mark.xfail(strict=True, reason="K-15: the planner fails these seeds")
+@pytest.mark.parametrize("seed", FAILING_SEEDS.values(), ids=FAILING_SEEDS)
+def test_oracle_finds_no_fault_in_an_unsolved_situation(seed):
     assert not run_seed(seed).violations
 
 

@@ -12,15 +12,12 @@ from dataclasses import dataclass
 from nodelease.protocol.allocation import Release
 from tests.planner.bounds import may_be_met
 from tests.planner.checks.base import COMMIT_MARGIN_S, FAILOVER_DELAY_S, Check
-from tests.planner.state import group_nodes
 from tests.planner.traffic import SLOT_COUNT
 
 MAX_IDLE_S = 6.0  # From the emptying of a node until its recipient starts, unless other nodes still exit.
 DEADLINE_RESERVE_S = 10.0  # A request may take its nodes this long before its deadline, to have substitutes.
 WITHDRAWAL_TIMEOUT_S = 1.0
 PLAN_DELAY_S = 0.1
-SHORT_DEADLINE_S = 6.0
-MAX_EXIT_FOR_GROWTH_S = 10.0
 SAME_ROUND_S = 0.2  # A node that is revoked later than this after another's kill is a substitute.
 DRY_RUN_MARGIN_S = 2.0
 DRY_RUN_TOLERANCE_S = 3.5
@@ -139,10 +136,6 @@ class KillCheck(Check):
             ),
             default=0.0,
         )
-        # What a running pilot needs, and what the queue leaves it, can change while a very slow node exits.
-        is_unpredictable = node.model.exit_duration_s > MAX_EXIT_FOR_GROWTH_S and any(
-            state.entries[owner].is_running for owner in recipients
-        )
         emptied = self._emptied_nodes[node] = EmptiedNode(
             node.name,
             pilot.entry.owner,
@@ -151,7 +144,7 @@ class KillCheck(Check):
             SLOT_COUNT * tasks.compute_age(state.now_s),
             MAX_IDLE_S + drain_s,
             recipients,
-            is_excused=is_outdated or not recipients or is_unpredictable,
+            is_excused=is_outdated or not recipients,
         )
         state.counts["emptied_nodes"] += 1
         state.counts["lost_slot_s"] += emptied.killed_slot_s
@@ -182,14 +175,7 @@ class KillCheck(Check):
             is_for_nobody |= owner not in emptied.recipients
         state.counts["nodes_emptied_for_nobody"] += is_for_nobody
         self._record_ongoing_changes()
-        if emptied.is_excused or (
-            not emptied.is_overdue
-            and (
-                self._is_excused(emptied)
-                or self._has_slow_peer(node, emptied)
-                or self._is_replaced_by_idle_node(node, emptied)
-            )
-        ):
+        if emptied.is_excused or (not emptied.is_overdue and self._is_excused(emptied)):
             return
         detail = f"{emptied.owner} lost {node.name} at {emptied.time_s:.3f}, and {owner or 'nobody'} gets it"
         if is_for_nobody:
@@ -197,26 +183,6 @@ class KillCheck(Check):
             state.report_violation("kill_for_nobody", detail)
         elif emptied.is_overdue:
             state.report_violation("early_kill", detail)
-
-    def _is_replaced_by_idle_node(self, node, emptied):
-        """A demand that still waits may give up the slow `node` for an idle one that cost it no work."""
-        for idle_node in self.state.list_idle_nodes() if node.is_slow else ():
-            other = self._emptied_nodes.get(idle_node)
-            owners = emptied.recipients - (other.recipients if other else set())
-            entries = (self.state.entries[owner] for owner in owners)
-            if any(entry.is_waiting and idle_node in entry.matching_nodes for entry in entries):
-                return True
-        return False
-
-    def _has_slow_peer(self, node, emptied):
-        """A demand for one value of a label leaves all nodes of a value that has a slow one."""
-        entries = (self.state.entries[owner] for owner in emptied.recipients)
-        return any(
-            node in group and any(map(self._is_exiting_slowly, group))
-            for entry in entries
-            if getattr(entry.spec, "same_label", None)
-            for group in group_nodes(entry.matching_nodes, entry.spec)
-        )
 
     def _is_excused(self, emptied):
         state = self.state
@@ -338,10 +304,7 @@ class KillCheck(Check):
         self._check_dry_run(entry)
 
     def _excuse_replaced_nodes(self, entry):
-        """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot.
-
-        Any exiting node may be replaced by an idle one if the deadline is near, or if that one was slow.
-        """
+        """A slow node may be replaced by one that costs no more work, or that was emptied for its pilot."""
         names = entry.resource.nodes
         candidates = {n: e for n, e in self._emptied_nodes.items() if names and entry.owner in e.recipients}
         granted = [emptied for emptied in candidates.values() if emptied.name in names]
@@ -350,21 +313,13 @@ class KillCheck(Check):
             for node in candidates
             if node.name not in names and (self._is_exiting(node) or self.is_after_failover())
         ]
-        own_count = sum(candidates[node].recipients == {entry.owner} for node in exiting_nodes)
-        idle_nodes = [node for node in map(self.state.nodes.get, names) if node not in candidates]
-        is_hurried = entry.kind == "urgent" and entry.deadline_s - self.state.now_s < SHORT_DEADLINE_S
-        if not (is_hurried or self.is_after_failover()):
-            idle_nodes = [node for node in idle_nodes if node.is_slow]
-        has_idle_nodes = entry.kind == "urgent" and len(idle_nodes) >= max(1, own_count)
         for node in exiting_nodes:
             emptied = candidates[node]
             is_free_of_cost = all(
                 other.time_s < node.agent.kill_time_s + SAME_ROUND_S or emptied.owner in other.recipients
                 for other in granted
             )
-            emptied.is_excused |= has_idle_nodes or (node.is_slow and is_free_of_cost)
-        if exiting_nodes and has_idle_nodes:
-            self._dry_runs.pop(entry, None)
+            emptied.is_excused |= node.is_slow and is_free_of_cost
 
     def _check_dry_run(self, request):
         state, dry_run = self.state, self._dry_runs.pop(request, None)

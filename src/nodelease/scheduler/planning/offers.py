@@ -15,6 +15,7 @@ from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, OfferTerms, Plan, Scope
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
+from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
 
 MIN_REMAINING_WALLTIME_S = 1.0
 
@@ -124,6 +125,16 @@ class OfferPlanner:
             and not self._is_ending(pilot)
         )
 
+    def list_contested_pools(self, time_s: float) -> set[Pool]:
+        """Return the pools whose idle nodes an urgent request starts to hold between now and `time_s`."""
+        return {
+            pool
+            for booking in self._urgent_timeline.bookings
+            if booking.demand.kind == "urgent"
+            and self.ledger.now_s < booking.start_time_s - MAX_IDLE_HOLD_S <= time_s
+            for pool in booking.counts
+        }
+
     def _needs_spare_node(self, pool: Pool, terms: OfferTerms) -> bool:
         """Return whether the head can use `pool`, and the pilot would hold the node beyond its start."""
         head = self.plan.head
@@ -190,7 +201,8 @@ class OfferPlanner:
                 terms = OfferTerms(pilot, offer.kind, offer.return_time_s)
                 for node in offer.nodes.values():
                     start_time_s = max(self.ledger.now_s, node.end_time_s)
-                    is_return = node.preferred_pilot == pilot.name
+                    # As in `plan_emptied_nodes`, whose offers the next plan would otherwise rescind.
+                    is_return = node.preferred_pilot == pilot.name or self._has_spare_node()
                     if (
                         node not in self.claims.demand_ids
                         and (offer.return_time_s is None or is_loan_valid(node, offer.return_time_s))

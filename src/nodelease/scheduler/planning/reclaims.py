@@ -1,5 +1,6 @@
 """Reclaims that no handoff follows: for a drain, for a pilot's maximum, and for pilots with a backlog."""
 
+import functools
 import heapq
 import itertools
 from collections import Counter, defaultdict
@@ -103,6 +104,10 @@ class SurplusBalancer:
         )
         self._donors = {source.pilot: source for source in sources if source}
         self._victim_counts = {pilot: self._claims.count_victims(pilot) for pilot in self._donors}
+        # A node of these pools would go to a request, and not to the recipient, once it is empty.
+        empty_time_s = self._ledger.now_s + self._ledger.timeouts.start_margin_s
+        list_pools = functools.cache(offers.list_contested_pools)
+        self._contested_pools = {p: list_pools(empty_time_s + p.record.spec.notice_s) for p in self._donors}
         self._moves: dict[Pilot, dict[Pilot, Counter[Pool]]] = defaultdict(lambda: defaultdict(Counter))
 
     def plan_moves(self) -> None:
@@ -196,6 +201,7 @@ class SurplusBalancer:
         # By the time that the node is empty, the head would keep it idle until its start.
         if head and self._ledger.now_s < head.due_time_s < self._ledger.now_s + 2 * head.demand.grace_s:
             pools = [pool for pool in pools if pool not in offers.spare_counts]
+        pools = [pool for pool in pools if pool not in self._contested_pools[donor.pilot]]
         for pool in self._plan.partition.filter_pools(demand, pools, self._ledger.now_s):
             if donor.max_counts.get(pool, 0) > 0 and offers.allows_offer(terms, pool, self._ledger.now_s):
                 offers.count_offer(pool, terms)

@@ -12,7 +12,7 @@ from nodelease.scheduler.planning.availability import Status
 from nodelease.scheduler.planning.claims import Claims, Source
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
-from nodelease.scheduler.planning.pools import PoolCounts
+from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
 from nodelease.scheduler.planning.shortlist import select_victims
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
@@ -142,6 +142,11 @@ class NodeSelector:
             self.start_time_s,
             min(self.latest_kill_time_s, max([assignment.ready_time_s, *fenced_times_s])),
             *map(kill_times_s.__getitem__, victims),
+            *(
+                n.end_time_s
+                for n in occupied_nodes
+                if n.owner and n.end_time_s > self._get_ending_time() and kill_times_s.get(n) == NO_KILL
+            ),
         )
         self.plan.limit_validity(
             self.demand, now_s, self.start_time_s, *late_times_s, *map(self._get_slow_time, occupied_nodes)
@@ -343,7 +348,33 @@ class NodeSelector:
             sum(node.description.slots for node in self._kill_times_s),
         )
         victims = select_victims(search, self._count_missing_nodes(), ledger.running_pilots, self._get_source)
+        if self._take_ending_nodes(victims.kill_times_s):
+            return self._take_new_victims()
         for node, kill_time_s in victims.kill_times_s.items():
             self._take_node(node, kill_time_s)
         self._sources.clear()
         return victims.waste_slot_s
+
+    def _take_ending_nodes(self, kill_times_s: dict[Node, float]) -> bool:
+        """Take firm nodes that end within the notice periods of these victims, and return True if any is."""
+        ledger, missing_count = self.ledger, self._count_missing_nodes()
+        notice_times_s = {
+            node: time_s
+            for node, time_s in kill_times_s.items()
+            if time_s > self._get_ending_time()
+            and (pilot := ledger.get_pilot_of(node))
+            and time_s <= ledger.now_s + pilot.record.spec.notice_s
+        }
+        if not notice_times_s or self.demand.kind != "urgent":
+            return False
+        times_by_pool: dict[Pool, list[float]] = {}
+        for node in sorted(notice_times_s, key=notice_times_s.__getitem__):
+            times_by_pool.setdefault(self.claims.get_pool(node), []).append(notice_times_s[node])
+        for pool, members in self.timeline.list_available_subsets("firm", max(notice_times_s.values())):
+            times_s = times_by_pool.get(pool, [])
+            for node in self.claims.iterate_unclaimed_nodes(members) if times_s else ():
+                if not times_s or node.end_time_s > times_s[-1]:
+                    break
+                if node.demand_id in (None, self.demand.id) and self._take_node(node, NO_KILL):
+                    times_s.pop()
+        return self._count_missing_nodes() < missing_count
