@@ -62,3 +62,16 @@ def test_job_during_an_outage_empties_at_most_its_limit():
     cluster.submit_job(1, 100)
     cluster.advance_time(20_000)
     assert 0 < count_revoked_nodes(cluster, epochs) <= 2 * 1 + 8
+
+
+@pytest.mark.xfail(strict=True, reason="K-16: a substitute is emptied although the first victim is in time")
+@pytest.mark.parametrize(("fault", "duration_s"), [("has_unkillable_process", 13), ("is_unreachable", 0.2)])
+def test_victim_that_is_slow_but_in_time_gets_no_substitute(fault, duration_s):
+    cluster = Cluster(8)
+    cluster.start_pilot("a", 8)
+    cluster.advance_time(2)
+    epochs = get_epochs(cluster)
+    setattr(cluster.agents["n00"], fault, True)
+    cluster.request_urgent(1, deadline_s=20)
+    cluster.advance_time(duration_s)
+    assert count_revoked_nodes(cluster, epochs) == 1
