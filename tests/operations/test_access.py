@@ -167,9 +167,16 @@ def test_users_reach_only_their_own_work(site):
         lambda c: c.cancel_job(job_id),
     ]
     views = [lambda c: c.get_pilot("alice"), lambda c: c.get_urgent(request_id), lambda c: c.get_job(job_id)]
-    for view, run in ((site.bob.get_urgent, request), (site.bob.get_job, job)):
-        with pytest.raises(NotFoundError):  # A plain id means the caller's own run.
-            view(run.id)
+    for client in (site.bob, create_client(site, site.accounts[1], "urgent")[0]):
+        for run, methods in (
+            (request, (client.get_urgent, client.read_urgent_logs, client.release_urgent)),
+            (job, (client.get_job, client.read_job_logs, client.cancel_job)),
+        ):
+            for method in methods:
+                with pytest.raises(NotFoundError):  # A plain id means the caller's own run.
+                    method(run.id)
+    assert site.alice.get_urgent(request.id).state in ("starting", "running")
+    assert site.alice.get_job(job.id).state in ("queued", "running")
     for client, calls in ((site.bob, private_calls + views), (site.viewer, private_calls)):
         for call in calls:
             with pytest.raises(ForbiddenError):

@@ -2,12 +2,48 @@
 
 import math
 import random
+from collections import Counter
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from nodelease.protocol.attempts import Cancel, Launch
 from tests.pilot.calls import list_tasks
 from tests.pilot.harness import Harness, create_task
+
+MAX_CANCEL_EXCHANGE_COUNT = 10  # The attachment, a commit and the `Cancel` take up to three steps each.
+
+
+class CancellationHarness(Harness):
+    """It checks that the latest incarnation launches no cancelled task, and sends a running one `Cancel`."""
+
+    def __init__(self, node_count):
+        super().__init__(node_count)
+        self.completions_at_cancel = {}  # By task id, when the `Cancel` reached the attempt's node.
+        self.exchange_counts = Counter()  # By link and attempt id, since the cancellation.
+
+    def step_incarnation(self, incarnation, get_delivery_count):
+        queued_messages = {link: list(link.to_agent) for link in incarnation.links.values()}
+        super().step_incarnation(incarnation, get_delivery_count)
+        if incarnation is not self.pilot:
+            return
+        for name, link in incarnation.links.items():
+            earlier_messages = queued_messages.get(link, [])
+            remaining_count = len(set(map(id, earlier_messages)) & set(map(id, link.to_agent)))
+            for message in list(link.to_agent)[remaining_count:]:
+                if isinstance(message, Launch):
+                    assert message.attempt_id.task_id not in self.cancelled_active_ids
+            node, grant = self.nodes[name], self.grants.get(name)
+            if grant is None or node.is_partitioned:
+                continue
+            for message in earlier_messages[: len(earlier_messages) - remaining_count]:
+                if isinstance(message, Cancel) and message.authority.epoch == grant.epoch:
+                    task_id = message.attempt_id.task_id
+                    self.completions_at_cancel.setdefault(task_id, self.completions[task_id])
+            if self.is_store_available and not remaining_count and not link.to_pilot:
+                for attempt_id in node.processes:
+                    self.exchange_counts[link, attempt_id] += attempt_id.task_id in self.cancelled_active_ids
+                    assert self.exchange_counts[link, attempt_id] <= MAX_CANCEL_EXCHANGE_COUNT
 
 
 def inject_fault(harness, generator, can_lose_nodes):
@@ -52,7 +88,7 @@ def grant_clean_nodes(harness):
 @given(seed=st.integers(0, 2**32), can_lose_nodes=st.booleans(), fault_rate=st.sampled_from([0.02, 0.2]))
 def test_every_task_gets_one_result(seed, can_lose_nodes, fault_rate):
     generator = random.Random(seed)
-    harness = Harness(node_count=3)
+    harness = CancellationHarness(node_count=3)
     harness.submit(create_task(0.5, 150, key="short"), create_task(15, 3, priority=1))
     harness.submit(create_task(0.1, 5, after=("short",)), create_task(0.1, after=(151, 3)))
     for _ in range(600):
@@ -81,9 +117,9 @@ def test_every_task_gets_one_result(seed, can_lose_nodes, fault_rate):
         if task.state == "succeeded":
             assert harness.queue.tasks[task.id].count_outcomes("exited") == 1
             assert harness.completions[task.id] >= 1
-        if (
-            task.id in harness.cancelled_active_ids
-        ):  # Its attempt may have exited before the `Cancel` arrived.
+        if task.id in harness.completions_at_cancel:
+            assert harness.completions[task.id] == harness.completions_at_cancel[task.id]
+        if task.id in harness.cancelled_active_ids:  # It may have exited before the `Cancel` arrived.
             assert task.state == "cancelled"
             assert can_lose_nodes or harness.completions[task.id] <= 1
         elif not can_lose_nodes:

@@ -123,10 +123,19 @@ class TaskMethods(PilotMethods):
             selection=_select_tasks(task_ids),
             includes_dependents=includes_dependents,
         )
-        counts = (await self.get_task_summary(pilot)).counts
+        queue_ids = self._create_queue_ids()
+        summary = await self._session.request(
+            "GET", "/summary", TaskSummary, pilot=pilot, queue_ids=queue_ids
+        )
+        counts = summary.counts
         task_count = min(counts.get("failed", 0) + counts.get("cancelled", 0), MAX_SUBMISSION_ENTRIES)
         return await self._send_submission(
-            pilot, "/resubmit", body, is_new=True, work_s=task_count * RESUBMISSION_TIMEOUT_PER_TASK_S
+            pilot,
+            "/resubmit",
+            body,
+            is_new=True,
+            work_s=task_count * RESUBMISSION_TIMEOUT_PER_TASK_S,
+            queue_ids=queue_ids,
         )
 
     async def find_task_keys(self, pilot: str, keys: Iterable[str]) -> dict[str, tuple[int, int]]:
@@ -253,18 +262,14 @@ class TaskMethods(PilotMethods):
         self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None = None
     ) -> TaskSummary:
         """Cancel tasks by id or by inclusive (first, last) range. None cancels every unfinished task."""
-        return await self._session.request(
-            "POST", "/cancel", TaskSummary, _select_tasks(task_ids), pilot=pilot, is_ordered=True
-        )
+        return await self._change_tasks(pilot, "/cancel", _select_tasks(task_ids))
 
     async def purge_tasks(self, pilot: str, task_ids: Iterable[int | tuple[int, int]] | None) -> TaskSummary:
         """Delete finished tasks for good, with their output and keys. None purges every finished task.
 
         `task_ids` is as for `cancel_tasks`. Unfinished tasks among them are left alone.
         """
-        return await self._session.request(
-            "POST", "/purge", TaskSummary, _select_tasks(task_ids), pilot=pilot, is_ordered=True
-        )
+        return await self._change_tasks(pilot, "/purge", _select_tasks(task_ids))
 
     async def delete_stdout_files(self, pilot: str, task_ids: Iterable[int]) -> TaskSummary:
         """Delete the standard output of up to 1,000 finished tasks where it is a file, but no result."""
@@ -288,6 +293,14 @@ class TaskMethods(PilotMethods):
         """Return the `queue_ids` for the requests of one method, which must all reach the same queue."""
         return {} if self._session.queue_ids is None else self._session.queue_ids
 
+    async def _change_tasks(self, pilot: str, path: str, selection: TaskSelection) -> TaskSummary:
+        """It fetches the queue id first, so that no retry reaches a later pilot of that name."""
+        if pilot not in (queue_ids := self._create_queue_ids()):
+            await self._session.request("GET", "/summary", TaskSummary, pilot=pilot, queue_ids=queue_ids)
+        return await self._session.request(
+            "POST", path, TaskSummary, selection, pilot=pilot, is_ordered=True, queue_ids=queue_ids
+        )
+
     async def _send_submission(
         self,
         pilot: str,
@@ -297,6 +310,7 @@ class TaskMethods(PilotMethods):
         *,
         is_new: bool,
         work_s: float = 0.0,
+        queue_ids: dict[str, str] | None = None,
     ) -> Receipt:
         """`is_new` states that no earlier call can have added these tasks, but only a copy of this one.
 
@@ -312,6 +326,7 @@ class TaskMethods(PilotMethods):
             is_ordered=True,
             response_timeout_s=RESPONSE_TIMEOUT_S + work_s,
             deadline_s=read_clock_s() + self._session.timeout_s + work_s if work_s else None,
+            queue_ids=queue_ids,
         )
         receipt.is_duplicate &= not is_new
         if not receipt.is_pilot_active and receipt.task_count and not receipt.is_duplicate:

@@ -69,10 +69,11 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
         if retention_s and (deletion is None or deletion.done()):
             # The logs of a run stay for the whole retention after its end, however early they were written.
             kept_names = {
-                Path(get_output_path(ledger, run, 0)).parent.name
+                Path(get_output_path(ledger, run, 0, restart)).parent.name
                 for run in ledger.runs.values()
                 if run.owner in ledger.open_runs
                 or (run.record.end_time_s or 0.0) > ledger.now_s - retention_s
+                for restart in (0, *run.record.start_generation_bases)
             }
             directory = Path(config.output_directory, "runs")
             delete_logs = partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
