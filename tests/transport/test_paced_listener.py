@@ -118,6 +118,40 @@ def test_every_step_of_a_pilot_precedes_those_of_an_agent(tmp_path: Path) -> Non
     uvloop.run(run_test())
 
 
+@pytest.mark.parametrize(
+    "flood_host",
+    [
+        "127.0.0.2",
+        pytest.param(
+            "127.0.0.1",
+            marks=pytest.mark.xfail(strict=True, reason="only the address tells a peer from a flood"),
+        ),
+    ],
+)
+def test_flood_of_handshakes_is_bounded_and_keeps_no_peer_out(tmp_path, monkeypatch, flood_host):
+    monkeypatch.setattr("nodelease.transport.paced_listener.MAX_BACKLOG_COUNT", 10)
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, server_hostname="a").do_handshake()
+    client_hello = output.read()
+
+    async def is_answered(stack, address, host):
+        reader, writer = await asyncio.open_connection(*address, local_addr=(host, 0))
+        stack.callback(writer.close)
+        writer.write(client_hello)
+        return bool(await reader.read(1))
+
+    async def run_test():
+        async with start_listener(tmp_path) as listener:
+            with contextlib.ExitStack() as stack:
+                answers = [await is_answered(stack, listener.address, flood_host) for _ in range(20)]
+                assert answers == [True] * 10 + [False] * 10
+                assert await is_answered(stack, listener.address, "127.0.0.1")
+                assert listener.pool.priorities[-1] < listener.pool.priorities[9]
+
+    uvloop.run(run_test())
+
+
 def test_messages_survive_record_boundaries_and_paused_reading(tmp_path: Path) -> None:
     boot_ids = tuple(str(index) * size for index, size in enumerate([1, 20_000, 1, 1, 3_000_000, 1, 1, 1]))
 

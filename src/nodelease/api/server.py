@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from nodelease.api.authentication import Authenticator
 from nodelease.api.call_order import CallOrder
+from nodelease.api.call_pacing import CallPacer
 from nodelease.api.endpoints import CALL_ORDER, MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
 from nodelease.api.idle_connections import IDLE_TIMEOUT_S, IdleConnections
 from nodelease.api.openapi import build_document
@@ -21,14 +22,16 @@ from nodelease.protocol.errors import (
     TooLargeError,
     UnauthenticatedError,
 )
-from nodelease.protocol.resources import ErrorBody
+from nodelease.protocol.resources import ErrorBody, Principal
 from nodelease.protocol.tokens import Token, TokenSpec
 from nodelease.transport.endpoints import reserve_port
 from nodelease.transport.tls import Identity, create_context
 
 PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
+URGENT_PATHS = ("/v1/clock", "/v1/urgent")  # Their calls do not wait behind the same user's other calls.
 
 _AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
+_CALL_PACER = web.AppKey("call_pacer", CallPacer)
 _logger = logging.getLogger(__name__)
 
 
@@ -76,6 +79,7 @@ async def create_runner(
     application.cleanup_ctx.append(idle_connections.run_with_application)
     application[CALL_ORDER] = CallOrder()
     application[_AUTHENTICATOR] = authenticator
+    application[_CALL_PACER] = CallPacer()
     routes = [
         *routes,
         Endpoint("POST", "/v1/tokens", "admin", _create_token),
@@ -139,19 +143,31 @@ def _create_error_body(error: NodeleaseError) -> ErrorBody:
 
 @web.middleware
 async def _authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """All calls without a valid token count as those of one caller."""
+    pacer = request.app[_CALL_PACER]
     if (request.match_info.route.name or "").startswith(PUBLIC_ROUTE_PREFIX):
+        await pacer.wait_for_turn(None)
         return await handler(request)
-    scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not secret.strip():
-        raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
-    request[PRINCIPAL] = await request.app[_AUTHENTICATOR].authenticate(secret.strip())
+    try:
+        request[PRINCIPAL] = await _find_principal(request)
+    except UnauthenticatedError:
+        await pacer.wait_for_turn(None)
+        raise
+    await pacer.wait_for_turn((request[PRINCIPAL].user, request.path in URGENT_PATHS))
     if (encoding := request.headers.get("Content-Encoding", "")).lower() not in ("", "identity"):
         raise InvalidInputError(f"Content-Encoding={encoding!r} is not supported; send the body uncompressed")
     response = await handler(request)
     # A read can outlast a revocation. A change that has taken effect is never answered with a refusal.
     if request.method == "GET" or request.path.endswith("/tasks/summary"):
-        await request.app[_AUTHENTICATOR].authenticate(secret.strip())
+        await _find_principal(request)
     return response
+
+
+async def _find_principal(request: web.Request) -> Principal:
+    scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not secret.strip():
+        raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
+    return await request.app[_AUTHENTICATOR].authenticate(secret.strip())
 
 
 async def _create_token(request: web.Request, body: TokenSpec) -> Token:

@@ -1,14 +1,17 @@
 """A listener for thousands of peers, whose TLS handshakes must not stall the event loop or a pilot.
 
-It accepts every connection at once, and orders the handshakes by the server name that each peer asks for.
+It accepts every connection at once, and orders the handshakes by the server name that each peer asks for,
+and then by the backlog of the peer's host, so that a flood delays only the connections of its own host.
 """
 
 import asyncio
 import contextlib
 import logging
+import resource
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Hashable, Iterator
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME, resolve_address
@@ -23,8 +26,44 @@ MAX_SILENT_SOCKETS = 4096
 CLIENT_HELLO_DELAY_S = 0.25
 # A pilot's lease is short, and pilots are few. A request needs its client, and then only some of the agents.
 SERVICE_PRIORITY, CLIENT_PRIORITY, AGENT_PRIORITY = 0, 10, 20
+# A handshake has `FLOOD_PRIORITY` if its host has this many open ones. A service host has fewer pilots.
+FLOOD_PRIORITY, FLOOD_HANDSHAKE_COUNT = 30, 512
+FLOOD_INTERVAL_S = 0.02  # Between the starts of two such handshakes, after a failed one of their host.
+# Beyond `MAX_BACKLOG_COUNT` sockets, or an eighth of the descriptors, a host may have only `MIN_HOST_COUNT`.
+MAX_BACKLOG_COUNT, MIN_HOST_COUNT = 4096, 8
 
 _logger = logging.getLogger(__name__)
+
+
+class _Backlog:
+    """Counts the sockets in one stage before the end of their handshakes, by source."""
+
+    def __init__(self) -> None:
+        self.total_count = 0
+        self.failed_sources: set[Hashable] = set()  # They have sockets, and the latest to leave has failed.
+        self._counts: Counter[Hashable] = Counter()
+        self._max_count = min(MAX_BACKLOG_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
+
+    def is_full(self, source: Hashable) -> bool:
+        return self.total_count >= self._max_count and self._counts[source] >= MIN_HOST_COUNT
+
+    @contextlib.contextmanager
+    def count_socket(self, source: Hashable) -> Iterator[int]:
+        """Yield the number of the other sockets of `source`."""
+        self.total_count += 1
+        self._counts[source] += 1
+        try:
+            yield self._counts[source] - 1
+            self.failed_sources.discard(source)
+        except OSError:
+            self.failed_sources.add(source)
+            raise
+        finally:
+            self.total_count -= 1
+            self._counts[source] -= 1
+            if not self._counts[source]:
+                del self._counts[source]
+                self.failed_sources.discard(source)
 
 
 def create_listening_socket(address: str) -> socket.socket:
@@ -49,39 +88,59 @@ async def accept_connections(
 
     If given, `pass_socket` takes each socket without that name, and the bytes that were read from it.
     """
-    loop, silent_count = asyncio.get_running_loop(), 0
+    loop, silent_sockets, handshakes = asyncio.get_running_loop(), _Backlog(), _Backlog()
+    flood_lock = asyncio.Lock()
 
-    async def receive_client_hello(tcp_socket: socket.socket) -> bytes:
-        nonlocal silent_count
-        if pass_socket is not None and silent_count >= MAX_SILENT_SOCKETS:
+    async def receive_client_hello(tcp_socket: socket.socket, host: str) -> bytes:
+        if pass_socket is None:
+            is_full = silent_sockets.is_full(host)
+        else:
+            is_full = silent_sockets.total_count >= MAX_SILENT_SOCKETS
+        if is_full:
             return await _poll_client_hello(tcp_socket)
-        silent_count += 1
-        try:
+        with silent_sockets.count_socket(host):
             return await _receive_client_hello(tcp_socket)
-        finally:
-            silent_count -= 1
 
-    async def open_connection(tcp_socket: socket.socket) -> None:
+    async def wait_for_flood_turn(source: Hashable) -> None:
+        """Busy handshake threads take the GIL from the event loop at each of its system calls."""
+        async with flood_lock:
+            if source in handshakes.failed_sources:
+                await asyncio.sleep(FLOOD_INTERVAL_S)
+
+    def admit_connection(tcp_socket: socket.socket, address: tuple[str, int]) -> None:
+        """A socket of a flood gets no task, so that the kernel's queue stays short."""
+        tcp_socket.setblocking(False)
+        client_hello = _read_available_bytes(tcp_socket)
+        if client_hello and handshakes.is_full((address[0], _is_service(client_hello))):
+            tcp_socket.close()
+        else:
+            group.create_task(open_connection(tcp_socket, address[0], client_hello))
+
+    async def open_connection(tcp_socket: socket.socket, host: str, client_hello: bytes) -> None:
         try:
-            client_hello = await receive_client_hello(tcp_socket)
-            # The name is not authenticated, so it decides nothing but the order and the process.
-            is_service = SERVICE_SERVER_NAME.encode() in client_hello
+            client_hello = client_hello or await receive_client_hello(tcp_socket, host)
+            is_service = _is_service(client_hello)
             if pass_socket is not None and not is_service:
                 await pass_socket(tcp_socket, client_hello)
                 return
-            peer_priority = SERVICE_PRIORITY if is_service else priority
-            await TlsLayer(context).open(tcp_socket, create_protocol(), pool, peer_priority, client_hello)
+            source = (host, is_service)
+            if not client_hello or handshakes.is_full(source):
+                tcp_socket.close()  # The peer dials again.
+                return
+            with handshakes.count_socket(source) as open_count:
+                peer_priority = _compute_priority(SERVICE_PRIORITY if is_service else priority, open_count)
+                if peer_priority == FLOOD_PRIORITY:
+                    await wait_for_flood_turn(source)
+                await TlsLayer(context).open(tcp_socket, create_protocol(), pool, peer_priority, client_hello)
         except OSError as error:
             _logger.debug("a handshake failed: %r", error)
 
     async with asyncio.TaskGroup() as group:
         while True:
             try:
-                group.create_task(open_connection((await loop.sock_accept(listening_socket))[0]))
+                admit_connection(*await loop.sock_accept(listening_socket))
                 for _ in range(ACCEPT_BATCH_SIZE - 1):
-                    tcp_socket, _ = listening_socket.accept()
-                    tcp_socket.setblocking(False)
-                    group.create_task(open_connection(tcp_socket))
+                    admit_connection(*listening_socket.accept())
                 await asyncio.sleep(0)
             except BlockingIOError:
                 continue
@@ -90,12 +149,28 @@ async def accept_connections(
                 await asyncio.sleep(MIN_BACKOFF_S)
 
 
+def _is_service(client_hello: bytes) -> bool:
+    """The name is not authenticated, so it decides nothing but the order and the process."""
+    return SERVICE_SERVER_NAME.encode() in client_hello
+
+
+def _compute_priority(priority: int, open_count: int) -> float:
+    """`open_count` handshakes of the same host have not ended."""
+    if open_count >= FLOOD_HANDSHAKE_COUNT:
+        return FLOOD_PRIORITY
+    return priority + open_count / FLOOD_HANDSHAKE_COUNT
+
+
 async def _poll_client_hello(tcp_socket: socket.socket) -> bytes:
-    """Return the bytes that arrive within `CLIENT_HELLO_DELAY_S`, if any. The next read repeats an end."""
-    for delay_s in (0.0, CLIENT_HELLO_DELAY_S):
-        await asyncio.sleep(delay_s)
-        with contextlib.suppress(OSError):
-            return tcp_socket.recv(MAX_RECORD_BYTES)
+    """Return the bytes that arrive within `CLIENT_HELLO_DELAY_S`, if any."""
+    await asyncio.sleep(CLIENT_HELLO_DELAY_S)
+    return _read_available_bytes(tcp_socket)
+
+
+def _read_available_bytes(tcp_socket: socket.socket) -> bytes:
+    """The result is empty also at the end of the connection, which the next read repeats."""
+    with contextlib.suppress(OSError):
+        return tcp_socket.recv(MAX_RECORD_BYTES)
     return b""
 
 

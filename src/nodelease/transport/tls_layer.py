@@ -33,14 +33,14 @@ class HandshakePool:
         thread_count = min(max((len(os.sched_getaffinity(0)) - 1) // process_count, 1), MAX_HANDSHAKE_THREADS)
         self._executor = ThreadPoolExecutor(thread_count, "handshake")
         self._free_count = STEPS_PER_THREAD * thread_count
-        self._waiters: list[tuple[int, int, asyncio.Future[None]]] = []
+        self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
         self._sequence = itertools.count()
 
     @property
     def is_backlogged(self) -> bool:
         return bool(self._waiters)
 
-    async def run_step(self, step: Callable[[], bool], priority: int) -> bool:
+    async def run_step(self, step: Callable[[], bool], priority: float) -> bool:
         loop = asyncio.get_running_loop()
         permit: asyncio.Future[None] = loop.create_future()
         heapq.heappush(self._waiters, (priority, next(self._sequence), permit))
@@ -81,7 +81,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         tcp_socket: socket.socket,
         protocol: asyncio.BaseProtocol,
         pool: HandshakePool | None,
-        priority: int = 0,
+        priority: float = 0,
         received: bytes = b"",
     ) -> None:
         """Complete the handshake, in `pool` or else on the event loop, and connect `protocol`.
@@ -103,7 +103,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         await loop.create_connection(lambda: self, sock=tcp_socket)
 
     async def _run_handshake(
-        self, tcp_socket: socket.socket, pool: HandshakePool | None, priority: int, received: bytes
+        self, tcp_socket: socket.socket, pool: HandshakePool | None, priority: float, received: bytes
     ) -> None:
         loop = asyncio.get_running_loop()
         while True:
