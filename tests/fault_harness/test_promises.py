@@ -4,8 +4,10 @@ import json
 import os
 import pickle
 import random
+import tempfile
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -43,8 +45,8 @@ def configure_site(monkeypatch, mount_tmpfs, record):
     monkeypatch.setattr(configuration, "update_site_config", extend_site)
 
 
-def create_record(tmp_path, has_hook):
-    record = Record(tmp_path / "record", has_hook)
+def create_record(directory, has_hook):
+    record = Record(directory / "record", has_hook)
     (record.directory / "nodes").mkdir(parents=True)
     record.shared_directory.mkdir()
     return record
@@ -87,12 +89,23 @@ def test_promises_hold_under_concurrent_faults(
     check_record(cluster, record, task_users, mixed_load, mixed_load.CHECKS)
 
 
+@pytest.fixture
+def public_directory():
+    """Unlike `tmp_path`, the commands of other users can reach it."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        yield Path(name)
+
+
 @pytest.mark.timeout(900)
-def test_contended_load_kills_no_task_for_nobody(start_routed_cluster, tmp_path):
+def test_contended_load_kills_no_task_for_nobody(public_directory, start_routed_cluster):
     """Only a kill long after a fault is judged, so the faults are far apart."""
     print(f"FAULT_SEED={SEED}")
-    record, generator = create_record(tmp_path, has_hook=False), random.Random(SEED)
+    record, generator = create_record(public_directory, has_hook=False), random.Random(SEED)
     cluster = start_routed_cluster(contended_load.NODE_COUNT, 2, policy=contended_load.POLICY)
+    for node in cluster.list_hosts("node"):
+        (path := record.directory / "nodes" / node).touch()
+        path.chmod(0o666)  # For the user of the reservation.
     task_users = contended_load.start_pilots(cluster.client_config_path, record)
     save_old_disks(cluster)
     single_faults = [fault for fault in FAULTS if fault in injection.CONTROL_FAULTS]
