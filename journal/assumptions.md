@@ -138,7 +138,7 @@ Python 3.15 because a mock matched `*3.1*` in the name of the temporary director
   is not detected.
 - signal(7) lets any thread receive the signal of a reclaim, so the Dask fix relies on Linux's preference for the main
   thread.
-- On a local cluster, tasks of one pilot on a node share a session, so `pkill -s 0` in one reaches the others.
+- Tasks of one pilot on a node share a session, so `pkill -s 0` in one reaches the others.
 - The read-only directory of an earlier attempt is not deleted.
 
 ## Reopened streams

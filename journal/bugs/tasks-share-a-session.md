@@ -2,14 +2,16 @@
 
 **Found by.** A reading of the code.
 
-**Symptom.** A task's session id was not its own pid, so `pkill -s 0` in one task reaches the others.
+**Symptom.** The tasks have one session id, so `pkill -s 0` in one task reaches the others.
 
-**Cause.** Each command got only a new process group.
+**Cause.** Each command gets only a new process group.
 
-**Fix.** On a site, each command leads a new session. A local cluster keeps its one session, and the bug: with autogroup
-scheduling, each task would get the CPU share of a store member, which [has delayed commits](../handoff-latency.md).
+**Failed attempt.** On a site, each command led a new session. That [broke ordinary programs](setpgrp-fails-in-commands.md),
+which is worse, and was undone. The bug is open.
 
-**Cost.** `setsid` at each start, which [took 3.8% of a profile](../task-throughput.md) with autogroup scheduling.
+**Not attempted.** A command needs a session that another process has created. `posix_spawn` cannot do that, and an init
+can call `setsid` only once, so each start would need an intermediate process. On a local cluster with autogroup scheduling,
+each task would also get the CPU share of a store member, which [has delayed commits](../handoff-latency.md).
 
-**Tests.** In `tests/agent/test_former_owner.py`: `test_task_leads_its_own_session`, and
-`test_task_of_a_local_cluster_leads_its_own_session`, which is expected to fail.
+**Test.** `test_each_task_has_its_own_session` in `tests/agent/test_former_owner.py` is expected to fail. It compares the
+session ids of two tasks; its predecessor required a task to lead its session.

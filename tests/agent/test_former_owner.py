@@ -5,7 +5,6 @@ import json
 
 import pytest
 
-from nodelease import Client, TaskSpec
 from nodelease.protocol.node import NodeReport
 from tests.agent.harness import open_site
 from tests.agent.test_containment import DAEMON, WAIT_FOR, is_alive
@@ -57,22 +56,18 @@ def test_faulty_report_of_an_earlier_epoch_does_not_end_the_ownership():
     assert (grant.node, grant.epoch) in [(each.node, each.epoch) for each in cluster.allocations["a"].nodes]
 
 
-@pytest.mark.xfail(reason="the tasks on a node of a local cluster share a session, for one CPU share")
-def test_task_of_a_local_cluster_leads_its_own_session(start_cluster):
-    with Client(start_cluster(1, 1, replicas=1).client_config_path) as client:
-        client.start_pilot("p", 1)
-        script = "read pid _ _ _ _ session _ < /proc/self/stat; [ $pid = $session ]"
-        task_id = client.submit_tasks("p", [TaskSpec(command=("sh", "-c", script))]).id_ranges[0][0]
-        client.wait_for_tasks("p", timeout_s=60)
-        assert client.get_task("p", task_id).state == "succeeded"
-
-
-def test_task_leads_its_own_session():
+@pytest.mark.xfail(
+    reason="a pilot's tasks on a node share a session, so `pkill -s 0` reaches the others",
+    raises=AssertionError,
+)
+def test_each_task_has_its_own_session():
     async def run_test():
         async with open_site() as site:
             await site.start_daemon()
             pilot = await site.grant_to_pilot(1)
-            pilot.launch(1, "read pid _ _ _ _ session _ < /proc/self/stat; [ $pid = $session ]")
-            assert (await pilot.receive_outcome(1)).exit_code == 0
+            for task_id in (1, 2):
+                pilot.launch(task_id, "read _ _ _ _ _ session _ < /proc/self/stat; echo $session >> sessions")
+                await pilot.receive_outcome(task_id)
+            assert len(set((site.work_directory / "sessions").read_text().split())) == 2
 
     asyncio.run(run_test())

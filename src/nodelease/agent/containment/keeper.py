@@ -14,7 +14,6 @@ from pathlib import Path
 
 from nodelease import linux
 from nodelease.agent.containment.init import run_init
-from nodelease.agent.containment.posix_spawn import enable_new_sessions
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
@@ -40,7 +39,6 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
         os.setpgid(0, 0)
     else:
         os.setsid()
-        enable_new_sessions()
     try:
         set_daemon_tag(settings.daemon_tag)
         timer = linux.KillTimer()

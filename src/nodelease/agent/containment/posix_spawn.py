@@ -9,7 +9,7 @@ import os
 from array import array
 from collections.abc import Mapping, Sequence
 
-_SETPGROUP, _SETSIGDEF, _SETSIGMASK, _SETSID = 0x02, 0x04, 0x08, 0x80
+_SETPGROUP, _SETSIGDEF, _SETSIGMASK = 0x02, 0x04, 0x08
 _OPAQUE_WORD_COUNT = 128  # Above the sizes of sigset_t, posix_spawnattr_t and posix_spawn_file_actions_t.
 
 _NULL_POINTER = bytes(ctypes.sizeof(ctypes.c_void_p))
@@ -25,7 +25,10 @@ _Opaque = ctypes.c_long * _OPAQUE_WORD_COUNT
 
 
 def _create_attributes() -> ctypes.Array[ctypes.c_long]:
-    """Select a new process group, default signal dispositions and an empty signal mask."""
+    """Select a new process group, default signal dispositions and an empty signal mask.
+
+    With autogroup scheduling, a new session would cost a run queue on every CPU.
+    """
     attributes, all_signals = _Opaque(), _Opaque()
     _libc.sigfillset(all_signals)
     _libc.posix_spawnattr_init(attributes)
@@ -53,11 +56,6 @@ class _FileActions:
 
 _get_file_actions = functools.lru_cache(maxsize=64)(_FileActions)  # An init reuses its descriptor numbers.
 _ATTRIBUTES = _create_attributes()
-
-
-def enable_new_sessions() -> None:
-    """Make each later process lead its own session, and not only its own process group."""
-    _libc.posix_spawnattr_setflags(_ATTRIBUTES, _SETSID | _SETSIGDEF | _SETSIGMASK)
 
 
 class EncodedVariables:
