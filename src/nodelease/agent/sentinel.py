@@ -88,12 +88,17 @@ def run_with_sentinel(run_agent: Callable[[Sentinel], None], job_state_command: 
     return exit_code
 
 
-def _supervise_agent(run_agent: Callable[[Sentinel], None], job_state_command: Sequence[str]) -> int:
+def fork_sentinel(job_state_command: Sequence[str] = ()) -> tuple[Sentinel, int]:
+    """Return a sentinel and the pid of its parent. Both processes die with the calling thread."""
     reader, writer = os.pipe()
     parent_pid = _fork_child(lambda: _run_sentinel_parent(writer))
     os.close(writer)
     with open(reader, "rb") as pipe:
-        sentinel = Sentinel(int(pipe.readline()), job_state_command)
+        return Sentinel(int(pipe.readline()), job_state_command), parent_pid
+
+
+def _supervise_agent(run_agent: Callable[[Sentinel], None], job_state_command: Sequence[str]) -> int:
+    sentinel, parent_pid = fork_sentinel(job_state_command)
 
     def run_child() -> None:
         if os.getpid() < parent_pid:  # The pids have wrapped around.

@@ -11,7 +11,7 @@ import dask
 import distributed
 from distributed.worker_state_machine import RescheduleEvent
 
-from nodelease.agent.sentinel import Sentinel
+from nodelease.agent.sentinel import Sentinel, fork_sentinel
 from nodelease.functions.module_path import restore_python_path
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
@@ -46,23 +46,6 @@ class ReclaimableWorker(distributed.Worker):
 
 def format_worker_name(node: str, worker_id: int) -> str:
     return f"{node}-{worker_id}"
-
-
-def start_sentinel() -> Sentinel:
-    """Start a grandchild, which a batch system signals before any subprocess of a task; see `Sentinel`."""
-    reader, writer = os.pipe()
-    if os.fork() == 0:
-        try:
-            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-            if pid := os.fork():
-                os.write(writer, b"%d" % pid)
-            os.closerange(0, writer + 1)
-            signal.pause()
-        finally:
-            os._exit(1)
-    os.close(writer)
-    with open(reader, "rb") as pipe:
-        return Sentinel(int(pipe.read()))
 
 
 def install_handler(signal_number: int, worker: ReclaimableWorker) -> None:
@@ -113,4 +96,4 @@ async def serve_until_signal(address: str, signal_number: int, sentinel: Sentine
 
 if __name__ == "__main__":
     restore_python_path()
-    asyncio.run(serve_until_signal(sys.argv[1], int(sys.argv[2]), start_sentinel()))
+    asyncio.run(serve_until_signal(sys.argv[1], int(sys.argv[2]), fork_sentinel()[0]))
