@@ -1,4 +1,5 @@
 import concurrent.futures
+import contextlib
 import pickle
 
 import dask.array
@@ -58,6 +59,19 @@ def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch):
     frame.to_csv(str(tmp_path / "part-*.csv"), **options)
     with pytest.raises(NodeleaseError, match="attempt=2"):
         frame.to_csv(str(tmp_path / "all.csv"), single_file=True, **options)
+
+
+@pytest.mark.parametrize(
+    ("name", "mode", "is_repeatable"),
+    [("part-*.h5", "w", True), ("part-*.h5", "a", False), ("part-*.h5", "r+", False), ("all.h5", "w", False)],
+)
+def test_only_repeated_append_to_hdf_fails(tmp_path, monkeypatch, name, mode, is_repeatable):
+    frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": range(4)}), npartitions=2)
+    monkeypatch.setattr(pandas.DataFrame, "to_hdf", lambda _, path, **options: open(path, "w").close())
+    monkeypatch.setenv("NODELEASE_ATTEMPT", "2")
+    with contextlib.nullcontext() if is_repeatable else pytest.raises(NodeleaseError, match="attempt=2"):
+        frame.to_hdf(tmp_path / name, key="/data", mode=mode, scheduler=PicklingExecutor())
+        assert len(list(tmp_path.glob(name))) == 2
 
 
 @pytest.mark.parametrize("writer", [_pd_to_hdf, _to_sql_chunk])

@@ -13,8 +13,6 @@ import cloudpickle
 from nodelease.functions.named_paths import CallPickler, pickle_with_paths
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 
-_APPENDING_FUNCTION_NAMES = ("_pd_to_hdf", "_to_sql_chunk")
-
 
 class _TaskPickler(CallPickler):
     """Inspects each object of a batch of Dask's tasks, however deeply Dask has fused them."""
@@ -25,12 +23,13 @@ class _TaskPickler(CallPickler):
         class_name = f"{type(obj).__module__}.{type(obj).__name__}"
         if class_name == "dask._task_spec.Task":
             _refuse_process_local_lock(obj)
+            self.has_append |= _is_hdf_append(obj)
         elif class_name == "fsspec.core.OpenFile":
             self.has_append |= "a" in obj.mode
         elif isinstance(obj, FunctionType):
             if (obj.__module__, obj.__name__) == ("dask.array.core", "load_store_chunk"):
                 return partial, (_store_chunk,)
-            self.has_append |= obj.__name__ in _APPENDING_FUNCTION_NAMES
+            self.has_append |= obj.__name__ == "_to_sql_chunk"
         return super().reducer_override(obj)
 
 
@@ -63,6 +62,13 @@ def _refuse_process_local_lock(task: Any) -> None:
         )
 
 
+def _is_hdf_append(task: Any) -> bool:
+    """The fourth argument of `_pd_to_hdf` has the options. Only mode="w" discards an earlier attempt."""
+    return _get_function_name(task) == "_pd_to_hdf" and not any(
+        options.get("mode") == "w" for options in task.args[3:]
+    )
+
+
 def _get_function_name(task: Any) -> str | None:
     return getattr(getattr(task, "func", None), "__name__", None)
 
@@ -90,6 +96,7 @@ def _run_first_attempt(function: Callable[..., Any], /, *args: Any, **kwargs: An
     if (attempt := int(os.environ["NODELEASE_ATTEMPT"])) > 1:
         raise NodeleaseError(
             f"the Dask task appends to a file or table, so {attempt=} could repeat rows; "
-            "discard the incomplete output and compute again, or write one file for each partition"
+            "discard the incomplete output and compute again, or write one file for each partition "
+            "with mode='w'"
         )
     return function(*args, **kwargs)
