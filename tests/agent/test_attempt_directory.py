@@ -12,11 +12,11 @@ from nodelease.protocol.message import Command
 from nodelease.result_directories import STAGING_VARIABLE
 
 
-def create_directory(path, *, umask=0o022, is_restored=False, is_abandoned=False):
+def create_directory(path, *, umask=0o022, is_restored=False, is_abandoned=False, queue_id="q"):
     environment = {"NODELEASE_TASK_ID": "9", "NODELEASE_ATTEMPT": "2", "NODELEASE_EPOCH": "7"}
     environment[STAGING_VARIABLE] = f"{path}/.attempts-p"
     command = Command(("true",), "/", environment, inheritance=Inheritance(umask))
-    create_attempt_directory(command, ResultTarget(4, is_restored), lambda: is_abandoned)
+    create_attempt_directory(command, ResultTarget(4, is_restored), queue_id, lambda: is_abandoned)
     return path / ".attempts-p/9.2"
 
 
@@ -38,6 +38,7 @@ def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(t
     create_directory(tmp_path, is_restored=True, is_abandoned=True)
     assert (tmp_path / "4").exists()
     assert sorted(os.listdir(create_directory(tmp_path, is_restored=True).parent)) == [
+        ".queue-q",
         "9.2",
         "9.2-epoch7",
         "before-restore-4.7",
@@ -51,5 +52,18 @@ def test_restored_task_replaces_only_a_result_that_is_newer_than_those_of_other_
     with pytest.raises(ValueError, match="already has 4"):
         create_directory(tmp_path, is_restored=True)
     os.utime(tmp_path / ".attempts-other", (0, (tmp_path / "4").stat().st_ctime - 60))
+    create_directory(tmp_path, is_restored=True)
+    assert not (tmp_path / "4").exists()
+
+
+def test_restored_task_keeps_the_result_of_a_deleted_pilot_of_the_same_name(tmp_path):
+    create_directory(tmp_path, queue_id="deleted").rename(tmp_path / "4")
+    with pytest.raises(ValueError, match="already has 4"):
+        create_directory(tmp_path, is_restored=True)
+    (queue_path := tmp_path / ".attempts-p/.queue-q").touch()
+    os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime + 1))
+    with pytest.raises(ValueError, match="already has 4"):
+        create_directory(tmp_path, is_restored=True)
+    os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime - 1))
     create_directory(tmp_path, is_restored=True)
     assert not (tmp_path / "4").exists()

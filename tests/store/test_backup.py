@@ -1,5 +1,6 @@
 import asyncio
 import json
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -8,7 +9,9 @@ from nodelease.directory_markers import create_marker
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.store.backup import create_site_backup, restore_backup
+from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
+from nodelease.store.peer_states import fetch_peer_states
 from nodelease.store.writer import FencedError, acquire_writer
 
 
@@ -134,3 +137,46 @@ def test_status_fails_while_a_member_is_unreachable(store):
     store.kill_members("c")
     asyncio.run(store.wait_for_members("a", "b"))
     assert store.run_command("status", "--config", store.config_path).returncode == 1
+
+
+async def test_members_share_a_generation_after_an_incomplete_restore_has_started(store, tmp_path):
+    backup_path, (first, *others) = tmp_path / "store.db", store.names
+    store.run_command("backup", backup_path, "--config", store.config_path)
+
+    def restore_member(name):
+        store.erase_disk(name)
+        result = store.run_command("restore", backup_path, *store.get_member_options(name))
+        return json.loads(result.stdout)["generation"]
+
+    store.kill_members(*store.names)
+    assert [restore_member(name) for name in others] == [1, 1]
+    store.start_members(*others)
+    await wait_for_gate(store, others)
+    assert restore_members(store, backup_path) == {2}
+    await store.wait_for_members()
+
+    store.kill_members(*store.names)
+    assert [restore_member(name) for name in others] == [3, 3]
+    store.start_members(*others)
+    await wait_for_gate(store, others)
+    assert restore_member(first) == 3  # It joins the members that run.
+    store.start_members(first)
+    await store.wait_for_members()
+
+
+async def wait_for_gate(store, names):
+    async with store.create_client() as client, asyncio.timeout(60):
+        credentials = find_credentials(store.config, names[0])
+        while "unreachable" in map((await fetch_peer_states(client, credentials)).get, names):
+            await asyncio.sleep(0.1)
+
+
+def test_restored_member_does_not_start_without_its_record(store, tmp_path):
+    store.run_command("backup", tmp_path / "store.db", "--config", store.config_path)
+    store.kill_members("a")
+    store.erase_disk("a")
+    store.run_command("restore", tmp_path / "store.db", *store.get_member_options("a"))
+    Path(store.config.output_directory, ".store-generations-v1").rename(tmp_path / "unmounted")
+    result = store.run_command("run", *store.get_member_options("a"))
+    assert result.returncode == 2
+    assert "cannot record the first start" in result.stdout + result.stderr

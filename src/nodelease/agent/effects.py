@@ -73,6 +73,7 @@ class StartProcess(Message):
     time_out_at_s: float = math.inf  # The init kills it then, also while the agent is stopped.
     optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
     result_target: ResultTarget | None = None
+    queue_id: str = ""  # Of a task.
 
 
 class KillAttempt(Message):

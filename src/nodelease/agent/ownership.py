@@ -189,6 +189,7 @@ class Ownership:
             limits=limits,
             optional_directories=launch.optional_directories,
             result_target=launch.result_target,
+            queue_id=self.grant.queue_id,
             time_out_at_s=attempt.time_out_at_s,
         )
 

@@ -19,7 +19,7 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.directory_markers import require_shared_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
-from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
 from nodelease.store.archive_copies import copy_missing_files, get_archive_copy_path
 from nodelease.store.binary import find_restore_program
@@ -37,6 +37,7 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
+from nodelease.store.restore_starts import PENDING_FILE_NAME, get_unstarted_path, has_started_member
 from nodelease.store.versions import read_etcd_version, record_data_version
 from nodelease.store.wal import commit_logged_entries, read_disk_state
 from nodelease.store.writer import GENERATION_KEY, decode_generation
@@ -121,6 +122,7 @@ async def restore_backup(
     """
     member = find_member(config, name)
     version = read_etcd_version()
+    is_repeatable = generation is None and len(config.store) > 1
     revocations = _read_revocations(config)
     digest = _compute_restore_digest(config, source, revocations)
     with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
@@ -157,6 +159,9 @@ async def restore_backup(
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
         _restore_archive(config, source)
         _record_generation(config, name, digest, generation)
+        (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
+        if is_repeatable:
+            _record_unstarted_member(config, name, generation, data_directory)
         for path in restored_directory.rglob("*"):
             sync_path(path)
         record_data_version(version, data_directory)
@@ -247,10 +252,29 @@ def _record_generation(config: SiteConfig, name: str, digest: str, generation: i
             file.write(f"{generation}\n".encode())
 
 
+def _record_unstarted_member(config: SiteConfig, name: str, generation: int, data_directory: Path) -> None:
+    path = get_unstarted_path(_get_generation_path(config, name).parent.absolute(), generation, name)
+    with _write_atomically(data_directory / PENDING_FILE_NAME) as file:
+        file.write(bytes(path))
+    with _write_atomically(path) as file:
+        file.write(f"{generation}\n".encode())
+
+
+def _has_running_member(config: SiteConfig) -> bool:
+    for member in config.store:
+        with contextlib.suppress(OSError):
+            socket.create_connection(split_address(member.peer_address), CALL_TIMEOUT_S).close()
+            return True
+    return False
+
+
 def _select_generation(
     config: SiteConfig, name: str, digest: str, source_generation: int, generation: int | None
 ) -> int:
-    """Join the latest restore if it has `digest` and lacks member `name`. Otherwise begin the next one."""
+    """Join the latest restore if it has `digest` and is still open. Otherwise begin the next one.
+
+    It is open to every member until one has started, and to a member that it lacks until all have stopped.
+    """
     directory = _get_generation_path(config, name).parent
     try:
         paths = list(directory.iterdir()) if directory.exists() else []
@@ -258,7 +282,13 @@ def _select_generation(
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot read the generations in {directory}: {error}") from None
     latest = max(records.values(), default=0)
-    is_joining = records.get(name, 0) < latest and (directory / f".{latest}-{digest}").exists()
+    is_open = records.get(name, 0) < latest
+    if generation is None and has_started_member(directory, latest):
+        is_open = is_open and _has_running_member(config)
+    elif generation is None and not is_open:  # A member without that file starts without a record.
+        names = [each for each, value in records.items() if value == latest and not each.startswith(".")]
+        is_open = all(get_unstarted_path(directory, latest, each).exists() for each in names)
+    is_joining = is_open and (directory / f".{latest}-{digest}").exists()
     used_generation = max(source_generation, latest - is_joining)
     if generation is None:
         generation = used_generation + 1

@@ -33,6 +33,7 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
+from nodelease.store.restore_starts import record_member_start
 from nodelease.store.versions import (
     check_compatibility,
     check_data_version,
@@ -62,6 +63,7 @@ def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cl
         command.extend(await StartGate(config, member, data_directory, is_new_cluster).wait_for_command())
 
     with lock_data_directory(data_directory) as lock_descriptor:
+        record_member_start(data_directory)
         run_daemon(pass_gate)
         if command:
             if len(config.store) > 1:

@@ -16,14 +16,15 @@ _RENAME_DURATION_S = 1.0  # The most by which the timestamps that one rename set
 
 
 def create_attempt_directory(
-    command: Command, target: ResultTarget, is_abandoned: Callable[[], bool]
+    command: Command, target: ResultTarget, queue_id: str, is_abandoned: Callable[[], bool]
 ) -> None:
     """Raise ValueError if the result exists: it is another queue's, and would be taken for this task's."""
     path = Path(get_attempt_directory(command))
     umask = command.inheritance.umask if command.inheritance else None
     result_path = path.parent.parent / str(target.result_id)
+    queue_path = path.parent / f".queue-{queue_id}"  # Its time is that of the queue's first attempt here.
     if result_path.exists():
-        if not target.is_restored or _may_be_foreign(result_path, path.parent):
+        if not target.is_restored or _may_be_foreign(result_path, queue_path):
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
         _create_directories(path.parent, umask)
         if is_abandoned():  # A later attempt may have published it meanwhile.
@@ -33,15 +34,24 @@ def create_attempt_directory(
     if not _create_directories(path, umask) and not is_abandoned():
         shutil.rmtree(path)
         _create_directories(path, umask)
+    if not queue_path.exists():
+        queue_path.touch()
     if not is_abandoned():
         Path(format_marker_path(path, command.environment["NODELEASE_EPOCH"])).touch()
 
 
-def _may_be_foreign(result_path: Path, staging_path: Path) -> bool:
-    """Return whether another pilot may have published it. That rename modifies its staging directory."""
-    published_at_s = result_path.stat().st_ctime - _RENAME_DURATION_S
+def _may_be_foreign(result_path: Path, queue_path: Path) -> bool:
+    """Return whether another queue may have published it. That rename modifies its staging directory.
+
+    A deleted pilot of the same name has used the same staging directory, but only before this queue.
+    """
+    staging_path, published_at_s = queue_path.parent, result_path.stat().st_ctime
+    if set(staging_path.glob(".queue-*")) - {queue_path} and (
+        not queue_path.exists() or published_at_s < queue_path.stat().st_mtime
+    ):
+        return True
     other_paths = set(result_path.parent.glob(".attempts-*")) - {staging_path}
-    return any(path.stat().st_mtime >= published_at_s for path in other_paths)
+    return any(path.stat().st_mtime >= published_at_s - _RENAME_DURATION_S for path in other_paths)
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:

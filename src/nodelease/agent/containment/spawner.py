@@ -172,7 +172,9 @@ def _prepare_files(spawn: Spawn, revalidations: list[Revalidation]) -> str:
         revalidation.wait_for_end()
     if start.result_target is not None:
         try:
-            create_attempt_directory(spawn.command, start.result_target, lambda: spawn.is_abandoned)
+            create_attempt_directory(
+                spawn.command, start.result_target, start.queue_id, lambda: spawn.is_abandoned
+            )
         except OSError as error:
             # The pilot has found the directory writable, so a denial here is that of an empty mount point.
             error_type = OSError if is_node_error(error) else MissingDirectoryError
