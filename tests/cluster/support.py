@@ -5,12 +5,18 @@ import os
 import signal
 
 from nodelease.linux import open_pidfd, signal_pidfd
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.verify.waiting import wait_until
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 # For tests with no fault in the store or the schedulers. Three idle replicas use up to half a core.
 REPLICA_COUNT = 3 if CORE_COUNT >= 8 else 1
 LONG_TASK_DURATION_S = 100_000.0  # Such tasks run until they are killed or the workload finishes.
+
+
+def count_unsealed_events(client):
+    query = {"limit": 1000, "with_archive": "false"}
+    return len(run_synchronously(client._methods._session.request("GET", "/v1/events", list, query=query)))
 
 
 def assert_gate_passes(workload):

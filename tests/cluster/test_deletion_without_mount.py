@@ -1,5 +1,7 @@
 from pathlib import Path
 
+import pytest
+
 from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.verify.waiting import wait_until
@@ -9,7 +11,10 @@ def is_forgotten(client):
     return any(event.kind == "deleted" for event in client.list_events(after=0))
 
 
-def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(start_cluster):
+@pytest.mark.parametrize("exceeds_timeout", [False, True])
+def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(start_cluster, patch_daemons, exceeds_timeout):
+    if exceeds_timeout:
+        patch_daemons("import nodelease.scheduler.service.cleanup as cleanup; cleanup.MOUNT_TIMEOUT_S = 1")
     cluster = start_cluster(1, 1, replicas=1)
     directory = Path(load_site_config(cluster.site_config_path).output_directory)
     with Client(cluster.client_config_path) as client:
@@ -26,6 +31,8 @@ def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(start_cluster):
         wait_until(
             lambda: "cannot delete" in log_path.read_text() or is_forgotten(client), 60, "the first try"
         )
+        if exceeds_timeout:
+            wait_until(lambda: is_forgotten(client), 60, "the release of the name")
         directory.unlink()
         hidden_directory.rename(directory)
         wait_until(lambda: not list(directory.glob("tasks/*")), 60, "the deletion of the output")

@@ -6,17 +6,12 @@ import signal
 import pytest
 
 from nodelease import Client, InvalidInputError
-from nodelease.protocol.coroutines import run_synchronously
 from nodelease.verify.waiting import wait_until
+from tests.cluster.support import count_unsealed_events
 
 NODE_COUNT = 3
 ENVIRONMENT = {f"PADDING{index}": "x" * 100_000 for index in range(9)}
 COMMAND = ["sh", "-c", "test ${#PADDING8} = 100000"]
-
-
-def count_unsealed_events(client):
-    query = {"limit": 1000, "with_archive": "false"}
-    return len(run_synchronously(client._methods._session.request("GET", "/v1/events", list, query=query)))
 
 
 def test_large_commands_and_old_events_survive_a_restart_without_an_archive(

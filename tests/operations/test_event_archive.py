@@ -8,7 +8,7 @@ from pathlib import Path
 from nodelease.config import load_site_config
 from nodelease.verify.waiting import wait_until
 from nodelease.verify.workload import Workload
-from tests.cluster.support import assert_gate_passes, assert_granted
+from tests.cluster.support import assert_gate_passes, assert_granted, count_unsealed_events
 
 KEPT_EVENT_COUNT = 10
 
@@ -37,6 +37,7 @@ def test_history_survives_archiving_and_failovers(start_cluster, tmp_path):
         wait_until(
             lambda: count_unarchived_events(cluster, client) < 2 * KEPT_EVENT_COUNT, 60, "the archiving"
         )
+        wait_until(lambda: count_unsealed_events(client) < 2 * KEPT_EVENT_COUNT, 60, "the events' removal")
 
         for unix_time, call in samples:
             assert {client.get_node_history(name, at=unix_time).owner for name in call.nodes} == {call.owner}

@@ -222,6 +222,17 @@ def test_drained_node_goes_to_nobody_until_it_is_resumed(cluster):
     assert cluster.list_nodes_of("pilot:b") == ["n04", "n05"]
 
 
+def test_resumed_event_omits_a_node_whose_health_hook_still_fails(cluster):
+    report = replace(cluster.agents["n04"].build_report(cluster.now_s), health_error="hook 'disk' has failed")
+    cluster.scheduler.handle_agent_message("n04", report, cluster.now_s)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["n05"]), cluster.now_s)
+    for names in (["n04"], ["n04", "n05"]):
+        cluster.scheduler.resume_nodes(NodeSelection(nodes=names), cluster.now_s)
+    ledger = cluster.scheduler.ledger
+    assert ledger.nodes["n04"].drain is not None
+    assert [len(event.nodes) for event in ledger.events if event.kind == "resumed"] == [1]
+
+
 @pytest.mark.parametrize(("silence_s", "expected_status"), [(13, "granted"), (61, "refused")])
 def test_refusal_waits_only_for_recently_lost_nodes(cluster, silence_s, expected_status):
     for name in cluster.agents:

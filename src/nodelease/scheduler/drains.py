@@ -60,7 +60,8 @@ def _limit_notice(ledger: Ledger, node: Node, kill_time_s: float) -> None:
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = find_nodes(ledger, selection)
     avoiding_pilots = [pilot for pilot in ledger.running_pilots.values() if pilot.avoided_until_s]
-    ledger.record_event("resumed", None, nodes)
+    if resumed_nodes := [node for node in nodes if not _stays_unhealthy(node)]:
+        ledger.record_event("resumed", None, resumed_nodes)
     for node in nodes:
         _resume_node(ledger, node)
         for pilot in avoiding_pilots:
@@ -68,12 +69,15 @@ def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     return nodes
 
 
+def _stays_unhealthy(node: Node) -> bool:
+    return bool(node.report and node.report.health_error) and isinstance(node.drain, HealthFailure)
+
+
 def _resume_node(ledger: Ledger, node: Node) -> None:
     """A node whose latest report has a `health_error` stays drained."""
-    health_error = node.report.health_error if node.report else ""
-    if not (health_error and isinstance(node.drain, HealthFailure)):
+    if not _stays_unhealthy(node):
         _set_lasting_drain(ledger, node, None)
-        apply_health_report(ledger, node, health_error)
+        apply_health_report(ledger, node, node.report.health_error if node.report else "")
 
 
 def _set_lasting_drain(ledger: Ledger, node: Node, drain: Drain | None) -> None:

@@ -28,6 +28,7 @@ from nodelease.store.client import StoreClient
 
 RETRY_INTERVAL_S = 1.0
 MOUNT_RETRY_INTERVAL_S = 5.0
+MOUNT_TIMEOUT_S = 60.0  # After it, a missing mount no longer keeps the name of a deleted pilot in use.
 FILE_TIMEOUT_S = 10.0  # After it, the files of a deleted pilot no longer keep its name in use.
 EXPIRY_INTERVAL_S = 3600.0
 FIRST_EXPIRY_DELAY_S = 60.0  # A new leader has other work first.
@@ -38,10 +39,14 @@ _logger = logging.getLogger(__name__)
 async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteConfig) -> None:
     """Complete each deletion of a pilot. Every step can be repeated, also by the next leader."""
     ledger = leader.scheduler.ledger
+    deadlines_s: dict[str, float] = {}  # By id of a queue whose files wait for a mount.
     while True:
-        await leader.wait_until(
-            DELETION_TOPIC, lambda: bool(list_deletable_pilots(ledger)), EXPIRY_INTERVAL_S
-        )
+        timeout_s = MOUNT_RETRY_INTERVAL_S if deadlines_s else EXPIRY_INTERVAL_S
+        await leader.wait_until(DELETION_TOPIC, lambda: bool(list_deletable_pilots(ledger)), timeout_s)
+        for queue_id in list(deadlines_s):
+            if not await _try_file_deletion(config, queue_id):
+                break
+            del deadlines_s[queue_id]
         for pilot in list_deletable_pilots(ledger):
             await leader.wait_for_commit()  # The decision is durable before any data is gone.
             try:
@@ -50,13 +55,20 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
                 _logger.warning("cannot delete the queue of %s yet: %s", pilot.owner, error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            deletion = start_file_call(partial(_delete_mounted_queue_files, config, pilot.record.queue_id))
-            await asyncio.wait([deletion], timeout=FILE_TIMEOUT_S)
-            if deletion.done() and not deletion.result():
-                await asyncio.sleep(MOUNT_RETRY_INTERVAL_S)
-                continue
+            if not await _try_file_deletion(config, pilot.record.queue_id):
+                now_s = time.monotonic()
+                if now_s < deadlines_s.setdefault(pilot.record.queue_id, now_s + MOUNT_TIMEOUT_S):
+                    await asyncio.sleep(MOUNT_RETRY_INTERVAL_S)
+                    continue
             remove_pilot(ledger, pilot)
             leader.request_step()
+
+
+async def _try_file_deletion(config: SiteConfig, queue_id: str) -> bool:
+    """Return False if a mount is missing. A call that exceeds `FILE_TIMEOUT_S` goes on in its thread."""
+    deletion = start_file_call(partial(_delete_mounted_queue_files, config, queue_id))
+    await asyncio.wait([deletion], timeout=FILE_TIMEOUT_S)
+    return not deletion.done() or deletion.result()
 
 
 async def apply_retention(leader: Leader, config: SiteConfig) -> None:
