@@ -64,7 +64,7 @@ def test_resize_leaves_the_minimum_on_unreserved_nodes():
 @pytest.mark.parametrize(("reserved_count", "kept_count"), [(3, 3), (2, 2)])
 def test_release_that_would_move_the_minimum_onto_reserved_nodes_waits(reserved_count, kept_count):
     cluster = create_cluster(5, 3)
-    pilot = cluster.start_pilot("a", 8, min_nodes=3)
+    pilot = cluster.start_pilot("a", 8, min_nodes=3, demand=3)
     cluster.accepts_offers = False
     create_reservation(cluster, "gpu", reserved_count, gpus=1)
     release = Release({name: pilot.nodes[name].state.epoch for name in cluster.plain_names}, "idle")
@@ -75,6 +75,22 @@ def test_release_that_would_move_the_minimum_onto_reserved_nodes_waits(reserved_
     cluster.scheduler.delete_reservation("gpu", cluster.now_s)
     cluster.send_as_pilot("a", release)
     assert pilot.nodes.keys().isdisjoint(cluster.plain_names)
+
+
+DECLINED = pytest.mark.xfail(strict=True, reason="K-17: the minimum moves if the nodes do not return")
+
+
+@pytest.mark.parametrize("accepts_offers", [True, pytest.param(False, marks=DECLINED)])
+def test_withheld_nodes_return_at_a_new_epoch_to_a_pilot_with_a_backlog(accepts_offers):
+    cluster = create_cluster(3, 3)
+    pilot = cluster.start_pilot("a", 6, min_nodes=3, demand=6)
+    cluster.accepts_offers = accepts_offers
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    epochs = {name: pilot.nodes[name].state.epoch for name in cluster.plain_names}
+    cluster.send_as_pilot("a", Release(epochs, "idle"))
+    cluster.advance_time(1)
+    assert get_status(cluster, 3, gpus=1) == "granted"
+    assert all(pilot.nodes[name].state.epoch > epoch for name, epoch in epochs.items())
 
 
 def extend_run(cluster, run_id, walltime_s, **arguments):

@@ -113,6 +113,9 @@ def check_urgent_quota(ledger: Ledger, principal: Principal, node_count: int, st
         if record.spec.user == principal.user and record.start_time_s <= start_time_s < record.end_time_s
     )
     held_count = count_urgent_nodes(ledger, principal.user, with_restarts=True)
+    if not node_count:  # A pending request was checked for its own start, beside the one that is extended.
+        runs = (run for run in ledger.open_runs.values() if run.record.urgent)
+        held_count = sum(len(run.nodes) for run in runs if run.record.user == principal.user)
     if held_count + node_count > max(quota, reserved_count):
         raise ForbiddenError(
             f"{'$nodes and ' if node_count else ''}the {held_count} nodes of open requests exceed "

@@ -50,28 +50,38 @@ class ReservationBookings:
         )
         running_uses = {use.owner: use for use in self._running_uses.get(user, [])}
         runs = sorted((ledger.runs[owner] for owner in running_uses), key=lambda run: run.record.sequence)
-        uses = [(running_uses[r.owner], create_constraints(r.record.spec), len(r.nodes)) for r in runs]
+        uses: list[tuple[_Use, Constraints | None, int]] = [
+            (running_uses[r.owner], create_constraints(r.record.spec), len(r.nodes)) for r in runs
+        ]
         uses += [
-            (_Use(d.id, max(d.start_time_s, ledger.now_s), d.end_time_s, {}), d.constraints, d.node_count)
+            (
+                _Use(d.id, max(d.start_time_s, ledger.now_s), d.end_time_s, {}),
+                None if d.same_label else d.constraints,
+                d.node_count,
+            )
             for d in sorted(self._requests, key=lambda demand: demand.sequence)
-            if d.user == user and d.same_label is None
+            if d.user == user
         ]
         covered_uses: dict[Demand, list[tuple[_Use, int]]] = defaultdict(list)
+        other_uses: list[tuple[_Use, int]] = []  # Each may count against any reservation.
         for use, constraints, count in uses:
             for reservation in reservations:
                 used_count = sum(
                     other_count
-                    for other, other_count in covered_uses[reservation]
+                    for other, other_count in covered_uses[reservation] + other_uses
                     if other.start_time_s < use.end_time_s and use.start_time_s < other.end_time_s
                 )
                 if (
-                    reservation.constraints.is_subset(constraints)
+                    constraints is not None
+                    and reservation.constraints.is_subset(constraints)
                     and reservation.start_time_s <= use.start_time_s
                     and use.end_time_s <= reservation.end_time_s
                     and used_count + count <= reservation.node_count
                 ):
                     covered_uses[reservation].append((use, count))
                     break
+            else:
+                other_uses.append((use, count))
         return {use.owner: r.constraints for r, items in covered_uses.items() for use, _ in items}
 
     def _may_use(self, owner: str, reservation: Demand) -> bool:
