@@ -277,3 +277,14 @@ class KillTimer:
         seconds, nanoseconds = divmod(max(1, int(min(max(kill_at_s, 0.0), _MAX_TIMER_S) * 1e9)), 10**9)
         timer_spec = (ctypes.c_long * 4)(0, 0, seconds, nanoseconds)
         _check_result("timer_settime", _librt.timer_settime(self._timer_id, _TIMER_ABSTIME, timer_spec, None))
+
+
+class PeerCredentials(NamedTuple):
+    pid: int  # 0 for a process outside the caller's PID namespace.
+    uid: int
+    gid: int
+
+
+def read_peer_credentials(unix_socket: socket.socket) -> PeerCredentials:
+    option = unix_socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, struct.calcsize("iII"))
+    return PeerCredentials(*struct.unpack("iII", option))

@@ -1,6 +1,7 @@
 """Steps from inside and outside a run, on a real cluster."""
 
 import asyncio
+import contextlib
 import json
 import os
 import pty
@@ -125,6 +126,32 @@ def test_input_that_arrives_with_the_start_is_kept(client):
 
     for index in range(20):
         assert asyncio.run(asyncio.wait_for(run_step(str(index)), TIMEOUT_S)) == Output(0, 1, b"early")
+
+
+def test_idle_local_connections_delay_no_step(client):
+    script = f"""
+        [ $NODELEASE_RANK = 0 ] || exit 0
+        echo $NODELEASE_LAUNCH_SOCKET $PMI_PORT > new; mv new addresses
+        {WAIT_SCRIPT}
+        {NODELEASE} exec -- true
+    """
+    request = start_request(client, ["sh", "-c", script], 1, ranks_per_node=2)
+    wait_for_file("addresses")
+    name, pmi_address = Path("addresses").read_text().split()
+    with contextlib.ExitStack() as stack:
+        pmi_sockets = [
+            stack.enter_context(socket.create_connection(pmi_address.split(":"), 30)) for _ in range(520)
+        ]
+        assert pmi_sockets[0].recv(1) == b"", "the step server keeps every idle connection"
+        local_sockets = [
+            stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)) for _ in range(400)
+        ]
+        for local_socket in local_sockets:
+            local_socket.connect(f"\0{name}")
+        local_sockets[320].settimeout(20)  # In batches of 64 that wait for 5 s, it would close after 30 s.
+        assert local_sockets[320].recv(1) == b""
+        Path("stop").touch()
+        assert client.wait_for_urgent(request.id).state == "succeeded"
 
 
 def test_terminal_in_a_job(client):

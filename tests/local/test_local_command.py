@@ -154,6 +154,17 @@ def test_interrupted_up_keeps_the_stored_size(start_cluster):
     assert LocalCluster.create(cluster.state_directory).read_topology() == topology
 
 
+def test_killed_up_keeps_the_stored_size(start_cluster):
+    (cluster := start_cluster(1, 1, replicas=1)).stop()
+    topology = cluster.read_topology()
+    script = (
+        "import os, sys; from nodelease.local.cluster import LocalCluster; "
+        "LocalCluster.create(sys.argv[1], 30, 2, report_progress=lambda _: os.kill(os.getpid(), 9))"
+    )
+    assert subprocess.run([sys.executable, "-c", script, cluster.state_directory]).returncode == -9
+    assert LocalCluster.create(cluster.state_directory).read_topology() == topology
+
+
 def test_start_restarts_only_killed_daemons(start_cluster):
     cluster = start_cluster(2, 1)
     before = {process.name: process for process in cluster.list_processes()}

@@ -1,6 +1,10 @@
 """Both ends of a gateway's link, joined by the wire encoding."""
 
+import asyncio
 import random
+import time
+from collections import Counter
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -17,7 +21,16 @@ from nodelease.protocol.node import (
     RenewNode,
     Revoke,
 )
-from nodelease.scheduler.service.gateways.messages import GatewayStatus, GatewayToReplica, ReplicaToGateway
+from nodelease.scheduler.service.gateways import process
+from nodelease.scheduler.service.gateways.messages import (
+    GatewaySettings,
+    GatewayStatus,
+    GatewayToReplica,
+    GrantCommand,
+    ReplicaToGateway,
+    SetCommand,
+    ToAgent,
+)
 from nodelease.scheduler.service.gateways.relay import GatewayEnd, ReplicaEnd
 from nodelease.transport.tls import Identity
 
@@ -190,3 +203,33 @@ def test_closed_connection_delivers_nothing_and_ends_once():
     relay.transfer_frames()
     relay.replica.remove_agents()
     assert (relay.list_reports(), relay.closed_names) == ([REPORT], ["node0", "node1"])
+
+
+def test_large_launch_does_not_delay_a_later_revoke(monkeypatch):
+    monkeypatch.setattr(process, "create_context", Mock())
+    monkeypatch.setattr(process, "GRANT_SLICE_S", 0.001)
+    commands = [Command((name,)) for name in ("first", "second")]
+    grant = Grant(1, 1, "boot", "job:a", "user", 100.0, rank_command=RankCommand(Command(()), 50.0, ""))
+    revoke, sent_messages = Revoke(7, 0.0, 0.0), []
+
+    def send_slowly(message):
+        sent_messages.append(message)
+        time.sleep(0.002)
+
+    async def relay_messages():
+        gateway = process.Gateway(GatewaySettings("gateway1", "scheduler1", 0, "", 1, 0, 0))
+        gateway._end.handle_open(Mock(serial_number=1, send=send_slowly))
+        for command in commands:
+            for message in [SetCommand(command, ""), *[GrantCommand(1, grant)] * 50]:
+                gateway._handle_replica_message(None, message)
+        gateway._handle_replica_message(None, ToAgent(1, revoke))
+        while len(sent_messages) < 101:
+            await asyncio.sleep(0)
+
+    asyncio.run(asyncio.wait_for(relay_messages(), 60))
+    assert sent_messages.index(revoke) <= 1
+    sent_messages.remove(revoke)
+    assert Counter(message.rank_command.command.argv for message in sent_messages) == {
+        ("first",): 50,
+        ("second",): 50,
+    }

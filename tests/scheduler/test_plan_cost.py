@@ -2,6 +2,7 @@
 
 import cProfile
 import gc
+import itertools
 import pstats
 
 import pytest
@@ -194,3 +195,21 @@ def test_same_label_jobs_that_wait_for_reservations_do_not_each_shift_them(reser
 
     first_count = add_jobs_and_count_calls()
     assert (add_jobs_and_count_calls() - first_count) / 5 < 2000
+
+
+@pytest.mark.xfail(strict=True, reason="one entry of any size is granted in one step")
+def test_no_step_grants_more_than_the_starting_node_count(monkeypatch):
+    monkeypatch.setattr(backfill, "MAX_STARTING_NODE_COUNT", 10)
+    cluster, owned_counts = Cluster(60), [0]
+    run_step = cluster.scheduler.run_step
+
+    def count_owned_nodes(now_s):
+        output = run_step(now_s)
+        owned_counts.append(sum(node.owner is not None for node in cluster.scheduler.ledger.nodes.values()))
+        return output
+
+    monkeypatch.setattr(cluster.scheduler, "run_step", count_owned_nodes)
+    cluster.submit_job(60, 100)
+    cluster.advance_time(3)
+    assert owned_counts[-1] == 60
+    assert max(after - before for before, after in itertools.pairwise(owned_counts)) <= 10

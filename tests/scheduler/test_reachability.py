@@ -198,3 +198,13 @@ def test_node_that_rejoins_near_the_deadline_replaces_its_slow_substitutes():
     cluster.connect_agent("n00")
     cluster.advance_time(0.1)
     assert cluster.get_run(request_id).nodes == ["n00", "n01"]
+
+
+@pytest.mark.xfail(strict=True, reason="only nodes that have reported in the term show a leader's isolation")
+def test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline():
+    cluster = create_cluster(40, 0)
+    cut_off_nodes(cluster, cluster.agents)
+    cluster.elect_leader()
+    cluster.request_urgent(12, deadline_s=5)
+    cluster.advance_time(4)
+    assert cluster.scheduler.ledger.is_partitioned

@@ -13,7 +13,7 @@ import os
 import secrets
 import socket
 import time
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -40,7 +40,7 @@ from nodelease.protocol.node import Grant, NodeReport
 from nodelease.protocol.packed_lists import unpack_host_list
 
 MAX_HELD_CONNECTION_COUNT = 64  # For each listener. The others wait in the kernel's backlog.
-MAX_IDLE_PEER_COUNT = 32  # Of the held ones, without a tag so far. A further one displaces the oldest.
+MAX_IDLE_PEER_COUNT = 32  # Of the held ones, without a header so far. A further one displaces one.
 MAX_QUEUED_PACKET_COUNT = 400
 HEADER_TIMEOUT_S = 5.0
 # At a time. A server sends two packets and one `StepsCounted` a second, but it runs as the user.
@@ -91,7 +91,8 @@ class Launcher:
         self._server: socket.socket | None = None
         self._packets: deque[tuple[AgentToServer, int | None]] = deque()  # For the server, with a descriptor.
         self._packets_sent = asyncio.Event()
-        self._idle_peer_timeouts: list[asyncio.Timeout] = []  # Oldest first.
+        # Oldest first, with the uid of a local connection.
+        self._idle_timeouts: dict[ConnectionKind, dict[asyncio.Timeout, int | None]] = defaultdict(dict)
         self._sent_exit_count = 0
         self._reported_state = (False, "")
         self._unsaved_log: UnsavedFiles | None = None  # Up to the latest exit of a process of `_group`.
@@ -257,20 +258,22 @@ class Launcher:
 
     async def _receive_header(self, kind: ConnectionKind, connection: socket.socket) -> bytes:
         """A peer that has sent nothing in time gets an empty header, whose refusal makes a client retry."""
-        if kind == "local":
-            async with asyncio.timeout(HEADER_TIMEOUT_S):
-                return await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
-        timeouts = self._idle_peer_timeouts
+        timeouts = self._idle_timeouts[kind]
         if len(waiting := [each for each in timeouts if not each.expired()]) >= MAX_IDLE_PEER_COUNT:
-            waiting[0].reschedule(self._loop.time())
-        timeouts.append(timeout := asyncio.timeout(HEADER_TIMEOUT_S))
+            # The oldest of the user with the most, so that no user displaces another's step server.
+            counts = Counter(timeouts[each] for each in waiting)
+            max(waiting, key=lambda each: counts[timeouts[each]]).reschedule(self._loop.time())
+        timeout = asyncio.timeout(HEADER_TIMEOUT_S)
+        timeouts[timeout] = linux.read_peer_credentials(connection).uid if kind == "local" else None
         try:
             async with timeout:
                 return await self._loop.sock_recv(connection, control.MAX_PACKET_BYTES)
         except TimeoutError:
+            if kind == "local":
+                raise
             return b""
         finally:
-            timeouts.remove(timeout)
+            del timeouts[timeout]
 
     def _find_refusal(self, tag: bytes) -> bytes | None:
         """Return the answer to a peer that has sent `tag`, unless its run may start further processes."""

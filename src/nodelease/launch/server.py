@@ -9,7 +9,6 @@ import contextlib
 import os
 import resource
 import socket
-import struct
 import sys
 from collections import defaultdict
 from collections.abc import Coroutine
@@ -17,6 +16,7 @@ from collections.abc import Coroutine
 import msgspec
 from msgspec.structs import replace
 
+from nodelease import linux
 from nodelease.launch import pmi1, pmix
 from nodelease.launch.channel import CONNECT_TIMEOUT_S, Channel, accept_channel
 from nodelease.launch.control import (
@@ -42,7 +42,7 @@ from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
 from nodelease.protocol.launch import RunAccess
 
-_CREDENTIALS = struct.Struct("iII")  # pid, uid, gid
+_MAX_UNIDENTIFIED_COUNT = 512  # Of PMI connections. A further one displaces the oldest.
 _MAX_GREETING_BYTES = 2**16
 _MAX_CAUSE_LENGTH = 500
 _STEP_COUNT_DELAY_S = 1.0
@@ -75,6 +75,7 @@ class StepServer:
         self._pmi1_servers: dict[str, pmi1.Pmi1Server] = {}
         self._step_started: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._pmix_server = pmix.PmixServer(context.node_name)
+        self._unidentified_writers: dict[asyncio.StreamWriter, None] = {}  # Oldest first.
         self._step_ended = asyncio.Event()
         self._step_count = 0
         self._is_count_scheduled = False
@@ -143,8 +144,7 @@ class StepServer:
     async def _serve_local_client(self, connection: socket.socket) -> None:
         """Give the secret to a process of the run. The pid of one outside this PID namespace reads as 0."""
         with connection, contextlib.suppress(OSError):
-            option = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
-            if _CREDENTIALS.unpack(option)[0] != 0:
+            if linux.read_peer_credentials(connection).pid != 0:
                 first_address = self._context.command_step.addresses.get(0, "")
                 connection.send(msgspec.msgpack.encode((self._context.secret, first_address)))
 
@@ -187,11 +187,18 @@ class StepServer:
     async def _serve_rank(self, connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         reader, writer = await asyncio.open_connection(sock=connection)
-        with contextlib.closing(writer), contextlib.suppress(OSError):
+        unidentified = self._unidentified_writers
+        unidentified[writer] = None
+        if len(unidentified) > _MAX_UNIDENTIFIED_COUNT:  # Any local user can connect.
+            del unidentified[oldest := next(iter(unidentified))]
+            oldest.close()
+        with contextlib.closing(writer), contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.callback(unidentified.pop, writer, None)
             greeting = b""
             while len(greeting) < _MAX_GREETING_BYTES and (data := await reader.read(_MAX_GREETING_BYTES)):
                 greeting += data
                 if (session := self._find_session(greeting, reader, writer)) is not None:
+                    stack.close()
                     await session
                     # Open MPI would take a close for the absence of a server, and run as a singleton.
                     while await reader.read(_MAX_GREETING_BYTES):

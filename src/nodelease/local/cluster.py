@@ -211,7 +211,7 @@ class LocalCluster:
         if not state.manifest_path.exists():
             self._require_absent_entries(state.entries)
         elif (manifest := state.read_manifest()).is_initialized:
-            stored = manifest.topology
+            stored = manifest.ready_topology or manifest.topology
             topology = Topology(
                 subnet_address=stored.subnet_address,
                 port=stored.port,
@@ -227,7 +227,7 @@ class LocalCluster:
                     nodes=topology.node_count,
                     replicas=topology.replicas,
                 )
-            return replace(manifest, topology=topology)
+            return replace(manifest, topology=topology, ready_topology=stored)
         elif not state.pid_directory.exists():  # The failed first start has deleted its own entries.
             self._require_absent_entries(self._list_entries_without_logs())
         topology = create_topology(
@@ -291,7 +291,7 @@ class LocalCluster:
         self._wait_until_ready(control_daemons, check_leader, report_progress)
         self._launch_daemons([*topology.list_daemons("service"), *agents[early_agent_count:]])
         self._wait_until_ready(daemons, check_agents, report_progress)
-        state.write_manifest(replace(manifest, is_initialized=True))
+        state.write_manifest(Manifest(topology=topology, is_initialized=True))
         client_config_path.replace(state.client_config_path)
 
     def _wait_until_ready(

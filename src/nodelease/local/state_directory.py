@@ -23,6 +23,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     version: int = FORMAT_VERSION
     topology: Topology
     is_initialized: bool  # The cluster has been ready, so its store may hold users' data.
+    # The last ready one, while a start with `topology` has not succeeded.
+    ready_topology: Topology | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Version(Struct):

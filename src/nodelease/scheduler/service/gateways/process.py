@@ -8,6 +8,7 @@ import logging
 import math
 import socket
 import sys
+import time
 from pathlib import Path
 
 import msgspec
@@ -20,7 +21,9 @@ from nodelease.scheduler.service.gateways.messages import (
     SOCKET_HEADER,
     GatewaySettings,
     GatewayStatus,
+    GrantCommand,
     ReplicaToGateway,
+    SetCommand,
 )
 from nodelease.scheduler.service.gateways.relay import GatewayEnd
 from nodelease.scheduler.service.read_limits import create_agent_handler
@@ -32,6 +35,7 @@ from nodelease.transport.tls_layer import MAX_RECORD_BYTES, HandshakePool, TlsLa
 # The longest delay of an unchanged report. It can make a time that is sent to the agent that much earlier.
 STATUS_INTERVAL_S = 0.05
 LEADING_TIMEOUT_S = 60.0  # Agents send heartbeats only to the leader.
+GRANT_SLICE_S = 0.02  # Of one iteration of the event loop. Further commands wait for the next.
 
 _logger = logging.getLogger(__name__)
 
@@ -58,6 +62,9 @@ class Gateway:
             end.handle_open, end.handle_agent_message, lambda agent: end.handle_close(agent.serial_number)
         )
         self._status_time_s = self._heartbeat_time_s = -math.inf
+        self._command: SetCommand | None = None  # The latest.
+        self._unsent_grants: list[tuple[SetCommand, GrantCommand]] = []
+        self._slice_end_s: float | None = None
 
     async def run(self) -> None:
         link_socket = socket.socket(fileno=self._settings.link_descriptor)
@@ -87,9 +94,29 @@ class Gateway:
             self._link.flush()
 
     def _handle_replica_message(self, _: Connection, message: ReplicaToGateway) -> None:
-        self._end.handle_replica_message(message)
+        if isinstance(message, SetCommand):
+            self._command = message
+        elif isinstance(message, GrantCommand) and self._command is not None:
+            self._unsent_grants.append((self._command, message))
+            self._send_grants()
+        else:
+            self._end.handle_replica_message(message)
         if self._loop.time() > self._status_time_s + 2 * STATUS_INTERVAL_S:  # A long batch is not a hang.
             self._send_status()
+
+    def _send_grants(self) -> None:
+        """Like `Peers`, send the newest first, so that a large launch delays no later message."""
+        if self._slice_end_s is None:
+            self._slice_end_s = time.monotonic() + GRANT_SLICE_S
+            self._loop.call_soon(self._end_slice)
+        while self._unsent_grants and time.monotonic() < self._slice_end_s:
+            for message in self._unsent_grants.pop():
+                self._end.handle_replica_message(message)
+
+    def _end_slice(self) -> None:
+        self._slice_end_s = None
+        if self._unsent_grants:
+            self._send_grants()
 
     def _receive_sockets(self, channel: socket.socket, group: asyncio.TaskGroup) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
