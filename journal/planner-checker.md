@@ -169,7 +169,8 @@ The later sweeps changed it again. These were errors:
 - It counted a drained or lent node toward a pilot's minimum, and a node's idleness for lack of work as a loss.
 - It did not count a change in the same instant as a kill, or a pilot that was submitted after it, and it took a node for late half a second after the planner did.
 
-It now finds 1.5% fewer requests feasible. The following are **limits of the planner that the oracle now excuses**:
+It now finds 1.5% fewer requests feasible. The following are **limits of the planner that the oracle then excused**. The first three excuses
+have since been [removed](bugs/planner-oracle-was-loosened.md):
 
 | Excused | Why the planner does it |
 | --- | --- |

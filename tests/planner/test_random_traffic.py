@@ -55,6 +55,9 @@ FAILING_SEEDS = {
     "optional_node_held_by_an_earlier_request": 1013780,
     "backfill_moves_the_head_beside_a_reservation": 1007982,
     "returned_node_stays_idle": 1008686,
+    "idle_node_replaces_an_exiting_one": 9000582,
+    "job_is_queued_again_after_its_kills": 9002327,
+    "head_is_delayed_when_its_nodes_are_due": 9004578,
     "node_of_a_lost_command_counts_as_feasible": 540,
 }
 
