@@ -11,7 +11,8 @@
 - **Failed attempt.** Scaling the estimate of waste by the spared victims failed the check of dry runs. The victims are now chosen again.
 - **Result.** **No gain on new seeds.** Under the restored oracle, seeds 9,000,000 to 9,004,999 had 6 failures before and 6 after; kills for
   nobody went from 4 to 3. Two seeds were fixed and two are new: 9002327 already failed just before these changes, and 9004578
-  appeared with them. Of the nine seeds of K-15 and K-16, five now pass.
+  appeared with them; its head waits for a node that stays quarantined after its repair.
+  Of the nine seeds of K-15 and K-16, five now pass.
 - **Cost.** Such a request depends on a run's nodes emptying in time, as it did on the victims'.
 - **Open.** Seeds 1005243, 1013780, 1007982 and 1008686 were traced and not fixed; the first needs a pilot's floor to move over time.
   In seed 540 the oracle takes a node whose lost command still runs for available. A victim that is slow without a prediction, or
