@@ -15,6 +15,7 @@ from tests.reproductions.catalog import DIRECTORY, list_open_bugs, list_scripts
 
 MAX_RUN_COUNT = 3  # Only a run without a verdict is repeated.
 RUN_TIMEOUT_S = 360  # A script ends itself after `support.SCRIPT_TIMEOUT_S`.
+EXCLUSIVE_SCRIPTS = ("node/notice_discards_finished_tasks",)  # Its 1,000 nodes need every core.
 SCRIPT_VARIABLE = "REPRODUCTION_RUN"  # Marks every process of one run of a script.
 
 
@@ -25,7 +26,7 @@ class ReproducedBugError(AssertionError):
 def create_parameter(name):
     # Not strict, because a race can miss.
     mark = pytest.mark.xfail(name in list_open_bugs(), reason="open bug", raises=ReproducedBugError)
-    return pytest.param(name, marks=mark)
+    return pytest.param(name, marks=[mark, pytest.mark.exclusive] if name in EXCLUSIVE_SCRIPTS else mark)
 
 
 def run_script(name, log_path):
