@@ -26,6 +26,7 @@ TIME_LIMIT_EXIT_CODE = 124  # As timeout(1).
 
 _POLL_INTERVAL_S = 0.2
 _TIME_LIMIT_INTERVAL_S = 60.0
+_REQUEUE_DURATION_S = 2.0  # From the end of a notice until the pilot has released its nodes.
 _LAUNCHER_PREFIX = "agents"
 # Kills its process group at the end of its standard input, so also after SIGKILL of this process.
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' TERM INT; read line; kill -KILL 0")
@@ -48,6 +49,7 @@ class JobCluster:
         self._allocation = allocation
         self._state = JobStateDirectory(state_directory)
         self._margin_s = margin_s
+        self._max_notice_s = margin_s / 2 - _REQUEUE_DURATION_S
         self._report = report
         self._daemons: dict[str, subprocess.Popen[bytes]] = {}  # In the order of their start.
         self._commands: dict[str, Sequence[str]] = {}  # Of the daemons.
@@ -219,16 +221,20 @@ class JobCluster:
         if not self._repeat_shutdown_step(_end_ownerships):
             self._report("the pilots have not ended; the next job requeues their running tasks")
 
-    def _repeat_shutdown_step(self, step: Callable[[Client], bool]) -> bool:
-        """Call `step` until it returns True, and return whether it did. All steps share half the margin."""
+    def _repeat_shutdown_step(self, step: Callable[[Client, float], bool]) -> bool:
+        """Call `step` until it returns True, and return whether it did.
+
+        All steps share half the margin, but each gets at least an eighth of it.
+        """
         self._work_deadline_s = min(self._work_deadline_s, time.monotonic() + self._margin_s / 2)
-        while time.monotonic() < self._work_deadline_s:
+        deadline_s = max(self._work_deadline_s, time.monotonic() + self._margin_s / 8)
+        while time.monotonic() < deadline_s:
             if (name := self._find_exited_daemon()) is None or name.startswith(_LAUNCHER_PREFIX):
                 with (
                     contextlib.suppress(UnavailableError),
                     Client(self._state.client_config_path, timeout_s=QUERY_TIMEOUT_S) as client,
                 ):
-                    if step(client):
+                    if step(client, self._max_notice_s):
                         return True
             elif not self._restart_expired_daemon(name):
                 break
@@ -247,21 +253,22 @@ class JobCluster:
                 process.wait()
 
 
-def _drain_nodes(client: Client) -> list[Node]:
+def _drain_nodes(client: Client, max_notice_s: float) -> list[Node]:
     """Return all nodes, as they were before. Without the drain, queued jobs would start on released nodes."""
     nodes = client.list_nodes()
     if names := [node.name for node in nodes if node.state != "drained"]:
         notices_s = [pilot.spec.notice_s for pilot in client.list_pilots() if pilot.state == "running"]
-        client.drain_nodes(names, grace_s=max(notices_s, default=0), reason="the allocation has ended")
+        grace_s = min(max(notices_s, default=0), max_notice_s)
+        client.drain_nodes(names, grace_s=grace_s, reason="the allocation has ended")
     return nodes
 
 
-def _reclaim_tasks(client: Client) -> bool:
+def _reclaim_tasks(client: Client, max_notice_s: float) -> bool:
     """Requeue the running tasks, which may need the command's processes, before those are signalled.
 
     The pilots keep running, so that the command's `task wait` does not return.
     """
-    nodes = _drain_nodes(client)
+    nodes = _drain_nodes(client, max_notice_s)
     for loan in client.list_loans():  # A drain ends no loan.
         client.stop_pilot(loan.pilot)
     return all(
@@ -270,9 +277,9 @@ def _reclaim_tasks(client: Client) -> bool:
     )
 
 
-def _end_ownerships(client: Client) -> bool:
+def _end_ownerships(client: Client, max_notice_s: float) -> bool:
     """End runs and pilots, so that their outcomes are recorded. Return whether none was left."""
-    owners = {node.owner for node in _drain_nodes(client) if node.owner}
+    owners = {node.owner for node in _drain_nodes(client, max_notice_s) if node.owner}
     for kind, _, run_id in (owner.partition(":") for owner in owners):
         if kind != "pilot":
             (client.cancel_job if kind == "job" else client.release_urgent)(run_id)

@@ -32,12 +32,13 @@ from nodelease.integrations.slurm.batch_system import (
 from nodelease.integrations.slurm.command_line import (
     get_site_variables,
     parse_records,
+    run_binary_command,
     run_command,
     show_records,
 )
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
 from nodelease.integrations.slurm.requirements import TASKS_PER_NODE_KEY, compute_requirements, parse_count
-from nodelease.integrations.slurm.scripts import ScriptDirectories, read_script
+from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories, read_script
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
@@ -157,11 +158,12 @@ class SlurmSystem:
         latest_start_time = time.time() + start_within_s
         script = read_script(os.path.join(command.working_directory, command.argv[0]), account)
         has_export_line, has_chdir_line = script.has_option("--export"), script.has_option("--chdir", "-D")
+        variables = command.environment if has_export_line else {}  # That line may discard the file below.
         wrapper = script.create_wrapper(
             self._scripts.create_directory(transfer.key, account),
             latest_start_time,
             list(command.argv[1:]),
-            command.environment if has_export_line else {},  # That line may discard the file below.
+            variables | {"SLURM_SUBMIT_DIR": command.working_directory},
         )
         partition = _read_partition(str(self._pool.urgent_partition))
         environment = create_base_environment(account) | unpack_variables(command.inheritance)
@@ -202,7 +204,8 @@ class SlurmSystem:
         _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
 
     def read_requirements(self, job_id: str) -> ScriptRequirements:
-        return compute_requirements(_read_job(job_id), parse_records(show_records("nodes"), "NodeName"))
+        nodes = parse_records(show_records("nodes"), "NodeName")
+        return compute_requirements(_read_job(job_id), nodes, has_task_count=_has_task_count(job_id))
 
     def refuse_script(self, key: str) -> None:
         self._scripts.refuse_start(key)
@@ -214,14 +217,16 @@ class SlurmSystem:
         node_list, count = format_node_list(nodes), len(nodes)
         fields = [f"JobId={job_id}", f"ReqNodeList={node_list}", f"NumNodes={count}-{count}"]
         job = _read_job(job_id)
-        if count < parse_count(job, "NumNodes") and (
-            task_count := count * parse_count(job, TASKS_PER_NODE_KEY)
-        ):
+        tasks_per_node = parse_count(job, TASKS_PER_NODE_KEY)
+        if count < parse_count(job, "NumNodes") and tasks_per_node:
+            task_count = count * tasks_per_node
             # sbatch has derived both from the full node count.
             fields += [
                 f"NumTasks={task_count}",
                 f"NumCPUs={task_count * max(1, parse_count(job, 'CPUs/Task'))}",
             ]
+        elif count < parse_count(job, "NumNodes") and not _has_task_count(job_id):
+            fields.append(f"NumCPUs={count * parse_count(job, 'NumCPUs') // parse_count(job, 'NumNodes')}")
         # Until `nodes` are free, each scheduling pass would try to preempt the jobs on `other_nodes` one at
         # a time, and block slurmctld meanwhile. See journal/slurm-start-delay.md.
         if 0 < len(other_list := format_node_list(other_nodes)) <= MAX_NODE_LIST_LENGTH:
@@ -285,6 +290,12 @@ class SlurmSystem:
 
 def _read_job(job_id: str) -> dict[str, str]:
     return parse_records(show_records("job", job_id), "JobId")[0]
+
+
+def _has_task_count(job_id: str) -> bool:
+    """`scontrol show job` prints the same for the default as for an `--ntasks` that equals the node count."""
+    content = run_binary_command(["scontrol", "write", "batch_script", job_id, "-"])
+    return BatchScript(f"of job {job_id}", content).has_option("--ntasks", "-n")
 
 
 def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:

@@ -18,8 +18,10 @@ _RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
 _UNITS = {"": 1, "K": 2**10, "M": 2**20, "G": 2**30, "T": 2**40, "P": 2**50}
 
 
-def compute_requirements(job: Fields, nodes: Iterable[Fields]) -> ScriptRequirements:
-    """A requirement that is not understood excludes no node."""
+def compute_requirements(
+    job: Fields, nodes: Iterable[Fields], *, has_task_count: bool = False
+) -> ScriptRequirements:
+    """A requirement that is not understood excludes no node. `has_task_count` is for `--ntasks`."""
     exclusion = _get_field(job, "ExcNodeList")
     excluded_names = set(expand_host_list("ExcNodeList", exclusion) if exclusion else ())
     max_cpu_count, max_gres_counts = 1, Counter[str]()
@@ -30,12 +32,10 @@ def compute_requirements(job: Fields, nodes: Iterable[Fields]) -> ScriptRequirem
             max_cpu_count = max(max_cpu_count, count_cpus(node))
             max_gres_counts |= _count_node_gres(node)
     ratios = [count / max(1, max_gres_counts[name]) for name, count in _parse_gres(job, "TresPerJob")]
-    if not parse_count(job, TASKS_PER_NODE_KEY) and parse_count(job, "NumCPUs") > parse_count(
-        job, "NumNodes"
-    ) * parse_count(job, "MinCPUsNode"):
-        ratios.append(
-            parse_count(job, "NumCPUs") / max_cpu_count
-        )  # Otherwise the total follows the node count.
+    cpu_count = parse_count(job, "NumCPUs")
+    exceeds_minimum = cpu_count > parse_count(job, "NumNodes") * parse_count(job, "MinCPUsNode")
+    if not parse_count(job, TASKS_PER_NODE_KEY) and (has_task_count or exceeds_minimum):
+        ratios.append(cpu_count / max_cpu_count)  # Otherwise the total follows the node count.
     return ScriptRequirements(
         excluded_nodes=sorted(excluded_names), min_node_count=math.ceil(max(ratios, default=0))
     )

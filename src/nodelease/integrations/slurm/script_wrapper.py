@@ -9,6 +9,7 @@ The script's state is the name of a file in its directory. A rename succeeds onc
 
 import contextlib
 import ctypes
+import mmap
 import os
 import signal
 import subprocess
@@ -19,6 +20,7 @@ from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _NOT_EXECUTABLE_EXIT_CODE = 127
+_SIGNAL_DELAY_S = 0.2  # Slurm signals the processes of a job one after another.
 # `--signal=B:...` and `scancel --batch` signal only this process.
 _FORWARDED_SIGNALS = signal.valid_signals() - {
     *(signal.SIGCHLD, signal.SIGKILL, signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
@@ -79,11 +81,31 @@ def _claim_start(directory: Path, latest_start_time: float) -> None:
         sys.exit(message)
 
 
+def _bind_to_parent() -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
+def _start_signal_recorder() -> mmap.mmap:
+    """Return flags by signal number, which a child process sets when it gets that signal.
+
+    Only a signal to the process group or to the whole job reaches that child.
+    """
+    flags, parent_pid = mmap.mmap(-1, signal.NSIG), os.getpid()
+    if os.fork() == 0:
+        try:
+            _bind_to_parent()
+            while os.getppid() == parent_pid:
+                flags[signal.sigwait(_FORWARDED_SIGNALS)] = 1
+        finally:
+            os._exit(0)
+    return flags
+
+
 def _supervise_script(argv: list[str], environment: dict[str, str]) -> tuple[int, bool]:
     """Return the exit code, and whether the script got SIGTERM."""
 
     def prepare_child() -> None:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        _bind_to_parent()
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
     try:
@@ -91,10 +113,15 @@ def _supervise_script(argv: list[str], environment: dict[str, str]) -> tuple[int
     except OSError as error:
         print(f"nodelease: cannot run the script's interpreter: {error}", file=sys.stderr)
         return _NOT_EXECUTABLE_EXIT_CODE, False
-    is_terminated = False
+    is_terminated, job_signal_flags = False, _start_signal_recorder()
     while (exit_code := process.poll()) is None:
         if (signal_number := signal.sigwait({*_FORWARDED_SIGNALS, signal.SIGCHLD})) != signal.SIGCHLD:
             is_terminated |= signal_number == signal.SIGTERM
-            process.send_signal(signal_number)
+            time.sleep(_SIGNAL_DELAY_S)
+            signal.sigtimedwait({signal_number}, 0)  # One flag stands for all copies so far.
+            is_delivered = job_signal_flags[signal_number] and os.getpgid(process.pid) == os.getpgrp()
+            job_signal_flags[signal_number] = 0
+            if not is_delivered:
+                process.send_signal(signal_number)
     is_terminated |= signal.SIGTERM in signal.sigpending()
     return exit_code if exit_code >= 0 else 128 - exit_code, is_terminated
