@@ -8,6 +8,7 @@ import pytest
 from nodelease.directory_markers import create_marker
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.scheduler.records import CHECKPOINT_KEY, EventRecord
 from nodelease.store.backup import create_site_backup, restore_backup
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
@@ -131,6 +132,21 @@ async def test_backup_reports_an_unmounted_archive(single_store, tmp_path):
         with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
             await create_site_backup(config, client, tmp_path / "store.db")
     assert (tmp_path / "store.db").exists()
+
+
+@pytest.mark.parametrize(
+    "key", [EventRecord(2, 0.0, "queued").key, "queues/p-a/segments/1/0", "queues/p-a/log/1"]
+)
+async def test_backup_needs_no_marker_until_the_store_may_refer_to_the_archive(single_store, tmp_path, key):
+    (tmp_path / "archive").mkdir()
+    config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
+    async with single_store.create_client() as client:
+        await Election(client, "first", 1.0).campaign()
+        await client.put(CHECKPOINT_KEY, b"history")
+        await create_site_backup(config, client, tmp_path / "first.db")
+        await client.put(key, b"\x01")
+        with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
+            await create_site_backup(config, client, tmp_path / "second.db")
 
 
 def test_status_fails_while_a_member_is_unreachable(store):

@@ -1,11 +1,35 @@
 """The copy of `archive_directory` beside a backup. A later purge deletes files that the backup refers to."""
 
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
 
 from nodelease.files import sync_path
+from nodelease.store.client import StoreClient, get_prefix_range
+
+_EVENT_PREFIX = "ledger/events/"
+_CHECKPOINT_KEY = b"history/checkpoint"
+_SEGMENT_KEY_PATTERN = re.compile(rb"queues/[^/]+/segments/")
+_LOG_KEY_PATTERN = re.compile(rb"queues/[^/]+/log/")  # The first byte of its value is the format version.
+
+
+async def is_archive_unused(client: StoreClient) -> bool:
+    """Return whether the ledger still has its first event, and no queue has a snapshot.
+
+    The ledger keeps at least its latest event. Only a snapshot, or a log of format 1, refers to files.
+    """
+    _, page = await anext(client.iterate_pages(*get_prefix_range(_EVENT_PREFIX)))
+    first_sequence = int(page.kvs[0].key.removeprefix(_EVENT_PREFIX.encode())) if page.kvs else 1
+    if first_sequence != 1 or await client.get_entry(_CHECKPOINT_KEY) is None:
+        return False
+    async for _, page in client.iterate_pages(*get_prefix_range("queues/")):
+        for entry in page.kvs:
+            is_version1 = _LOG_KEY_PATTERN.match(entry.key) and entry.value.startswith(b"\x01")
+            if is_version1 or _SEGMENT_KEY_PATTERN.match(entry.key):
+                return False
+    return True
 
 
 def get_archive_copy_path(backup_path: Path) -> Path:

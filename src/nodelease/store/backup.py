@@ -21,7 +21,7 @@ from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
-from nodelease.store.archive_copies import copy_missing_files, get_archive_copy_path
+from nodelease.store.archive_copies import copy_missing_files, get_archive_copy_path, is_archive_unused
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.election import LEADER_KEY
@@ -72,10 +72,11 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
         except OSError as error:
             errors.append(str(error))
 
+    was_unused = await is_archive_unused(client)  # Schedulers of release 0.4.0 mark no empty directory.
     for _ in range(2):  # The second pass is short, so it ends just before the snapshot begins.
         await asyncio.to_thread(copy_archive)
     backup = await create_backup(client, path, copy_archive)
-    if errors:
+    if errors and not (was_unused and await is_archive_unused(client)):
         raise NodeleaseError(
             f"wrote {path}, but its copy of archive_directory is incomplete: {errors[0]}; "
             "repeat the backup as root on a machine that mounts that directory"
