@@ -3,8 +3,9 @@
 An attempt writes to `DIRECTORY/.attempts-PILOT/ID.ATTEMPT`, and the result is `DIRECTORY/ID`. Only a process
 of the task's own account may call these functions.
 
-A later queue, or a restored one, repeats those names, but no epoch. So the node creates an empty marker file,
-`ID.ATTEMPT-epochEPOCH`, beside the directory. Whoever sees that file sees the file system that the node saw.
+A later queue repeats those names under another queue id, and a restored one with other epochs. So the node
+creates an empty marker file, `ID.ATTEMPT-QUEUE_ID-epochEPOCH`, beside the directory. Whoever sees that file
+sees the file system that the node saw.
 """
 
 import contextlib
@@ -76,8 +77,8 @@ def get_attempt_directory(task_command: Command) -> str:
     return f"{environment[STAGING_VARIABLE]}/{name}"
 
 
-def format_marker_path(attempt_directory: Path | str, epoch: int | str) -> str:
-    return f"{attempt_directory}-epoch{epoch}"
+def format_marker_suffix(queue_id: str, epoch: int) -> str:
+    return f"-{queue_id}-epoch{epoch}"
 
 
 def require_writable_staging_directory(staging_directory: str) -> None:
@@ -102,18 +103,18 @@ def publish_attempt(
     task_id: int,
     attempt: int,
     original_id: int | None = None,
-    marker_epoch: int | None = None,
+    marker_suffix: str = "",
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
     Return False if it was published before. Raise NotFoundError if `staging_directory` lacks the attempt or
-    the marker of `marker_epoch`, and ConflictError if the file system refuses the rename.
+    the marker with `marker_suffix`, and ConflictError if the file system refuses the rename.
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
     try:
-        if marker_epoch is not None:
-            _require_marker(Path(format_marker_path(recorded_path, marker_epoch)))
+        if marker_suffix:
+            _require_marker(Path(f"{recorded_path}{marker_suffix}"))
         is_new = _rename_directory(recorded_path, target_path)
     except OSError as error:
         is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory)

@@ -16,7 +16,9 @@ def create_directory(path, *, umask=0o022, is_restored=False, is_abandoned=False
     environment = {"NODELEASE_TASK_ID": "9", "NODELEASE_ATTEMPT": "2", "NODELEASE_EPOCH": "7"}
     environment[STAGING_VARIABLE] = f"{path}/.attempts-p"
     command = Command(("true",), "/", environment, inheritance=Inheritance(umask))
-    create_attempt_directory(command, ResultTarget(4, is_restored), queue_id, lambda: is_abandoned)
+    create_attempt_directory(
+        command, ResultTarget(4, is_restored, "-p-a-epoch7"), queue_id, lambda: is_abandoned
+    )
     return path / ".attempts-p/9.2"
 
 
@@ -40,7 +42,7 @@ def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(t
     assert sorted(os.listdir(create_directory(tmp_path, is_restored=True).parent)) == [
         ".queue-q",
         "9.2",
-        "9.2-epoch7",
+        "9.2-p-a-epoch7",
         "before-restore-4.7",
     ]
     assert not (tmp_path / "4").exists()

@@ -20,7 +20,7 @@ from nodelease.pilot.queue.records import Admitted, Ended, Placed, Purged
 from nodelease.pilot.queue.selections import purge_tasks
 from nodelease.pilot.queue.submissions import append_tasks
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.protocol.attempts import AttemptId, Outcome
+from nodelease.protocol.attempts import AttemptId, Authority, Outcome
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
 from nodelease.result_directories import STAGING_VARIABLE, wrap_command
@@ -163,7 +163,7 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
     for task_id in (1, harness.queue.next_id - 1):
         (tmp_path / str(task_id)).mkdir()
         task = TaskStatus(task_id, harness.queue.get_entry(task_id))
-        command = create_launch(None, task, harness.queue, "node").command
+        command = create_launch(Authority(7, b"", 1, 1), task, harness.queue, "node", "p-a").command
         variables = {"NODELEASE_TASK_ID": str(task_id), "NODELEASE_ATTEMPT": "1", "NODELEASE_EPOCH": "7"}
         exit_codes.append(
             subprocess.run(command.argv, env=os.environ | command.environment | variables).returncode

@@ -71,7 +71,7 @@ def test_dependent_gets_the_results_of_its_parents_that_its_own_node_has_written
     queue.append(Admitted(4))
 
     def list_directories(node):
-        return create_launch(Authority(1, b"", 1, 1), queue.tasks[4], queue, node).stale_directories
+        return create_launch(Authority(1, b"", 1, 1), queue.tasks[4], queue, node, "p-a").stale_directories
 
     assert list_directories("node") == (str(tmp_path), f"{tmp_path}/2", f"{tmp_path}/3")
     assert all(map(os.path.isdir, list_directories("node")))

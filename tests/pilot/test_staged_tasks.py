@@ -16,7 +16,7 @@ from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.publication import PublicationRequest
-from nodelease.result_directories import publish_attempt
+from nodelease.result_directories import format_marker_suffix, publish_attempt
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
 
 
@@ -161,12 +161,13 @@ def test_failed_listing_holds_no_dependent_of_a_published_success(staged_pilot, 
 def test_existing_result_counts_as_published_only_with_the_marker_of_the_attempt(tmp_path):
     (tmp_path / "1").mkdir()
     (staging_directory := tmp_path / ".attempts-p").mkdir()
-    (staging_directory / "1.1-epoch6").touch()
-    assert not publish_attempt(str(staging_directory), 1, 1, marker_epoch=6)
-    with pytest.raises(NotFoundError):
-        publish_attempt(str(staging_directory), 1, 1, marker_epoch=7)
+    (staging_directory / f"1.1{format_marker_suffix('p-a', 6)}").touch()
+    assert not publish_attempt(str(staging_directory), 1, 1, marker_suffix=format_marker_suffix("p-a", 6))
+    for queue_id, epoch in (("p-a", 7), ("p-b", 6)):
+        with pytest.raises(NotFoundError):
+            publish_attempt(str(staging_directory), 1, 1, marker_suffix=format_marker_suffix(queue_id, epoch))
 
 
 def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():
     request = msgspec.json.decode(b'{"attempts": [["/out", 1, 2]]}', type=PublicationRequest)
-    assert request.attempts == [("/out", 1, 2, None, None)]
+    assert request.attempts == [("/out", 1, 2, None, "")]

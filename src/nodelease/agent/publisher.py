@@ -35,9 +35,9 @@ def _sync_publications(staging_directory: str) -> None:
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
     reply = PublicationReply()
-    for staging_directory, task_id, attempt, original_id, marker_epoch in request.attempts:
+    for staging_directory, task_id, attempt, original_id, marker_suffix in request.attempts:
         try:
-            publish_attempt(staging_directory, task_id, attempt, original_id, marker_epoch)
+            publish_attempt(staging_directory, task_id, attempt, original_id, marker_suffix)
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             if isinstance(error, NotFoundError):

@@ -24,7 +24,7 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
-from nodelease.result_directories import STAGING_VARIABLE, format_marker_path
+from nodelease.result_directories import STAGING_VARIABLE
 
 LIST_NAME = "staging_directories"  # Of log format versions 1 to 3, until their successes are published.
 RECENT_LIST_NAME = "recent_staging_directories"  # For a successor's `RecentPublications`.
@@ -45,15 +45,20 @@ _logger = logging.getLogger(__name__)
 def _describe_attempt(task: TaskStatus, generation_base: int) -> StagedAttempt:
     """The marker is deleted after the success, which a restore may have undone."""
     directory, outcome = task.entry.spec.environment[STAGING_VARIABLE], task.history[-1].outcome
-    has_marker = task.is_staged and outcome.has_result_marker and outcome.epoch >= generation_base
-    original_id, marker_epoch = task.entry.get_original_id(task.id), outcome.epoch if has_marker else None
-    return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_epoch)
+    has_marker = task.is_staged and outcome.epoch >= generation_base
+    original_id, marker_suffix = (
+        task.entry.get_original_id(task.id),
+        outcome.marker_suffix if has_marker else "",
+    )
+    return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_suffix)
 
 
 def _list_markers(task: TaskStatus) -> list[str]:
     prefix = f"{task.entry.spec.environment[STAGING_VARIABLE]}/{task.id}"
     outcomes = (record.outcome for record in task.history)
-    return [format_marker_path(f"{prefix}.{each.attempt_id.attempt}", each.epoch) for each in outcomes]
+    return [
+        f"{prefix}.{each.attempt_id.attempt}{each.marker_suffix}" for each in outcomes if each.marker_suffix
+    ]
 
 
 class Publisher:

@@ -52,6 +52,7 @@ class ResultTarget(Part, frozen=True):
     is_restored: (
         bool  # An existing result is that of a success which a restore has undone, so it is moved away.
     )
+    marker_suffix: str  # See `nodelease.result_directories`.
 
 
 class Launch(Message):
@@ -128,7 +129,7 @@ class Outcome(Part, frozen=True):
         False  # The `node_error` is that the working or the result directory is absent.
     )
     kill_reason: str = ""  # Why the kernel has killed it, such as its `memory_mb`. `exit_code` is -9.
-    has_result_marker: bool = False  # The node has created one. See `nodelease.result_directories`.
+    marker_suffix: str = ""  # That of the `ResultTarget`, if the node has created a marker.
 
     @property
     def output_error(self) -> str:

@@ -13,7 +13,7 @@ class StagedAttempt(NamedTuple):
     task_id: int
     attempt: int
     original_id: int | None = None
-    marker_epoch: int | None = None  # None if the attempt may have no marker.
+    marker_suffix: str = ""  # Empty if the attempt may have no marker.
 
 
 class PublicationRequest(Struct):

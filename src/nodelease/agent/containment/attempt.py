@@ -66,7 +66,7 @@ class Attempt(Struct, eq=False):
             kill_reason=self.kill_reason,
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,
-            has_result_marker=self.start.result_target is not None,
+            marker_suffix=self.start.result_target.marker_suffix if self.start.result_target else "",
         )
 
     def list_unsaved_files(self, owner: FileOwner | None) -> UnsavedFiles | None:

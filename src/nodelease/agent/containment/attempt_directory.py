@@ -9,7 +9,7 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.result_directories import format_marker_path, get_attempt_directory
+from nodelease.result_directories import get_attempt_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 _RENAME_DURATION_S = 1.0  # The most by which the timestamps that one rename sets may differ.
@@ -37,7 +37,7 @@ def create_attempt_directory(
     if not queue_path.exists():
         queue_path.touch()
     if not is_abandoned():
-        Path(format_marker_path(path, command.environment["NODELEASE_EPOCH"])).touch()
+        Path(f"{path}{target.marker_suffix}").touch()
 
 
 def _may_be_foreign(result_path: Path, queue_path: Path) -> bool:

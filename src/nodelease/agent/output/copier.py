@@ -28,7 +28,6 @@ from nodelease.agent.forking import run_and_exit
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES, CopyJob, StagingDirectory
 from nodelease.directory_markers import require_marker_directory
 from nodelease.protocol.message import Message
-from nodelease.result_directories import format_marker_path
 
 MAX_CHUNK_BYTES = 2**20
 _MIN_POLL_INTERVAL_S = 0.02  # It doubles while a stream does not grow.
@@ -64,7 +63,7 @@ class SyncDirectory(Message):
     """Only the attempt's node can do this: Lustre keeps written data in that node's cache after a close."""
 
     path: str
-    marker_epoch: int | None = None  # Without that marker, a mount has changed since the attempt's start.
+    marker_suffix: str = ""  # Without that marker, a mount has changed since the attempt's start.
 
 
 class CopierReply(Message):
@@ -131,7 +130,7 @@ class _Copier:
                     data = data[self._channel.socket.send(data, socket.MSG_NOSIGNAL) :]
 
         if isinstance(request, SyncDirectory):
-            self._start_thread(lambda: send_reply(self._sync_directory(request.path, request.marker_epoch)))
+            self._start_thread(lambda: send_reply(self._sync_directory(request.path, request.marker_suffix)))
         elif isinstance(request, ReadStream):
             self._start_thread(lambda: send_reply(CopierReply(data=self._read_stream(request))))
         else:
@@ -149,13 +148,13 @@ class _Copier:
             lambda future: future.exception() and run_and_exit(future.result)
         )
 
-    def _sync_directory(self, path: str, marker_epoch: int | None) -> CopierReply:
+    def _sync_directory(self, path: str, marker_suffix: str) -> CopierReply:
         try:
             with _access_files_as(self._owner):
                 if stat.S_ISDIR(os.stat(path).st_mode):  # An absence is an error: a mount may have changed.
                     _sync_tree(path)
-                if marker_epoch is not None:
-                    os.stat(format_marker_path(path, marker_epoch))
+                if marker_suffix:
+                    os.stat(path + marker_suffix)
         except OSError as error:
             return CopierReply(f"cannot sync the result directory {path}: {error.strerror}")
         return CopierReply()

@@ -94,8 +94,7 @@ class OutputSaver:
         async def await_copies() -> None:
             sync_error = ""
             if unsaved.result_directory:
-                marker_epoch = outcome.epoch if outcome.has_result_marker else None
-                request = SyncDirectory(unsaved.result_directory, marker_epoch)
+                request = SyncDirectory(unsaved.result_directory, outcome.marker_suffix)
                 sync_error = (await self._get_copier(unsaved.owner).send_request(request)).error
             if closers:
                 await asyncio.wait(

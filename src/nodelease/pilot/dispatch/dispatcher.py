@@ -275,7 +275,8 @@ class Dispatcher:
             self.held_task_ids.clear()
         if self.is_active and not self._may_unlogged_attempts_run():
             for session, task in self._free_slots.iterate_matches(now_s, self.clock_offset_s):
-                launch = create_launch(self._create_authority(session), task, queue, session.record.node)
+                authority = self._create_authority(session)
+                launch = create_launch(authority, task, queue, session.record.node, self._queue_id)
                 self._effects.append(Send(session.record.node, launch))
                 self._place_attempt(session, task, now_s)
                 self.health.record_start(session.record.node, task, now_s)

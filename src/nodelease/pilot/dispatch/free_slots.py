@@ -10,7 +10,7 @@ from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import TaskStatus, create_command
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, ResultTarget
-from nodelease.result_directories import get_submitted_command, wrap_command
+from nodelease.result_directories import format_marker_suffix, get_submitted_command, wrap_command
 
 # One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
 MAX_COMPARISON_COUNT = 20_000
@@ -67,14 +67,17 @@ class FreeSlots:
                 self.discard_session(session)
 
 
-def create_launch(authority: Authority, task: TaskStatus, queue: TaskQueue, node: str) -> Launch:
+def create_launch(
+    authority: Authority, task: TaskStatus, queue: TaskQueue, node: str, queue_id: str
+) -> Launch:
     entry, spec = task.entry, task.entry.spec
     command = create_command(spec, entry.submission)
     result_target = None
     if (argv := get_submitted_command(spec)) != spec.command:
         original_id = entry.get_original_id(task.id)
         is_restored = (original_id or task.id) < queue.restored_stop_id
-        result_target = ResultTarget(original_id or task.id, is_restored)
+        marker_suffix = format_marker_suffix(queue_id, authority.epoch)
+        result_target = ResultTarget(original_id or task.id, is_restored, marker_suffix)
         command = replace(command, argv=wrap_command(argv, original_id, is_restored=is_restored))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
     if entry.dependencies:

@@ -156,7 +156,7 @@ class NodeHealth:
         if (series := self._starts if program is None else self._programs.get(program)) is None:
             return
         if not is_failure(outcome):
-            if outcome.has_result_marker and not task.is_cancel_requested:
+            if outcome.marker_suffix and not task.is_cancel_requested:
                 self._staged_starts_s[task.id] = attempt.started_at_s
             else:
                 series.record_success(node, attempt.started_at_s)
