@@ -36,7 +36,7 @@ class RequestCheck(Check):
     def handle_change(self, kind):
         if kind in ADVERSE_CHANGES or len(self.state.pending_requests) > 1:
             self._feasible_counts.clear()
-        if kind not in ("failover", "fault", "extension"):  # After these, agents have yet to get their terms.
+        if kind not in ("failover", "fault"):  # After these, agents have yet to get their terms.
             self._update_feasibility()
         for request, reservation in list(self._covered_requests.items()):
             if not self._is_covered(request, reservation):
