@@ -14,7 +14,14 @@ import pytest
 from nodelease import Client
 from nodelease.local import configuration
 from tests.fault_harness.faults import FAULTS, save_old_disks
-from tests.fault_harness.promises import checks, contended_load, corruptions, injection, mixed_load
+from tests.fault_harness.promises import (
+    checks,
+    cluster_users,
+    contended_load,
+    corruptions,
+    injection,
+    mixed_load,
+)
 from tests.fault_harness.promises.record import HOOK_OWNER, Record
 from tests.fault_harness.promises.recording import ThreadGroup, read_final_state, read_node_histories
 
@@ -55,6 +62,9 @@ def create_record(directory, has_hook):
 def check_record(cluster, record, task_users, load, corrupted_checks):
     with Client(cluster.client_config_path) as client:
         read_final_state(client, record, task_users)
+        if load is mixed_load:
+            observers = ThreadGroup(record, random.Random(SEED))
+            cluster_users.run_until_loan_ends(client, record, observers, cluster.client_config_path)
         record.load_executions()
         read_node_histories(client, record)
     (record_path := record.directory / "record.pickle").write_bytes(pickle.dumps(record))

@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from nodelease import Allocation, Client, Executor, TaskSpec
 from nodelease.client.runs import ENDED_STATES
 from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.verify.waiting import wait_until
 from tests.fault_harness.promises.interfaces import time_urgent_request
 from tests.fault_harness.promises.record import (
     INCOMPLETE_OUTPUT_REASON,
@@ -92,6 +93,24 @@ def run_expiring_pilots(config_path, record, generator, is_finished):
             if is_finished.wait(0.5):
                 return
         retry_call(client.cancel_tasks, EXPIRING_PILOT)
+
+
+def run_until_loan_ends(client, record, observers, config_path):
+    """Lend idle nodes to the pilot with the long notice. Under load, chance decides which pilot borrows."""
+    node_count = len(client.list_nodes())
+    client.wait_for_pilot_end(EXPIRING_PILOT, timeout_s=OUTAGE_TIMEOUT_S)
+    client.start_pilot(EXPIRING_PILOT, 1, max_nodes=3, notice_s=LONG_NOTICE_S)
+    wait_until(lambda: client.get_pilot(EXPIRING_PILOT).nodes, OUTAGE_TIMEOUT_S, "the pilot's node")
+    client.cancel_tasks(EXPIRING_PILOT)
+    client.submit_job(["sleep", "3600"], nodes=1, walltime_s=JOB_WALLTIME_S)
+    waiting_job = client.submit_job(["true"], nodes=node_count - 1, walltime_s=JOB_WALLTIME_S)
+    command = record.create_command(f"pilot:{EXPIRING_PILOT}", "endless", 3600, "ignores_sigterm")
+    with observers:
+        observers.start(observe_cluster, config_path, record)
+        client.submit_tasks(EXPIRING_PILOT, [TaskSpec(command=command, array=((1, 60, 1),), estimate_s=0.2)])
+        client.wait_for_job(waiting_job.id, timeout_s=OUTAGE_TIMEOUT_S)
+    client.stop_pilot(EXPIRING_PILOT)
+    client.wait_for_pilot_end(EXPIRING_PILOT, timeout_s=OUTAGE_TIMEOUT_S)
 
 
 def run_worker_pool(config_path, record, pilot, generator, is_finished):

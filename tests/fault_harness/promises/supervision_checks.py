@@ -21,7 +21,8 @@ def check_extensions(record):
         running_nodes = [r.node for r in call.answer.ranks if r.state == "running"] if call.answer else []
         timed_out_nodes = [rank.node for rank in call.ended_answer.ranks if rank.state == "timed_out"]
         for execution in executions:
-            is_short = execution.last_time - execution.start_time < EXTENDED_WALLTIME_S - MAX_WALLTIME_LOSS_S
+            spawn_time = execution.times.get("spawn", execution.start_time)  # Perl may load slowly.
+            is_short = execution.last_time - spawn_time < EXTENDED_WALLTIME_S - MAX_WALLTIME_LOSS_S
             if is_short and execution.node in running_nodes and execution.node in timed_out_nodes:
                 yield f"{execution} has timed out after the extension was acknowledged: {call}"
 
