@@ -225,4 +225,5 @@ class TaskService:
         await self._service.wait_until(is_decided, timeout_s)
         renewal = self._service.renewal if is_decided() else None
         usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
-        return submissions.Conditions(usage_fraction, renewal.node_sizes if renewal else ())
+        node_sizes = renewal.node_sizes if renewal else ()
+        return submissions.Conditions(usage_fraction, node_sizes, self._config.store_quota_mb << 20)

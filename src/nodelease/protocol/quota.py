@@ -4,6 +4,9 @@ from nodelease.protocol.errors import RefusedError
 
 # The rest of the store's quota is left to results and to handoffs.
 MAX_STORE_USAGE_FRACTION = 0.6
+# Between it and the limit above, the space is reserved for those whose open work is at most this share.
+MAX_LARGE_SHARE_USAGE_FRACTION = 0.5
+MAX_SMALL_SHARE = 0.01
 MAX_LAUNCH_USAGE_FRACTION = 0.9  # Above it no task starts, because each one adds its result to the store.
 LAUNCH_USAGE_INTERVAL_S = 0.5
 MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest between two readings.
@@ -14,4 +17,13 @@ def require_store_space(store_usage_fraction: float) -> None:
         raise RefusedError(
             f"the store is at {store_usage_fraction:.0%} of store_quota_mb, and submissions are refused "
             f"above {MAX_STORE_USAGE_FRACTION:.0%}; ask an administrator to raise the quota"
+        )
+
+
+def require_small_share(store_usage_fraction: float, share: float, description: str) -> None:
+    """`share` is the size of `description`, divided by `store_quota_mb`. In a flood, the usage lags it."""
+    if max(store_usage_fraction, share) > MAX_LARGE_SHARE_USAGE_FRACTION and share > MAX_SMALL_SHARE:
+        raise RefusedError(
+            f"the store is above {MAX_LARGE_SHARE_USAGE_FRACTION:.0%} of store_quota_mb, and {description} "
+            f"take more than {MAX_SMALL_SHARE:.0%} of it; submit again when some have ended"
         )

@@ -1,5 +1,6 @@
 """Acceptance of submissions: idempotency keys, dependencies and the queue's limits."""
 
+import math
 from collections.abc import Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
@@ -25,7 +26,7 @@ from nodelease.pilot.queue.validation import (
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import NodeSize
-from nodelease.protocol.quota import require_store_space
+from nodelease.protocol.quota import require_small_share, require_store_space
 from nodelease.protocol.tasks import Receipt, Submission, TaskSpec
 
 MAX_UNFINISHED_TASKS = 1_000_000_000
@@ -38,6 +39,7 @@ class Conditions(NamedTuple):
 
     store_usage_fraction: float = 0.0
     node_sizes: Sequence[NodeSize] = ()
+    store_quota_bytes: float = math.inf
 
 
 async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
@@ -204,6 +206,8 @@ def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: 
             "wait, or use another pilot"
         )
     require_store_space(conditions.store_usage_fraction)
+    share = byte_count / conditions.store_quota_bytes
+    require_small_share(conditions.store_usage_fraction, share, "the pilot's unfinished and recent tasks")
 
 
 async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:

@@ -403,6 +403,9 @@ async def _estimate_urgent(
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
     if find_user_run(call.scheduler.ledger, "job", body.id, call.principal.user) is None:
         _require_queue_space(call)
+        call.leader.get_command_quota("job").require_store_share(
+            call.principal.user, call.store_usage_fraction, call.replica.config.store_quota_mb << 20
+        )
     _admit_run(call, body)
     run = call.scheduler.submit_job(
         body,

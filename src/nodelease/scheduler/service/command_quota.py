@@ -8,6 +8,7 @@ import msgspec
 from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import Command
+from nodelease.protocol.quota import require_small_share
 from nodelease.scheduler.entities import Run
 
 MAX_USER_COMMAND_BYTES = 80 * 2**20
@@ -58,6 +59,14 @@ class CommandQuota:
                 )
         self._charges[owner] = (user, command_bytes)
         self._user_bytes[user] += command_bytes
+
+    def require_store_share(self, user: str, store_usage_fraction: float, store_quota_bytes: int) -> None:
+        description = f"the open {self._kind}s of {user=}"
+        try:
+            require_small_share(store_usage_fraction, self._user_bytes[user] / store_quota_bytes, description)
+        except RefusedError:
+            self._sum_charges()
+            require_small_share(store_usage_fraction, self._user_bytes[user] / store_quota_bytes, description)
 
     def _find_excess(self, user: str, command_bytes: int) -> str | None:
         runs = "open urgent requests" if self._kind == "urgent" else "open jobs"
