@@ -13,6 +13,9 @@ have their own 8. A handshake ranks by the open ones of its host. From 512 on it
 Once 4,096 are open, or an eighth of the descriptors, a host with 8 loses its further connections. Requests then took 0.2 to 0.3 s under calls
 without a token, and 0.8 s under urgent requests.
 
+The backlog of urgent requests was ordered by deadline alone, so by the code a flood with early deadlines preceded every other request of its
+priority. Users now alternate there, and deadlines order only one user's requests (`tests/scheduler/test_urgent_intake.py`).
+
 **Failed attempts.** The order and the bound alone left the requests `unavailable`: busy handshake threads take the GIL at each system call of the
 loop. Pacing while the backlog is nearly full did not hold through a flood's pauses, and would slow thousands of agents behind one address.
 

@@ -9,4 +9,7 @@ A resignation after a timeout would cause a failover every few seconds of a main
 
 **Cost.** Each follower reads one key a second. The leader resigns 7.5 s after it lacks the connections, and TCP needs up to 15 s to close them. A request with a shorter deadline can still be refused meanwhile.
 
+**Open.** Counting reports in place of connections would save TCP's 15 s, but replicas would then take turns while the agents are paused. It was not built.
+`test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline` shows the delay, and is expected to fail.
+
 **Tests.** `faults/isolated_replica_keeps_lead`, which fails on 0.4.0, and `tests/scheduler/test_agent_counts.py`.

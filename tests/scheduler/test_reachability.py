@@ -208,3 +208,14 @@ def test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline()
     cluster.request_urgent(12, deadline_s=5)
     cluster.advance_time(4)
     assert cluster.scheduler.ledger.is_partitioned
+
+
+@pytest.mark.xfail(strict=True, reason="a handoff takes a node that answers late for silent")
+def test_live_nodes_that_answer_late_are_not_quarantined():
+    cluster = create_cluster(40, 40)
+    cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
+    for name in list(cluster.agents)[:12]:
+        cluster.agents[name].is_muted = True  # Its kernel still acknowledges.
+    cluster.request_urgent(12, deadline_s=60)
+    cluster.advance_time(cluster.config.timeouts.node_timeout_s / 2)
+    assert not cluster.scheduler.ledger.quarantined_nodes

@@ -380,7 +380,8 @@ async def _request_urgent(
         await require_program(call, body)
     await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
     if find_user_run(call.scheduler.ledger, "urgent", body.id, call.principal.user) is None:
-        await call.leader.urgent_intake.wait_for_turn((-body.priority, sent_time_s + body.deadline_s))
+        rank = (-body.priority, sent_time_s + body.deadline_s)
+        await call.leader.urgent_intake.wait_for_turn(call.principal.user, rank)
     _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
     is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
