@@ -16,4 +16,7 @@ This is every run. Each had 4 cores of a shared machine, at load averages of 15 
 | `contended_load`, 1543453276 | `8493048` | **Failed** for the new test's own set-up: the reservation's user could not write the record |
 | `contended_load`, 1543453276 | `9519786` with that corrected | Passed: an urgent command followed all 361 judged kills |
 
+In the passing run, the two judged notices of loans came from chance. The added phase got no loan, because the pilot's leftover tasks made it grow to
+its maximum first. They are now cancelled before its start. That phase alone then gave 4 notices on 40 nodes; the whole test has not run with it.
+
 `three_failures` was not run: its 1,000 nodes are fixed in the test, and 60 were available.

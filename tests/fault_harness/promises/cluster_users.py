@@ -99,9 +99,9 @@ def run_until_loan_ends(client, record, observers, config_path):
     """Lend idle nodes to the pilot with the long notice. Under load, chance decides which pilot borrows."""
     node_count = len(client.list_nodes())
     client.wait_for_pilot_end(EXPIRING_PILOT, timeout_s=OUTAGE_TIMEOUT_S)
+    client.cancel_tasks(EXPIRING_PILOT)  # With a backlog, it would grow to its maximum without a loan.
     client.start_pilot(EXPIRING_PILOT, 1, max_nodes=3, notice_s=LONG_NOTICE_S)
     wait_until(lambda: client.get_pilot(EXPIRING_PILOT).nodes, OUTAGE_TIMEOUT_S, "the pilot's node")
-    client.cancel_tasks(EXPIRING_PILOT)
     client.submit_job(["sleep", "3600"], nodes=1, walltime_s=JOB_WALLTIME_S)
     waiting_job = client.submit_job(["true"], nodes=node_count - 1, walltime_s=JOB_WALLTIME_S)
     command = record.create_command(f"pilot:{EXPIRING_PILOT}", "endless", 3600, "ignores_sigterm")
