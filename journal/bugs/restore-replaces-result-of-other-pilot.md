@@ -6,14 +6,20 @@
 
 **Cause.** A task from before a restore took any `DIR/ID` for its own undone success.
 
-**Fix.** A publication modifies its pilot's staging directory. The task fails if that of another pilot was modified no
-earlier than 1 s before the result. Both times are the file system's. A deleted pilot of the same name has the same
-staging directory, so each queue's first attempt leaves a file `.queue-ID` there. If another queue has one, a result
-that precedes the own file is foreign.
+**Fix.** Each queue's first attempt leaves a file `.queue-ID` in its staging directory. The task moves `DIR/ID` aside only
+if `DIR` has no other staging directory, its own has no other such file, and the result's `st_ctime` does not precede
+its own file. Otherwise it fails, and says that the result may be another pilot's.
 
-**Cost.** One lookup for each attempt. If two pilots use one `DIR` at the same time, a restored task can fail on its own
-result. A result is still moved away if its pilot's staging directory was deleted, or is that of a namesake under
-release 0.4.0.
+**Failed attempt.** The first fix compared the result's `st_ctime` with the modification times of the other staging
+directories. A later independent test showed that a `chmod -R` of the result defeated it.
 
-**Tests.** `tests/reproductions/operations/restore_replaces_result_of_other_pilot.py`,
-`tests/agent/test_attempt_directory.py`.
+**Cost.** One lookup for each attempt. A restored task fails on its own result if another pilot has ever used `DIR`, or if
+release 0.4.0 has published it; the user moves it away and resubmits. Two unit tests that expected a replacement beside
+another queue's files now expect that failure.
+
+**Open.** A foreign result is still moved to `.attempts-PILOT/before-restore-ID.EPOCH` if its pilot has left no trace
+(a deleted staging directory, or a namesake under release 0.4.0) and it has changed since this queue's first attempt. An
+extended attribute would name a result's queue, but NFSv3 has none.
+
+**Tests.** `tests/reproductions/operations/restore_replaces_result_of_other_pilot.py` and
+`restore_replaces_result_after_chmod.py`, `tests/agent/test_attempt_directory.py`.

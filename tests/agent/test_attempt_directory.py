@@ -34,7 +34,7 @@ def test_directory_of_a_withdrawn_attempt_is_emptied(tmp_path):
 
 
 def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(tmp_path):
-    (tmp_path / "4").mkdir()
+    create_directory(tmp_path).rename(tmp_path / "4")
     with pytest.raises(ValueError, match="already has 4"):
         create_directory(tmp_path)
     create_directory(tmp_path, is_restored=True, is_abandoned=True)
@@ -48,24 +48,50 @@ def test_existing_result_is_moved_only_by_a_live_attempt_from_before_a_restore(t
     assert not (tmp_path / "4").exists()
 
 
-def test_restored_task_replaces_only_a_result_that_is_newer_than_those_of_other_pilots(tmp_path):
+def assert_result_is_kept(path):
+    with pytest.raises(ValueError, match="already has 4, which may be another pilot's"):
+        create_directory(path, is_restored=True)
+    assert (path / "4").exists()
+
+
+def test_restored_task_keeps_the_result_of_another_pilot_whatever_its_ctime(tmp_path):
+    create_directory(tmp_path)
     (tmp_path / ".attempts-other/4.1").mkdir(parents=True)
     (tmp_path / ".attempts-other/4.1").rename(tmp_path / "4")
-    with pytest.raises(ValueError, match="already has 4"):
-        create_directory(tmp_path, is_restored=True)
+    assert_result_is_kept(tmp_path)
     os.utime(tmp_path / ".attempts-other", (0, (tmp_path / "4").stat().st_ctime - 60))
-    create_directory(tmp_path, is_restored=True)
-    assert not (tmp_path / "4").exists()
+    assert_result_is_kept(tmp_path)
 
 
 def test_restored_task_keeps_the_result_of_a_deleted_pilot_of_the_same_name(tmp_path):
     create_directory(tmp_path, queue_id="deleted").rename(tmp_path / "4")
-    with pytest.raises(ValueError, match="already has 4"):
-        create_directory(tmp_path, is_restored=True)
+    assert_result_is_kept(tmp_path)
     (queue_path := tmp_path / ".attempts-p/.queue-q").touch()
+    for offset_s in (1, -1):
+        os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime + offset_s))
+        assert_result_is_kept(tmp_path)
+
+
+def test_restored_task_keeps_a_result_from_before_the_first_attempt_of_its_queue(tmp_path):
+    (tmp_path / "4").mkdir()
+    assert_result_is_kept(tmp_path)
+    (queue_path := tmp_path / ".attempts-p/.queue-q").parent.mkdir()
+    queue_path.touch()
     os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime + 1))
-    with pytest.raises(ValueError, match="already has 4"):
-        create_directory(tmp_path, is_restored=True)
-    os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime - 1))
+    assert_result_is_kept(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="a result does not name the queue that has published it")
+def test_restored_task_keeps_a_changed_result_whose_staging_directory_was_deleted(tmp_path):
+    (tmp_path / "4").mkdir()
+    create_directory(tmp_path / "other").parent.rename(tmp_path / ".attempts-p")
+    (tmp_path / "4").chmod(0o770)
+    assert_result_is_kept(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a result does not name its queue")
+def test_restored_task_replaces_its_own_result_in_a_directory_that_another_pilot_has_used(tmp_path):
+    (tmp_path / ".attempts-other").mkdir()
+    create_directory(tmp_path).rename(tmp_path / "4")
     create_directory(tmp_path, is_restored=True)
     assert not (tmp_path / "4").exists()

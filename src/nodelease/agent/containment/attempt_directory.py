@@ -12,7 +12,6 @@ from nodelease.protocol.message import Command
 from nodelease.result_directories import get_attempt_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
-_RENAME_DURATION_S = 1.0  # The most by which the timestamps that one rename sets may differ.
 
 
 def create_attempt_directory(
@@ -24,9 +23,13 @@ def create_attempt_directory(
     result_path = path.parent.parent / str(target.result_id)
     queue_path = path.parent / f".queue-{queue_id}"  # Its time is that of the queue's first attempt here.
     if result_path.exists():
-        if not target.is_restored or _may_be_foreign(result_path, queue_path):
+        if not target.is_restored:
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
-        _create_directories(path.parent, umask)
+        if _may_be_foreign(result_path, queue_path):
+            raise ValueError(
+                f"result_directory already has {target.result_id}, which may be another pilot's result or "
+                "one that the restore of a backup has undone; move it away and resubmit, or use another one"
+            )
         if is_abandoned():  # A later attempt may have published it meanwhile.
             return
         epoch = command.environment["NODELEASE_EPOCH"]
@@ -35,23 +38,24 @@ def create_attempt_directory(
         shutil.rmtree(path)
         _create_directories(path, umask)
     if not queue_path.exists():
-        queue_path.touch()
+        with contextlib.suppress(FileExistsError):  # Another node's earlier time must stay.
+            queue_path.touch(exist_ok=False)
     if not is_abandoned():
         Path(f"{path}{target.marker_suffix}").touch()
 
 
 def _may_be_foreign(result_path: Path, queue_path: Path) -> bool:
-    """Return whether another queue may have published it. That rename modifies its staging directory.
+    """Return False only if this queue alone has used the directory, since before the result's last change.
 
-    A deleted pilot of the same name has used the same staging directory, but only before this queue.
+    `st_ctime` is only an upper bound of the publication's time, because a `chmod` advances it. So it can
+    show that a result is foreign, but not that it is this queue's.
     """
-    staging_path, published_at_s = queue_path.parent, result_path.stat().st_ctime
-    if set(staging_path.glob(".queue-*")) - {queue_path} and (
-        not queue_path.exists() or published_at_s < queue_path.stat().st_mtime
-    ):
-        return True
-    other_paths = set(result_path.parent.glob(".attempts-*")) - {staging_path}
-    return any(path.stat().st_mtime >= published_at_s - _RENAME_DURATION_S for path in other_paths)
+    staging_path = queue_path.parent
+    return (
+        list(result_path.parent.glob(".attempts-*")) != [staging_path]
+        or list(staging_path.glob(".queue-*")) != [queue_path]
+        or result_path.stat().st_ctime < queue_path.stat().st_mtime
+    )
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:
