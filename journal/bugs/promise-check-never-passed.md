@@ -20,3 +20,7 @@ In the passing run, the two judged notices of loans came from chance. The added 
 its maximum first. They are now cancelled before its start. That phase alone then gave 4 notices on 40 nodes; the whole test has not run with it.
 
 `three_failures` was not run: its 1,000 nodes are fixed in the test, and 60 were available.
+
+A second reader found that `check_extensions` kept its tolerance of 1.5 s, which includes the spawn, when it began to count
+from the spawn. It has its original condition again, with one exception: a rank that ran until 0.25 s before its promised end,
+as those two did. A new corruption, which the looser check missed, shows the difference.

@@ -38,7 +38,8 @@ def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeyp
     assert attempt > 1
     assert (directory / "1" / "image").read_text() == f"part of attempt {attempt}\nrest\n"
     assert sorted(path.name for path in directory.iterdir()) == [".attempts-p", "1"]
-    assert {path.stem for path in (directory / ".attempts-p").glob("[!.]*")} == {"2"}
+    [queue_path] = (directory / ".attempts-p").glob(".queue-*")
+    assert {path.stem for path in (directory / ".attempts-p").iterdir() if path != queue_path} == {"2"}
 
 
 def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp_path, monkeypatch):

@@ -12,7 +12,7 @@ from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
 from tests.fault_harness.promises.record import Fault
 from tests.fault_harness.promises.supervision_checks import iterate_calls, list_judged_failures
-from tests.fault_harness.promises.supervision_users import FIRST_WALLTIME_S
+from tests.fault_harness.promises.supervision_users import EXTENDED_WALLTIME_S, FIRST_WALLTIME_S
 from tests.fault_harness.promises.time_checks import list_due_signals, list_judged_loans
 from tests.fault_harness.promises.world_checks import iterate_worlds, list_judged_losses, list_steps
 from tests.fault_harness.promises.world_users import FOREIGN_STEP_LABEL
@@ -168,6 +168,13 @@ def _keep_former_walltimes(record):
             execution.last_time = execution.start_time + FIRST_WALLTIME_S
 
 
+def _shorten_extended_walltimes(record):
+    for _, executions in iterate_calls(record, "extend"):
+        for execution in executions:
+            execution.times["spawn"] = execution.start_time - 0.3  # Perl's load time must not hide the loss.
+            execution.last_time = execution.start_time + EXTENDED_WALLTIME_S - 1.6
+
+
 def _prolong_coupled_ranks(record):
     _, executions, failed = list_judged_failures(record, "failure")[-1]
     next(execution for execution in executions if execution is not failed).last_time += 5
@@ -254,7 +261,7 @@ CORRUPTIONS = {
     "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
     "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
     "check_command_walltimes": [_shorten_executions, _prolong_executions],
-    "check_extensions": [_keep_former_walltimes],
+    "check_extensions": [_keep_former_walltimes, _shorten_extended_walltimes],
     "check_killed_ranks": [_prolong_executions],
     "check_coupled_ranks": [_prolong_coupled_ranks, _name_another_cause],
     "check_finished_nodes": [_hold_finished_node],

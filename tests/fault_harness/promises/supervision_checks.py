@@ -5,6 +5,8 @@ from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by,
 from tests.fault_harness.promises.supervision_users import EXTENDED_WALLTIME_S, SCENARIOS
 
 MAX_STOP_DELAY_S = 2.0  # From a rank's failure until its coupled ranks are dead, or its node is free.
+MAX_COUNTED_DELAY_S = 1.0  # After a longer delay since the commit, the walltime counts from the spawn.
+END_TOLERANCE_S = 0.25  # The orderly end's 0.1 s, and 5 heartbeats.
 
 
 def iterate_calls(record, scenario):
@@ -15,14 +17,21 @@ def iterate_calls(record, scenario):
             yield call, executions[f"urgent:{call.id}"]
 
 
+def _has_reached_extended_end(run, execution):
+    """`execution.start_time` is late if Perl loads slowly, so this counts from the commit and the spawn."""
+    spawn_time = execution.times.get("spawn", execution.start_time)
+    counted_delay_s = min(max(spawn_time - run.start_time, 0.0), MAX_COUNTED_DELAY_S)
+    return execution.last_time - spawn_time + counted_delay_s >= EXTENDED_WALLTIME_S - END_TOLERANCE_S
+
+
 def check_extensions(record):
     """A rank that the answer to an extension shows as running never times out at its former walltime."""
     for call, executions in iterate_calls(record, "extend"):
         running_nodes = [r.node for r in call.answer.ranks if r.state == "running"] if call.answer else []
         timed_out_nodes = [rank.node for rank in call.ended_answer.ranks if rank.state == "timed_out"]
         for execution in executions:
-            spawn_time = execution.times.get("spawn", execution.start_time)  # Perl may load slowly.
-            is_short = execution.last_time - spawn_time < EXTENDED_WALLTIME_S - MAX_WALLTIME_LOSS_S
+            is_short = execution.last_time - execution.start_time < EXTENDED_WALLTIME_S - MAX_WALLTIME_LOSS_S
+            is_short &= not _has_reached_extended_end(call.ended_answer, execution)
             if is_short and execution.node in running_nodes and execution.node in timed_out_nodes:
                 yield f"{execution} has timed out after the extension was acknowledged: {call}"
 

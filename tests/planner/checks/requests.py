@@ -64,11 +64,16 @@ class RequestCheck(Check):
             if state.now_s > request.deadline_s and not self.is_after_failover():
                 state.report_violation("answer_time", f"{request.owner} is pending after its deadline")
             if request.submit_time_s == state.now_s and self._must_be_refused(request):
-                # Only a probe's timeout shows that a silent node must not be in the refusal's count.
-                has_silent_node = any(node.fault == "silent" for node in request.matching_nodes)
-                timeout_s = state.config.timeouts.substitution_timeout_s + 0.001 if has_silent_node else -1
-                self._refusal_deadlines_s[request] = state.now_s + timeout_s
+                if any(map(self._needs_probe, request.matching_nodes)):
+                    timeout_s = state.config.timeouts.substitution_timeout_s + 0.001
+                    self._refusal_deadlines_s[request] = state.now_s + timeout_s
+                else:
+                    state.report_violation("late_refusal", f"{request.owner} is not refused at once")
             self._check_refusal_time(request)
+
+    def _needs_probe(self, node):
+        """Only a probe's timeout shows that a silent node must not be in the refusal's count."""
+        return node.fault == "silent" and not node.is_drained and not node.is_firmly_held
 
     def _must_be_refused(self, request):
         groups = group_nodes(request.matching_nodes, request.spec)
@@ -82,7 +87,7 @@ class RequestCheck(Check):
             and self._must_be_refused(request)
             and not state.has_changed(["failover"], request.submit_time_s)
         ):
-            state.report_violation("late_refusal", f"{request.owner} is not refused at once")
+            state.report_violation("late_refusal", f"{request.owner} is not refused after a probe's timeout")
 
     def handle_answer(self, request):
         if request.kind != "urgent":
