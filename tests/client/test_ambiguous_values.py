@@ -3,6 +3,7 @@ import datetime
 import pytest
 
 from nodelease import InvalidInputError
+from nodelease.cli.task_submit import _parse_dependencies
 from nodelease.client.specs import parse_ranges
 from nodelease.client.times import parse_time
 
@@ -39,3 +40,8 @@ def test_ambiguous_time_is_refused(text):
 )
 def test_time_with_a_zone_is_read(text):
     assert parse_time("start", text) == datetime.datetime(2028, 3, 2, 14, 30, tzinfo=datetime.UTC).timestamp()
+
+
+@pytest.mark.parametrize("ids", [[1, 500], [99, 100]])
+def test_ids_that_a_script_joins_with_a_comma_are_a_list_of_dependencies(ids):
+    assert _parse_dependencies([",".join(map(str, ids))]) == ids

@@ -40,6 +40,20 @@ def fail_starts(node):
     spawner.spawn_process = spawn_unless_broken
 
 
+def block_syncs(marker_path):
+    """Every fsync hangs while `marker_path` exists, as on a file system whose server is down."""
+    import time
+
+    fsync = os.fsync
+
+    def wait_and_sync(descriptor):
+        while os.path.exists(marker_path):
+            time.sleep(0.05)
+        fsync(descriptor)
+
+    os.fsync = wait_and_sync
+
+
 def disable_fence():
     """Bug: the agent starts a launch of an earlier epoch."""
     from nodelease.agent.fence import Fence

@@ -90,6 +90,15 @@ def test_single_replica_that_restarts_without_the_mount_does_not_mark_it(tmp_pat
     assert (marker_directory / "s1").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no setting says that a directory is a mount")
+def test_single_replica_does_not_mark_an_empty_mount_point_at_its_first_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(directory_marking, "find_mount_point", lambda _: "/")
+    with contextlib.suppress(OSError):
+        MarkerWriter(str(tmp_path), "s1", ["s1"]).update_marker()
+        write_archive_file(tmp_path, "segment", b"tasks", ["s1"])
+    assert not (tmp_path / "segment").exists()  # The mount would hide it.
+
+
 def test_mount_point_is_the_innermost_one():
     assert [find_mount_point(path) for path in ("/proc", "/proc/absent", "/process")] == [
         "/proc",

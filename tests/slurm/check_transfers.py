@@ -64,6 +64,35 @@ def test_urgent_script_is_granted_under_defer(start_site):
     assert check_gate(site).requeued_task_count == 3 * 2
 
 
+class RepeatedTaskError(Exception):
+    pass
+
+
+LOST_SPOOL = pytest.mark.xfail(strict=True, raises=RepeatedTaskError, reason="a holder's spool ends with it")
+
+
+@pytest.mark.parametrize("is_batch_script", [False, pytest.param(True, marks=LOST_SPOOL)])
+def test_finished_task_runs_once_if_its_sync_outlasts_a_deadline(
+    start_site, patch_daemons, tmp_path, is_batch_script
+):
+    site = start_site(starts_bridge=False, max_nodes=1, min_nodes=1)
+    (marker_path := tmp_path / "hung").touch()
+    patch_daemons(f"block_syncs({str(marker_path)!r})")
+    site.start_bridge()  # Its holders inherit the patch.
+    client, runs_path = site.client, tmp_path / "runs"
+    client.start_pilot("work", 1)
+    client.submit_tasks("work", [["sh", "-c", f"seq 20000; echo run >> {runs_path}"]])
+    wait_for(runs_path.exists)
+    (script_path := tmp_path / "scan.sh").write_text("#!/bin/sh\n#SBATCH --output=/dev/null\n")
+    script_path.chmod(0o755)
+    terms = {"nodes": 1, "deadline_s": 60, "walltime_s": 60, "is_batch_script": is_batch_script}
+    assert client.request_urgent([str(script_path)], start_after_s=2, **terms).status == "granted"
+    marker_path.unlink()
+    wait_for(lambda: client.get_task("work", 1).state == "succeeded")
+    if runs_path.read_text() != "run\n":
+        raise RepeatedTaskError(client.get_task("work", 1).attempts)
+
+
 def request_script(site, directory, *arguments, options=("--nodes=2",)):
     command = [sys.executable, "-m", "nodelease", "urgent", "request", "--json", "--batch-script", *options]
     command += [f"--config={site.cluster.client_config_path}", "--deadline=60s", "--walltime=5m", "--grace=0"]

@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from tests.cluster.conftest import patch_daemons  # noqa: F401
 from tests.slurm.private_slurm import BASE_PORT
 from tests.slurm.slurm_site import start_slurm_site
 from tests.slurm.support import (

@@ -4,13 +4,16 @@ import os
 import pwd
 import signal
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 
 from nodelease.integrations.slurm.requirements import compute_requirements
 from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.verify.waiting import wait_until
 
 JOB = {
     "Partition": "urgent",
@@ -90,6 +93,36 @@ def test_signal_to_the_batch_step_reaches_the_script(create_job, directories, na
         process.send_signal(signal.Signals[f"SIG{name}"])
         assert process.wait() == 0
     assert directories.read_states() == {"scan.5": expected_state}
+
+
+SIGNAL_PRINTER = """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, numbers := (signal.SIGTERM, signal.SIGWINCH))
+print(os.getpid(), flush=True)
+while signal.sigwait(numbers) == signal.SIGTERM:
+    print("SIGTERM", flush=True)
+"""
+SECOND_SIGTERM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the wrapper cannot tell a job's signal from a group's"
+)
+
+
+@pytest.mark.parametrize("prefix", ["", pytest.param("import os; os.setpgid(0, 0)", marks=SECOND_SIGTERM)])
+def test_sigterm_to_every_process_of_the_job_reaches_the_script_once(create_job, prefix):
+    path = create_job(f"#!{sys.executable}\n{prefix}{SIGNAL_PRINTER}".encode())
+    with subprocess.Popen([path], stdout=subprocess.PIPE, bufsize=0) as process:
+        script_pid = int(process.stdout.readline())
+        children_path = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+        wait_until(lambda: len(children_path.read_text().split()) == 2, 30, "the signal recorder")
+        [recorder_pid] = set(map(int, children_path.read_text().split())) - {script_pid}
+        for pid in (script_pid, recorder_pid):
+            os.kill(pid, signal.SIGTERM)
+        first_line = process.stdout.readline()
+        status_path = Path(f"/proc/{recorder_pid}/status")
+        wait_until(lambda: f"ShdPnd:\t{0:016}" in status_path.read_text(), 30, "the recorder's signal")
+        process.send_signal(signal.SIGTERM)
+        process.send_signal(signal.SIGWINCH)  # It ends the script, after the signals with lower numbers.
+        assert first_line + process.stdout.read() == b"SIGTERM\n"
 
 
 @pytest.mark.parametrize(

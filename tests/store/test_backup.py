@@ -155,29 +155,41 @@ def test_status_fails_while_a_member_is_unreachable(store):
     assert store.run_command("status", "--config", store.config_path).returncode == 1
 
 
+def restore_member(store, name, backup_path):
+    store.erase_disk(name)
+    result = store.run_command("restore", backup_path, *store.get_member_options(name))
+    return json.loads(result.stdout)["generation"]
+
+
 async def test_members_share_a_generation_after_an_incomplete_restore_has_started(store, tmp_path):
     backup_path, (first, *others) = tmp_path / "store.db", store.names
     store.run_command("backup", backup_path, "--config", store.config_path)
-
-    def restore_member(name):
-        store.erase_disk(name)
-        result = store.run_command("restore", backup_path, *store.get_member_options(name))
-        return json.loads(result.stdout)["generation"]
-
     store.kill_members(*store.names)
-    assert [restore_member(name) for name in others] == [1, 1]
+    assert [restore_member(store, name, backup_path) for name in others] == [1, 1]
     store.start_members(*others)
     await wait_for_gate(store, others)
     assert restore_members(store, backup_path) == {2}
     await store.wait_for_members()
 
     store.kill_members(*store.names)
-    assert [restore_member(name) for name in others] == [3, 3]
+    assert [restore_member(store, name, backup_path) for name in others] == [3, 3]
     store.start_members(*others)
     await wait_for_gate(store, others)
-    assert restore_member(first) == 3  # It joins the members that run.
+    assert restore_member(store, first, backup_path) == 3  # It joins the members that run.
     store.start_members(first)
     await store.wait_for_members()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the first member of a restore")
+async def test_member_joins_a_restore_whose_other_members_have_started_and_stopped(store, tmp_path):
+    backup_path, (first, *others) = tmp_path / "store.db", store.names
+    store.run_command("backup", backup_path, "--config", store.config_path)
+    store.kill_members(*store.names)
+    generations = [restore_member(store, name, backup_path) for name in others]
+    store.start_members(*others)
+    await wait_for_gate(store, others)
+    store.kill_members(*others)
+    assert [*generations, restore_member(store, first, backup_path)] == [1, 1, 1]
 
 
 async def wait_for_gate(store, names):
@@ -196,3 +208,14 @@ def test_restored_member_does_not_start_without_its_record(store, tmp_path):
     result = store.run_command("run", *store.get_member_options("a"))
     assert result.returncode == 2
     assert "cannot record the first start" in result.stdout + result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it looks like an empty mount point")
+async def test_restore_accepts_an_unmarked_archive_that_a_purge_has_emptied(single_store, tmp_path):
+    single_store.run_command("backup", tmp_path / "store.db", "--config", single_store.config_path)
+    for name in ("archive", "store.db.archive"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "store.db.archive/segment").write_bytes(b"tasks")
+    config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
+    await restore_backup(config, "a", tmp_path / "store.db", tmp_path / "restored")
+    assert (tmp_path / "archive/segment").read_bytes() == b"tasks"
