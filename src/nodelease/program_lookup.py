@@ -9,6 +9,8 @@ from nodelease.protocol.message import Command
 
 _MAX_SHEBANG_BYTES = 256  # As in the kernel, which takes a carriage return as a part of a name.
 _SHEBANG_PATTERN = re.compile(rb"#![ \t]*([^ \t\n]+)[ \t]*(.*?)[ \t]*\n")
+# The program that `env` starts: its whole argument, or the first word after -S if that needs no expansion.
+_ENV_PROGRAM_PATTERN = re.compile(r"([^-= \t][^= \t]*)|-S\s*([\w./][\w./+-]*)(?:\s.*)?")
 
 
 def get_search_path(command: Command) -> str | None:
@@ -53,8 +55,8 @@ def _read_interpreters(path: str) -> list[str]:
     if match is None:
         return []
     interpreter, argument = os.fsdecode(match[1]), os.fsdecode(match[2])
-    is_searched = os.path.basename(interpreter) == "env" and re.fullmatch(r"[^-= \t][^= \t]*", argument)
-    return [os.path.join(".", interpreter), *([argument] if is_searched else [])]
+    env_match = _ENV_PROGRAM_PATTERN.fullmatch(argument) if os.path.basename(interpreter) == "env" else None
+    return [os.path.join(".", interpreter), *([env_match[1] or env_match[2]] if env_match else [])]
 
 
 def _read_mode(path: str) -> int:

@@ -174,7 +174,14 @@ def test_program_that_only_the_client_can_find_is_rejected(client):
 
 
 @pytest.mark.parametrize(
-    "first_line", ["#!/bin/sh", "#! /bin/sh -e ", "#!/usr/bin/env sh", "#!/usr/bin/env -S sh -e"]
+    "first_line",
+    [
+        "#!/bin/sh",
+        "#! /bin/sh -e ",
+        "#!/usr/bin/env sh",
+        "#!/usr/bin/env -S sh -e",
+        "#!/usr/bin/env -S A=1 sh",
+    ],
 )
 def test_script_with_an_interpreter_is_granted(client, first_line):
     Path("script").write_text(f"{first_line}\ntrue\n")
@@ -183,7 +190,10 @@ def test_script_with_an_interpreter_is_granted(client, first_line):
     assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
 
 
-@pytest.mark.parametrize("first_line", ["#!/no/python", "#!/usr/bin/env no-python", "#!/bin/sh\r"])
+@pytest.mark.parametrize(
+    "first_line",
+    ["#!/no/python", "#!/usr/bin/env no-python", "#!/usr/bin/env -S no-python -u", "#!/bin/sh\r"],
+)
 def test_script_without_its_interpreter_is_rejected(client, first_line):
     Path("script").write_text(f"{first_line}\ntrue\n")
     Path("script").chmod(0o755)

@@ -14,12 +14,13 @@ from nodelease.scheduler.owners.run_history import find_user_run
 
 QUERIED_NODE_COUNT = 8
 MAX_CHECK_S = 0.25
+MAX_CHECK_AFTER_ERROR_S = 2.0  # Once a node lacks the program, the other answers decide.
 MAX_DEADLINE_FRACTION = 0.05
 MAX_QUERY_LENGTH = 2**15  # In characters. A longer query is not sent.
 
 
 async def require_program(call: Call, spec: UrgentSpec) -> None:
-    """Raise if some node that suits `spec` lacks the program, and none has it. Silence rejects nothing."""
+    """Raise if every queried node that suits `spec` lacks the program. A silent node may have it."""
     command = spec.command
     if spec.is_batch_script or not command.argv or _is_retry(call, spec):
         return
@@ -43,20 +44,23 @@ async def require_program(call: Call, spec: UrgentSpec) -> None:
     answers: asyncio.Queue[tuple[str, ProgramAnswer]] = asyncio.Queue()
     errors: dict[str, str] = {}
     peers = call.replica.peers
+    start_time_s, max_wait_s = asyncio.get_running_loop().time(), MAX_DEADLINE_FRACTION * spec.deadline_s
     peers.program_answer_handlers[query.id] = lambda name, answer: answers.put_nowait((name, answer))
     try:
         for name in names:
             peers.send_to_agent(name, Probe(query))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(min(MAX_CHECK_S, MAX_DEADLINE_FRACTION * spec.deadline_s)):
+            async with asyncio.timeout(min(MAX_CHECK_S, max_wait_s)) as timeout:
                 while len(errors) < len(names):
                     name, answer = await answers.get()
                     if not answer.error:
                         return
                     errors[name] = answer.error
+                    timeout.reschedule(start_time_s + min(MAX_CHECK_AFTER_ERROR_S, max_wait_s))
     finally:
         del peers.program_answer_handlers[query.id]
-    if errors and not _is_retry(call, spec):  # Another copy of the call may have passed meanwhile.
+    # Another copy of the call may have passed meanwhile.
+    if names and len(errors) == len(names) and not _is_retry(call, spec):
         name, error = min(errors.items())
         raise InvalidInputError(
             f"on {name}, {error}; no task was killed. If it will exist by the start, pass --no-program-check "
