@@ -9,7 +9,7 @@ import pytest
 from nodelease.agent.containment.process_table import is_stopped, read_proc_file
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import Grant, NodeReport, RankCommand
+from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
 from tests.agent.harness import (
     CURRENT_USER,
     list_children,
@@ -183,5 +183,27 @@ def test_orphan_with_changed_limits_ends_with_its_own_task(limit_command, launch
             assert (await pilot.receive_outcome(1)).exit_code == 0
             pilot.launch(3, "kill -0 $(cat pid)")
             assert (await pilot.receive_outcome(3)).exit_code == 1
+
+    asyncio.run(run_test())
+
+
+def test_stopping_agent_gives_no_proof():
+    prologue = """
+import asyncio, sys
+from nodelease.agent.output.saver import OutputSaver
+async def wait_until_saved(self, timeout_s):
+    open(sys.argv[1] + "/work/stopping", "w").close()
+    await asyncio.sleep(600)
+OutputSaver.wait_until_saved = wait_until_saved
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            site.process.terminate()
+            await site.wait_for_files("stopping")
+            site.scheduler.send(Revoke(1, read_clock_s(), read_clock_s()))
+            report = await site.scheduler.receive(NodeReport, epoch=1)
+            site.process.kill()
+            assert report.state == "draining"
 
     asyncio.run(run_test())

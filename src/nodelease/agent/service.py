@@ -499,6 +499,8 @@ class AgentService:
         if self._holder_exit is not None:
             report.leave_at_s = self._holder_exit.leave_at_s
             report.has_unsaved_results = self._has_reported_unsaved_results = self._fence.has_unsaved_results
+        elif self._is_stopping and report.state == "clean":
+            report.state = "draining"  # A proof would get the node a Grant, which the fence now ignores.
         # A present owner's processes need no new containment, so that error does not drain them.
         report.health_error = self._health.error or (self._pool.error if self._grant is None else "")
         if (
