@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.scheduler.harness import Cluster
+from nodelease.protocol.resources import NodeSelection
+from tests.scheduler.harness import Cluster, ModelAgent
 
 
 @pytest.mark.parametrize(("min_nodes", "expected_count"), [(None, 3), (0, 3), (2, 1)])
@@ -25,3 +26,31 @@ def test_refusal_waits_only_for_the_answers():
     cluster.advance_time(3)
     request = cluster.get_run(cluster.request_urgent(5))
     assert (request.status, request.secured_node_count) == ("refused", 4)
+
+
+def test_refusal_of_a_restart_probes_the_nodes_again():
+    cluster = Cluster(4)
+
+    def start_agent(name, boot_id):
+        cluster.agents[name] = ModelAgent(boot_id)
+        cluster.connect_agent(name)
+        cluster.send_report(name)
+        cluster.advance_time(0)
+
+    cluster.agents["n00"].is_muted = True
+    cluster.advance_time(3)
+    request_id = cluster.request_urgent(5, restarts=1)  # Its refusal waits for n00.
+    start_agent("n04", "boot1")
+    cluster.agents["n00"].is_muted = False
+    cluster.send_report("n00")
+    cluster.advance_time(0.1)
+    assert cluster.get_run(request_id).status == "granted"
+    start_agent("n05", "boot1")  # It stays idle, so its report is old at the restart.
+    cluster.advance_time(3)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=["n03", "n04"]), cluster.now_s)
+    start_agent("n04", "boot2")
+    cluster.advance_time(1)
+    request = cluster.get_run(request_id)
+    assert request.state == "failed"
+    assert "only 4 of the required 5" in request.reason
+    assert "do not answer" not in request.reason

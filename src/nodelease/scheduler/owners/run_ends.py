@@ -71,6 +71,7 @@ def _restart_run(ledger: Ledger, run: Run) -> None:
     record.first_failure, record.is_world, record.end_time_s = None, False, None
     if record.urgent:
         record.state, record.urgent.clock_id = "starting", ledger.clock_id
+        run.probe_time_s = None  # A refusal of this start needs its own probes.
         ledger.request_plan(f"{run.owner} restarts", Scope.URGENT)
     else:
         record.state, ledger.waiting[run.owner] = "queued", run
