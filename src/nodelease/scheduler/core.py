@@ -1,5 +1,6 @@
 """The scheduler's state machine. It does no I/O and reads no clock: every `now_s` is cluster time."""
 
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -49,6 +50,9 @@ from nodelease.scheduler.records import Record
 from nodelease.scheduler.terms_queue import TermsQueue
 from nodelease.scheduler.views import LedgerView
 
+# A client that repeats a forbidden request must not fill the event log.
+MAX_USER_REJECTION_COUNT, REJECTION_WINDOW_S = 10, 60.0
+
 
 @dataclass(slots=True)
 class Output:
@@ -80,6 +84,7 @@ class Scheduler:
         node_index = node_index or NodeIndex()
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
         self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
+        self._rejection_times_s: dict[str, deque[float]] = defaultdict(deque)  # Of the events, by user.
         pilots.recover_pilots(ledger)
         check_invariants(ledger)
         runs.recover_runs(ledger)
@@ -239,7 +244,7 @@ class Scheduler:
         try:
             limits.check_urgent_limits(ledger, spec, principal)
         except ForbiddenError as error:
-            ledger.record_event("rejected", run.owner, detail=str(error), user=principal.user)
+            self._record_rejection(run, error)
             raise
         submissions.add_run(ledger, run)
         transfers.set_transfer_timer(ledger, run)
@@ -248,6 +253,14 @@ class Scheduler:
             ledger.timers.set("request_stream", stream_end_s, ledger.request_queue_plan)
         ledger.request_plan(f"{run.owner} needs nodes", Scope.URGENT)
         return run
+
+    def _record_rejection(self, run: Run, error: ForbiddenError) -> None:
+        ledger, times_s = self.ledger, self._rejection_times_s[run.record.user]
+        while times_s and times_s[0] <= ledger.now_s - REJECTION_WINDOW_S:
+            times_s.popleft()
+        if len(times_s) < MAX_USER_REJECTION_COUNT:
+            times_s.append(ledger.now_s)
+            ledger.record_event("rejected", run.owner, detail=str(error), user=run.record.user)
 
     def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
         ledger = self._set_time(now_s)
