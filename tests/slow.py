@@ -40,10 +40,7 @@ SLOW_PREFIXES = (
     "tests/launch/test_accounts.py",
     "tests/launch/test_gate.py::test_worlds_and_steps_on_busy_nodes",
     "tests/loans/test_loans.py::test_extension_does_not_interrupt_",
-    "tests/loans/test_loans.py::test_loans_return_on_time[agents_frozen]",
-    "tests/loans/test_loans.py::test_loans_return_on_time[borrower_frozen]",
-    "tests/loans/test_loans.py::test_loans_return_on_time[none]",
-    "tests/loans/test_loans.py::test_loans_return_on_time[schedulers_down]",
+    "tests/loans/test_loans.py::test_loans_return_on_time[",
     "tests/local/test_local_command.py::test_clusters_are_independent",
     "tests/local/test_local_command.py::test_failed_up_",
     "tests/local/test_local_command.py::test_interrupted_up_leaves_nothing[SIGKILL]",
@@ -74,6 +71,7 @@ SLOW_PREFIXES = (
 EXEMPT_PREFIXES = (
     "tests/cluster/test_faults.py::test_requests_are_granted_despite_a_fault[scheduler_leader-kill]",
     "tests/cluster/test_faults.py::test_victims_fail_during_the_grace[kill]",
+    "tests/loans/test_loans.py::test_loans_return_on_time[node_cut_off-no_notice]",
     "tests/simulation/test_planted_bugs.py::test_simulator_catches_planted_bug[grant_before_",
 )
 

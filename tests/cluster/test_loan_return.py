@@ -11,18 +11,18 @@ LOANED_NODE_COUNT = 4
 LOAN_WINDOW_S = 20.0
 
 
-def run_loan(cluster, start_workload, stopped_roles):
+def run_loan(cluster, start_workload, stopped_roles, notice_s=0):
     """Lend nodes to tasks that overrun their estimates, and stop daemons until after the return time."""
     workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S, estimate_s=1.0)
     workload.start_loan_observer()
     # Until it has tasks, the pilot stays at one node. Without a notice, only the return ends a task.
-    workload.client.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1, notice_s=0)
+    workload.client.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1, notice_s=notice_s)
     workload.client.wait_for_pilot("borrower", timeout_s=60)
     workload.client.get_task_summary("borrower")  # The window opens only once the pilot's process serves.
     for job_id, node_count, duration_s in (("first", 1, 600.0), ("wide", LOANED_NODE_COUNT + 1, 0.1)):
         command = workload.evidence.create_command(f"job:{job_id}", duration_s)
         workload.client.submit_job(command, nodes=node_count, walltime_s=LOAN_WINDOW_S, id=job_id)
-    workload.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1, notice_s=0)
+    workload.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1, notice_s=notice_s)
     workload.wait_until_busy(node_count=LOANED_NODE_COUNT + 1)
     loans = workload.history.loaned_nodes
     wait_until(lambda: len(loans) == LOANED_NODE_COUNT, 10, "the observer to list the loans")
@@ -38,10 +38,11 @@ def run_loan(cluster, start_workload, stopped_roles):
     return workload
 
 
+@pytest.mark.parametrize("notice_s", [0, None], ids=["no_notice", "default_notice"])
 @pytest.mark.parametrize("stopped_roles", ["pilot", "pilot scheduler", "pilot scheduler store agent"])
-def test_loan_returns_on_time(start_cluster, start_workload, stopped_roles):
+def test_loan_returns_on_time(start_cluster, start_workload, stopped_roles, notice_s):
     cluster = start_cluster(LOANED_NODE_COUNT + 2, 2)
-    workload = run_loan(cluster, start_workload, stopped_roles.split())
+    workload = run_loan(cluster, start_workload, stopped_roles.split(), notice_s)
     assert assert_gate_passes(workload).returned_node_count == LOANED_NODE_COUNT
 
 

@@ -67,10 +67,11 @@ def run_agent_behind_proxies(cluster, name, tmp_path):
                 agent.terminate()
 
 
+@pytest.mark.parametrize("notice_s", [0, None], ids=["no_notice", "default_notice"])
 @pytest.mark.parametrize(
     "fault", ["none", "borrower_frozen", "agents_frozen", "node_cut_off", "schedulers_down"]
 )
-def test_loans_return_on_time(start_cluster, tmp_path, fault):
+def test_loans_return_on_time(start_cluster, tmp_path, fault, notice_s):
     cluster = start_cluster(NODE_COUNT, SLOTS, policy=POLICY)
     with contextlib.ExitStack() as stack:
         proxies = stack.enter_context(run_agent_behind_proxies(cluster, "node0005", tmp_path))
@@ -81,13 +82,16 @@ def test_loans_return_on_time(start_cluster, tmp_path, fault):
         workload.start_loan_observer()
         client.drain_nodes(["node0005"])  # So that it is among the idle nodes.
         # Without a notice, only the SIGKILL of the return ends a task.
-        client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4, notice_s=0)
+        client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4, notice_s=notice_s)
         queue_big_job(client, evidence.create_command("job:big", 0.1))
         client.resume_nodes(["node0005"])
         # The estimate is wrong, so the tasks still run at the return time. Some resist SIGTERM.
+        variants = ("plain", "ignores_sigterm", "leaves_daemon", "exits_on_sigterm") * 2
+        if notice_s is None:  # On each node, a task outlives the notice and needs the SIGKILL.
+            variants = ("ignores_sigterm",) * 7 + ("plain",)
         tasks = [
             TaskSpec(command=evidence.create_command("pilot:borrower", 1000, variant), estimate_s=1)
-            for variant in ("plain", "ignores_sigterm", "leaves_daemon", "exits_on_sigterm") * 2
+            for variant in variants
         ]
         client.submit_tasks("borrower", tasks)
         workload.pilots.append("borrower")

@@ -173,6 +173,15 @@ def test_signal_between_the_end_record_and_the_exit_explains_a_repeat(tmp_path):
     assert check_gate(run.create_evidence(tmp_path), run.history).violations == []
 
 
+@pytest.mark.parametrize(("notice_s", "expected_kinds"), [(0, ["repeated_task"]), (2, [])])
+def test_only_the_borrowers_own_notice_explains_a_repeat(tmp_path, notice_s, expected_kinds):
+    run = Run()
+    repeat_completed_task(run)  # It completes 5 s before the return.
+    run.history.loaned_nodes["n2", 1] = LoanedNode("n2", PILOT, 1, 25, False, notice_s)
+    violations = check_gate(run.create_evidence(tmp_path), run.history).violations
+    assert [violation.kind for violation in violations] == expected_kinds
+
+
 @pytest.mark.parametrize(("has_request", "is_loan", "expected_count"), [(1, 0, 0), (0, 1, 0), (0, 0, 1)])
 def test_reclaim_is_needless_without_a_run_or_a_loan(tmp_path, has_request, is_loan, expected_count):
     run = Run()

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import Literal
 
-from nodelease.protocol.resources import DEFAULT_NOTICE_S
 from nodelease.protocol.tasks import Task
 from nodelease.verify.evidence import Evidence, Execution
 from nodelease.verify.history import History, UrgentCall
@@ -205,7 +204,7 @@ def _is_kill_possible(history: History, node: str, ended_at_s: float) -> bool:
     """Return whether a reclaim or a return may have come between a probe's end record and its exit."""
     periods = [(call.sent_at_s, call.answered_at_s) for call in history.urgent_calls]
     periods += [
-        (loan.return_at_s - EXIT_TOLERANCE_S - DEFAULT_NOTICE_S, loan.return_at_s)
+        (loan.return_at_s - EXIT_TOLERANCE_S - loan.notice_s, loan.return_at_s)
         for loan in history.loaned_nodes.values()
         if loan.node == node
     ]

@@ -40,6 +40,7 @@ class LoanedNode:
     epoch: int
     return_at_s: float
     is_alive_after_return: bool | None = None  # The state of its lock; None before the return time.
+    notice_s: float = 0.0  # The borrower's notice period before the return.
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """Records the return times that the scheduler states, and tests the borrowers' locks at those times."""
 
+import functools
 import threading
 import time
 
@@ -29,7 +30,7 @@ def observe_loans(client: Client, evidence: Evidence, history: History, is_stopp
 
 def _record_loans(client: Client, history: History) -> None:
     """Before its return time, a loan may be extended or become an ordinary ownership."""
-    nodes = client.list_nodes()
+    nodes, get_pilot = client.list_nodes(), functools.cache(client.get_pilot)
     now_s, unix_time = read_clock_s(), time.time()
     for node in nodes:
         key = (node.name, node.epoch)
@@ -40,4 +41,10 @@ def _record_loans(client: Client, history: History) -> None:
             history.loaned_nodes.pop(key, None)
         else:
             return_at_s = now_s + node.return_time - unix_time
-            history.loaned_nodes[key] = LoanedNode(node.name, node.owner, node.epoch, return_at_s)
+            if known_loan is None:
+                notice_s = get_pilot(node.owner.removeprefix("pilot:")).spec.get_end_notice_s()
+            else:
+                notice_s = known_loan.notice_s
+            history.loaned_nodes[key] = LoanedNode(
+                node.name, node.owner, node.epoch, return_at_s, notice_s=notice_s
+            )
