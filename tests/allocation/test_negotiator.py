@@ -8,6 +8,7 @@ from nodelease.config import Policy, Timeouts
 from nodelease.protocol.allocation import (
     Accept,
     Allocation,
+    LeaseRenewed,
     NodeCost,
     NodeGrant,
     Offer,
@@ -134,6 +135,21 @@ def test_idle_nodes_are_released_to_others(is_contended, min_nodes, expected_rel
     assert advance(negotiator, 1.0, Release) == expected_releases
     negotiator.handle_message(create_allocation("cd", counter=2), 1.0)
     assert advance(negotiator, 2.0, Release) == []
+
+
+def test_withheld_release_is_withdrawn_for_a_backlog_once_none_is_in_transit():
+    workload = StaticWorkload(idle_times_s={"a": 61.0})
+    negotiator = create_negotiator(workload, create_allocation("ab", is_contended=True))
+    for now_s in (0.0, 1.0, 2.0):
+        assert advance(negotiator, now_s, Release) == [Release({"a": 7}, "idle")]
+        negotiator.handle_message(LeaseRenewed(now_s, CLUSTER_TIME_S + now_s), now_s)
+    workload.node_demand, workload.idle_times_s = 2, {}
+    for now_s in (3.0, 4.0):
+        assert advance(negotiator, now_s, Release) == []
+        assert list(negotiator.grants) == ["b"]
+    negotiator.handle_message(LeaseRenewed(3.0, CLUSTER_TIME_S + 4.0), 4.0)
+    assert advance(negotiator, 5.0, Release) == []
+    assert negotiator.grants["a"].epoch == 7
 
 
 def test_stale_allocation_is_ignored():

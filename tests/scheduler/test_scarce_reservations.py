@@ -77,11 +77,8 @@ def test_release_that_would_move_the_minimum_onto_reserved_nodes_waits(reserved_
     assert pilot.nodes.keys().isdisjoint(cluster.plain_names)
 
 
-DECLINED = pytest.mark.xfail(strict=True, reason="K-17: the minimum moves if the nodes do not return")
-
-
-@pytest.mark.parametrize("accepts_offers", [True, pytest.param(False, marks=DECLINED)])
-def test_withheld_nodes_return_at_a_new_epoch_to_a_pilot_with_a_backlog(accepts_offers):
+@pytest.mark.parametrize("accepts_offers", [True, False])
+def test_withheld_nodes_stay_with_a_pilot_that_has_a_backlog(accepts_offers):
     cluster = create_cluster(3, 3)
     pilot = cluster.start_pilot("a", 6, min_nodes=3, demand=6)
     cluster.accepts_offers = accepts_offers
@@ -90,7 +87,7 @@ def test_withheld_nodes_return_at_a_new_epoch_to_a_pilot_with_a_backlog(accepts_
     cluster.send_as_pilot("a", Release(epochs, "idle"))
     cluster.advance_time(1)
     assert get_status(cluster, 3, gpus=1) == "granted"
-    assert all(pilot.nodes[name].state.epoch > epoch for name, epoch in epochs.items())
+    assert all(pilot.nodes[name].state.epoch == epoch for name, epoch in epochs.items())
 
 
 def extend_run(cluster, run_id, walltime_s, **arguments):

@@ -62,6 +62,7 @@ class Negotiator:
         self._reclaimed_nodes: set[str] = set()
         self._evaluation_times_s: dict[str, float] = {}  # When each reclaim is next compared; cluster time.
         self._releases: dict[str, tuple[int, ReleaseReason, str]] = {}  # With the epoch and the detail.
+        self._release_sent_at_s: dict[str, float] = {}  # By node: the time of its latest `Release`.
         self._declined_until_s: dict[str, float] = {}  # By node that was released as faulty.
         self._released_sizes: dict[str, NodeSize] = {}  # An offer has only the names of its nodes.
         self._pending_accepts: dict[str, Accept] = {}
@@ -118,7 +119,7 @@ class Negotiator:
                 if workload.get_idle_time_s(node) is not None
                 and self.grants[node].needed_time_s <= now_s + self.clock_offset_s + NEEDED_TIME_LEAD_S
             ]
-            self._release_nodes(drained, "drained")
+            self._release_nodes(drained, "drained", now_s)
             self._propose_replacements(workload, allocation.spec.notice_s, now_s)
         for offer in allocation.offers:
             if offer.id not in self._answered_offer_ids:
@@ -137,6 +138,7 @@ class Negotiator:
         if now_s >= self._next_renewal_s:
             self._resend_state(now_s)
             self._release_unused_nodes(now_s)
+            self._withdraw_releases()  # Last, because the workload has not seen the nodes that it adds.
         elif self._get_demand(self._get_progress()) != self._reported_demand:
             self._renew_lease(now_s)
 
@@ -168,9 +170,30 @@ class Negotiator:
         self._renew_lease(now_s)
         self._messages += self._pending_accepts.values()
         nodes_by_cause: dict[tuple[ReleaseReason, str], dict[str, int]] = defaultdict(dict)
+        needed_nodes = self._find_needed_nodes()
         for node, (epoch, reason, detail) in self._releases.items():
-            nodes_by_cause[reason, detail][node] = epoch
+            if node not in needed_nodes:
+                nodes_by_cause[reason, detail][node], self._release_sent_at_s[node] = epoch, now_s
         self._messages += [Release(nodes, *cause) for cause, nodes in nodes_by_cause.items()]
+
+    def _find_needed_nodes(self) -> set[str]:
+        """Return the nodes whose release for idleness is still open, although the backlog could use them."""
+        nodes = [node for node, (_, reason, _) in self._releases.items() if reason == "idle"]
+        if not nodes or self._get_desired_node_count() <= len(self.grants):
+            return set()
+        required_sizes = self._get_progress().required_sizes
+        return {node for node in nodes if is_useful_size(self._released_sizes[node], required_sizes)}
+
+    def _withdraw_releases(self) -> None:
+        """Use needed nodes again whose release the leader has withheld, as it does for a reservation.
+
+        It must have answered a `Renew` that followed the last `Release`. One in transit would kill tasks.
+        """
+        nodes = [n for n in self._find_needed_nodes() if self._release_sent_at_s[n] < self.lease_renewed_at_s]
+        if nodes and self.allocation is not None:
+            for node in nodes:
+                del self._releases[node]
+            self._apply_allocation(self.allocation)
 
     def _get_demand(self, progress: Progress) -> tuple[int, bool, list[NodeSize], int]:
         """Return the part of a `Renew` whose change is sent at once."""
@@ -289,7 +312,7 @@ class Negotiator:
             if reason == "idle":
                 unfit_nodes.add(node)
             elif node in self.grants:
-                self._release_nodes([node], reason, detail)
+                self._release_nodes([node], reason, now_s, detail)
                 if reason == "faulty":  # The scheduler limits the nodes that it takes out of use.
                     self._declined_until_s[node] = now_s + FAULTY_NODE_DECLINE_S
         if not allocation.is_contended and not unfit_nodes:
@@ -306,12 +329,13 @@ class Negotiator:
                 surplus_count -= not is_loan
                 description = self.grants[node].description
                 self._released_sizes[node] = (description.slots, description.memory_mb, description.gpus)
-        self._release_nodes(idle_nodes, "idle")
+        self._release_nodes(idle_nodes, "idle", now_s)
 
-    def _release_nodes(self, nodes: list[str], reason: ReleaseReason, detail: str = "") -> None:
+    def _release_nodes(self, nodes: list[str], reason: ReleaseReason, now_s: float, detail: str = "") -> None:
         if nodes:
             epochs = {node: self.grants.pop(node).epoch for node in sorted(nodes)}
             self.grants_version += 1
             self._reclaimed_nodes.difference_update(nodes)
             self._releases.update((node, (epoch, reason, detail)) for node, epoch in epochs.items())
+            self._release_sent_at_s.update(dict.fromkeys(nodes, now_s))
             self._messages.append(Release(epochs, reason, detail))

@@ -32,7 +32,6 @@ from nodelease.scheduler.owners.limits import (
 )
 from nodelease.scheduler.ownership.states import Granted, Reclaiming
 from nodelease.scheduler.ownership.transitions import fence_node, grant_node, track_loan
-from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.records import PilotRecord
 
 MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this long after a client asks for it.
@@ -292,18 +291,10 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
         for name, epoch in release.nodes.items()
         if (node := pilot.nodes.get(name)) and node.state.epoch == epoch
     ]
-    returning_nodes: set[Node] = set()
-    if release.reason == "idle":  # The pilot repeats its release of a withheld node with each renewal.
-        withheld_nodes = set(nodes).difference(select_releasable_nodes(ledger, pilot, nodes))
-        if withheld_nodes and pilot.desired_node_count > len(pilot.nodes) - len(nodes):
-            # The pilot can use such a node again only at a new epoch, so it is released and offered back.
-            constraints, kinds = create_growth_demand(pilot).constraints, ledger.availability.kinds
-            returning_nodes = {node for node in withheld_nodes if constraints.matches_kind(kinds[node])}
-        nodes = [node for node in nodes if node not in withheld_nodes or node in returning_nodes]
+    if release.reason == "idle":  # The pilot repeats its release of a withheld node, or uses the node again.
+        nodes = select_releasable_nodes(ledger, pilot, nodes)
     for node in nodes:
         fence_pilot_node(ledger, pilot, node, ledger.now_s, is_lost=release.reason == "unreachable")
-        if node in returning_nodes:
-            ledger.set_preferred_pilot(node, pilot)
     if nodes and release.reason != "drained":
         ledger.record_event("released", pilot.owner, nodes, detail=release.reason)
         ledger.request_plan(f"{pilot.owner} has released nodes")
