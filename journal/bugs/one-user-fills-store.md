@@ -12,9 +12,20 @@ most 1% of the quota.
 **Failed attempt.** With the store's usage alone, a flood of jobs passed 60% in two of three runs, because that reading
 lags. The user's own size, which is current, now counts too.
 
-**Cost.** A large user has 50% of the quota instead of 60%.
+**Second fix.** Each new pilot had its own 1%, and its first submission did not count. A lease's renewal now carries the
+number of the user's pilots, which divides the share, and the new submission counts. The k-th pilot gets at most 1% / k, so
+100 pilots get 5.2% together. An exact sum would need every pilot's size in the ledger.
 
-**Open.** Nothing adds up a user's pilots, or counts the finished tasks that stay in a store without `archive_directory`.
-Either can still fill the reserve, and so can a flood into a small quota that others have partly used.
+**Cost.** A large user has 50% of the quota instead of 60%. Above 50%, ended pilots reduce their user's share until they are
+deleted. One field in `LeaseRenewed`.
 
-**Tests.** `tests/cluster/test_store_quota.py`, in which the case with many pilots is an expected failure.
+**Observation.** With a quota of 16 MB, one of 16 runs with many pilots was refused at a reading of 85%. In nine traced runs the usage
+ended at 51% to 53%, and one had a single reading of 69% before 51%. The likely cause is that etcd briefly counts both copies of a
+rewritten page with large values. The test of many pilots therefore repeats the other user's submission. Without the fix the usage
+stays above 60%.
+
+**Open.** Without `archive_directory`, finished tasks and their results stay in the store, and count against no share. A check of
+submissions cannot bound them, because one small submission can have millions of results. A pause of a large pilot's launches at 50%
+would, but it idles that pilot's nodes until a purge, and was not built. A flood or one large submission can also pass the reserve of a small quota.
+
+**Tests.** `tests/cluster/test_store_quota.py`, in which the case without an archive is an expected failure.

@@ -7,6 +7,8 @@ import re
 import pytest
 
 from nodelease import Client, RefusedError
+from nodelease.protocol.quota import require_pilot_share
+from nodelease.verify.waiting import wait_until
 
 JOB_OPTIONS = {"nodes": 1, "walltime_s": 60, "working_directory": "/"}
 
@@ -25,25 +27,13 @@ def submit_task(client, index):
     client.submit_tasks("p", [["true"]], environment=create_environment(), working_directory="/")
 
 
-def submit_task_to_new_pilot(client, index):
-    client.start_pilot(f"p{index}", 1)
-    for _ in range(3):
-        with contextlib.suppress(RefusedError):
-            client.submit_tasks(
-                f"p{index}", [["true"]], environment=create_environment(), working_directory="/"
-            )
-
-
-NO_USER_SUM = pytest.mark.xfail(raises=RefusedError, reason="nothing adds up the pilots of a user")
-
-
-@pytest.mark.parametrize(
-    "submit", [submit_job, submit_task, pytest.param(submit_task_to_new_pilot, marks=NO_USER_SUM)]
-)
-def test_one_user_cannot_block_the_submissions_of_another(start_cluster, submit):
-    cluster = start_cluster(2, 1)
+@contextlib.contextmanager
+def open_clients(cluster, *, has_archive=True):
+    """Restart with the smallest quota. Yield the administrator's client, and a factory of users' clients."""
     cluster.stop()
-    cluster.site_config_path.write_text(f"store_quota_mb = 16\n{cluster.site_config_path.read_text()}")
+    text = cluster.site_config_path.read_text()
+    text = text if has_archive else re.sub(r"(?m)^archive_directory = .*", "", text)
+    cluster.site_config_path.write_text(f"store_quota_mb = 16\n{text}")
     cluster.create(cluster.state_directory)
 
     def create_client(user):
@@ -53,10 +43,72 @@ def test_one_user_cannot_block_the_submissions_of_another(start_cluster, submit)
         path.write_text(re.sub(r"(?m)^token = .*", f'token = "{secret}"', text))
         return Client(path)
 
-    with Client(cluster.client_config_path) as admin, create_client("daemon") as first:
+    with Client(cluster.client_config_path) as admin:
+        yield admin, create_client
+
+
+@pytest.mark.parametrize("submit", [submit_job, submit_task])
+def test_one_user_cannot_block_the_submissions_of_another(start_cluster, submit):
+    with open_clients(start_cluster(2, 1)) as (admin, create_client), create_client("daemon") as first:
         admin.drain_nodes("node[0001-0002]")
         with pytest.raises(RefusedError, match="store_quota_mb"):
             for index in range(1000):
                 submit(first, index)
         with create_client("nobody") as second:
             assert second.submit_job(["true"], **JOB_OPTIONS).state == "queued"
+
+
+def get_refusal(submit, *arguments, **options):
+    """Return an empty text if the submission is accepted."""
+    try:
+        submit(*arguments, **options)
+    except RefusedError as error:
+        return str(error)
+    return ""
+
+
+def wait_for_acceptance(submit, *arguments, **options):
+    """After large writes, etcd's size can briefly be a few MB too high."""
+    wait_until(lambda: not get_refusal(submit, *arguments, **options), 30, "an accepted submission")
+
+
+def test_many_pilots_of_one_user_do_not_block_another(start_cluster):
+    with open_clients(start_cluster(2, 1)) as (admin, create_client), create_client("daemon") as first:
+        admin.drain_nodes("node[0001-0002]")
+        for index in range(16):  # Each submission takes 1.8% of the quota.
+            first.start_pilot(f"p{index}", 1)
+            for _ in range(3):
+                options = {"environment": create_environment(), "working_directory": "/"}
+                get_refusal(first.submit_tasks, f"p{index}", [["true"]], **options)
+
+        def submit_small_task(client, pilot):
+            environment = {"DATA": os.urandom(50_000).hex()}
+            client.submit_tasks(pilot, [["true"]], environment=environment, working_directory="/")
+
+        with create_client("nobody") as second:
+            wait_for_acceptance(second.submit_job, ["true"], **JOB_OPTIONS)
+            wait_for_acceptance(second.start_pilot, "small", 1)
+            wait_for_acceptance(submit_small_task, second, "small")
+        wait_for_acceptance(first.start_pilot, "last", 1)
+        wait_until(lambda: "pilot_count=17" in get_refusal(submit_small_task, first, "last"), 30, "a refusal")
+
+
+def test_pilots_divide_their_users_share_only_in_the_reserve():
+    assert not get_refusal(require_pilot_share, 0.49, 0.4, 100)
+    assert not get_refusal(require_pilot_share, 0.51, 0.004, 2)
+    assert "pilot_count=3" in get_refusal(require_pilot_share, 0.51, 0.004, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="no share limits the results of accepted tasks")
+def test_results_without_an_archive_do_not_block_another_user(start_cluster):
+    with open_clients(start_cluster(2, 4), has_archive=False) as (admin, create_client):
+        admin.start_pilot("p", 1)
+        admin.submit_tasks("p", [["head", "-c", "4000", "/dev/urandom"]] * 2800, working_directory="/")
+        with create_client("nobody") as second:
+
+            def submit_job_and_check_end():
+                is_finished = admin.get_task("p", 2800).state == "succeeded"
+                second.cancel_job(second.submit_job(["true"], **JOB_OPTIONS).id)
+                return is_finished
+
+            wait_until(submit_job_and_check_end, 180, "11 MB of results")

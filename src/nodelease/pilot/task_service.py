@@ -226,4 +226,6 @@ class TaskService:
         renewal = self._service.renewal if is_decided() else None
         usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         node_sizes = renewal.node_sizes if renewal else ()
-        return submissions.Conditions(usage_fraction, node_sizes, self._config.store_quota_mb << 20)
+        pilot_count = self._service.renewal.user_pilot_count if self._service.renewal else 1
+        quota_bytes = self._config.store_quota_mb << 20
+        return submissions.Conditions(usage_fraction, node_sizes, quota_bytes, pilot_count)

@@ -180,6 +180,7 @@ class LeaseRenewed(Message):
     clock_s: float
     cluster_time_s: float
     node_sizes: list[NodeSize] = []  # A task must fit one of them. If there are none, any task is accepted.
+    user_pilot_count: int = 1  # The pilots of its user, also ended ones, divide one share of the store.
 
 
 PilotToScheduler = PilotHello | Renew | Release | Propose | Accept

@@ -27,3 +27,13 @@ def require_small_share(store_usage_fraction: float, share: float, description: 
             f"the store is above {MAX_LARGE_SHARE_USAGE_FRACTION:.0%} of store_quota_mb, and {description} "
             f"take more than {MAX_SMALL_SHARE:.0%} of it; submit again when some have ended"
         )
+
+
+def require_pilot_share(store_usage_fraction: float, share: float, pilot_count: int) -> None:
+    """A user's k-th pilot gets at most `MAX_SMALL_SHARE` / k, so 10,000 pilots still fit in the reserve."""
+    if store_usage_fraction > MAX_LARGE_SHARE_USAGE_FRACTION and share * pilot_count > MAX_SMALL_SHARE:
+        raise RefusedError(
+            f"the store is above {MAX_LARGE_SHARE_USAGE_FRACTION:.0%} of store_quota_mb, and the pilot's "
+            f"unfinished and recent tasks would take more than {MAX_SMALL_SHARE:.0%} of it divided by its "
+            f"user's {pilot_count=}; submit fewer, wait until some have ended, or delete other pilots"
+        )

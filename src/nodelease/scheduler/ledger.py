@@ -7,7 +7,7 @@ owns a node.
 import itertools
 import math
 import operator
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Iterable, Iterator
 
 from nodelease.config import SiteConfig
@@ -95,6 +95,7 @@ class Ledger:
         self.owners: dict[str, Pilot | Run] = {}
         self.waiting: dict[str, Pilot | Run] = {}  # Queued, by owner.
         self.running_pilots: dict[str, Pilot] = {}
+        self.pilot_counts = Counter[str]()  # Of `pilots`, by user.
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
         self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
@@ -153,6 +154,7 @@ class Ledger:
                 case PilotRecord():
                     pilot = Pilot(record.spec.name, record)
                     self.pilots[pilot.name] = self.owners[pilot.owner] = pilot
+                    self.pilot_counts[record.user] += 1
                 case RunSummaryRecord() if record.digests:
                     self.run_digest_records.append(record)
                 case RunSummaryRecord():

@@ -26,7 +26,7 @@ from nodelease.pilot.queue.validation import (
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import NodeSize
-from nodelease.protocol.quota import require_small_share, require_store_space
+from nodelease.protocol.quota import require_pilot_share, require_small_share, require_store_space
 from nodelease.protocol.tasks import Receipt, Submission, TaskSpec
 
 MAX_UNFINISHED_TASKS = 1_000_000_000
@@ -40,6 +40,7 @@ class Conditions(NamedTuple):
     store_usage_fraction: float = 0.0
     node_sizes: Sequence[NodeSize] = ()
     store_quota_bytes: float = math.inf
+    user_pilot_count: int = 1
 
 
 async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
@@ -57,6 +58,7 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
         plan = await plan_submission(queue, validated)
         if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
             record = plan.create_record()
+            _check_share(queue, record, conditions)
             queue.append(record)
             stored, is_duplicate = record.receipt, not record.blocks
             known_task_count = 0 if is_duplicate else validated.task_count - plan.new_task_count
@@ -208,6 +210,13 @@ def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: 
     require_store_space(conditions.store_usage_fraction)
     share = byte_count / conditions.store_quota_bytes
     require_small_share(conditions.store_usage_fraction, share, "the pilot's unfinished and recent tasks")
+
+
+def _check_share(queue: TaskQueue, record: Accepted, conditions: Conditions) -> None:
+    """`record` counts too. Otherwise each new pilot could add one submission of any size."""
+    if new_byte_count := sum(len(packed.specs) for packed, _ in record.blocks):
+        share = (queue.blocks.resident_byte_count + new_byte_count) / conditions.store_quota_bytes
+        require_pilot_share(conditions.store_usage_fraction, share, conditions.user_pilot_count)
 
 
 async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:

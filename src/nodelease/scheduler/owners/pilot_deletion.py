@@ -130,4 +130,5 @@ def remove_pilot(ledger: Ledger, pilot: Pilot) -> None:
     counters.deleted_incarnation = max(counters.deleted_incarnation, record.incarnation_number)
     ledger.timers.cancel(f"lease/{pilot.name}")
     del ledger.pilots[pilot.name], ledger.owners[pilot.owner]
+    ledger.pilot_counts[record.user] -= 1
     ledger.delete(record)

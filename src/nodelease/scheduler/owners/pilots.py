@@ -75,6 +75,7 @@ def submit_pilot(
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
         pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))
         ledger.pilots[pilot.name] = ledger.owners[pilot.owner] = pilot
+        ledger.pilot_counts[user] += 1
     elif pilot.record.user != user:
         raise ConflictError(f"name={spec.name!r} belongs to another user's pilot; use another name")
     elif pilot.record.state in ACTIVE_STATES:
@@ -260,7 +261,8 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     pilot.renewed_time_s, pilot.accepts_deltas = ledger.now_s, renew.accepts_deltas
     set_lease_timer(ledger, pilot)
     node_sizes = ledger.node_sizes if ledger.policy.refuses_oversized_tasks else []
-    ledger.send("pilot", pilot.name, LeaseRenewed(renew.clock_s, ledger.now_s, node_sizes))
+    renewal = LeaseRenewed(renew.clock_s, ledger.now_s, node_sizes, ledger.pilot_counts[record.user])
+    ledger.send("pilot", pilot.name, renewal)
     _apply_demand(ledger, pilot, renew)
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
