@@ -10,7 +10,7 @@ read 1 of 1,000 lines.
 **Fix.** The init reaps and examines the orphans before the kill. If it still waits for one, an exit code of 0 takes the
 kill's kind: reclaimed, cancelled or timed out.
 
-**Cost.** Such a task runs again, and such a rank counts as killed. A main process that exits between that last reap and
-the kill still counts as exited.
+**Cost.** Such a task runs again, and such a rank counts as killed. For a main process that is still exiting, see
+kill-during-exit-publishes-truncated-result.md.
 
 **Tests.** `tests/reproductions/tasks/reclaim_publishes_truncated_result.py`, `tests/agent/test_output_filters.py`.

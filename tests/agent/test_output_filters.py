@@ -80,3 +80,17 @@ async def test_pipeline_in_a_subshell_finishes_unless_it_has_its_own_source(site
     script = "mkfifo p; (sleep 600 | cat; :) & (cat p | (sleep 1; cat); :) & echo result >p; sleep 0.3"
     pilot.launch(1, ("bash", "-c", script))
     assert (await asyncio.wait_for(pilot.receive_outcome(1), 8)).stdout == Output(b"result\n")
+
+
+@with_agent
+async def test_subshell_finishes_after_its_pipeline_and_a_loop_of_pipelines_is_killed(site):
+    pilot = await site.grant_to_pilot(1)
+    # The reader has no writer, and ends only after the main process was reaped.
+    pipeline = "true | { cat; touch ready; while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 0.5; }"
+    for task_id, subshell, expected_output in (
+        (1, f"{pipeline}; sleep 1; echo done", b"done\n"),
+        (2, f"while :; do {pipeline}; done", b""),
+    ):
+        script = f"rm -f ready; ({subshell}) & until [ -e ready ]; do sleep 0.05; done"
+        pilot.launch(task_id, ("bash", "-c", script))
+        assert (await pilot.receive_outcome(task_id)).stdout == Output(expected_output)

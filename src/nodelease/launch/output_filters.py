@@ -2,7 +2,8 @@
 
 A *filter* is an orphan that reads a named pipe, or whose standard input is a pipe, as in `exec > >(tee log)`.
 A shell does not wait for it, so it may still hold output that the command has already written. An orphan with
-such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself.
+such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself
+or keeps starting pipelines.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ from nodelease.linux import (
     STAT_FLAGS,
     get_status_field,
     iterate_descendants,
+    list_children,
     read_file_identity,
     read_proc_file,
     read_process_stat,
@@ -31,6 +33,7 @@ _PF_EXITING = 0x4
 _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS = 0, 11, 12
 _MAX_STARTUP_TICK_COUNT = 2
 _DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
+_LOOP_PIPELINE_COUNT = 3  # An orphan that runs this many pipelines in sequence is a loop.
 
 
 class FilterWait:
@@ -45,42 +48,91 @@ class FilterWait:
         self._startup_end_s = read_clock_s() + _DESCENDANT_STARTUP_TIMEOUT_S
         self._input_pipe = input_pipe
         self._filter_pids: set[int] = set()  # One that closes its input stays a filter.
+        self._reader_pids: set[int] = set()  # Filters whose input is known to come from elsewhere.
+        self._pipelines: dict[int, list[set[str]]] = {}  # By orphan, the pipes of each of its pipelines.
+        self._has_pending_filter = False  # One that has yet to become an orphan or to redirect its input.
 
-    def check_orphans(self, orphans: list[tuple[int, int]]) -> None:
+    @property
+    def has_filter(self) -> bool:
+        """Whether the last `check_orphans` has found one."""
+        return bool(self._filter_pids) or self._has_pending_filter
+
+    def check_orphans(self, orphans: list[tuple[int, int]], *, may_kill: bool = True) -> None:
         """Take (pid, pid in /proc) of each orphan. Once `is_ended`, the caller kills all that remain."""
         self._filter_pids &= {pid for pid, _ in orphans}
+        self._reader_pids &= self._filter_pids
+        self._has_pending_filter = False
         other_pids = []
         for pid, proc_pid in orphans:
             # In this order, no filter is missed that opens its input or exits between two reads.
             is_starting = _is_starting(proc_pid) or (
                 read_clock_s() < self._startup_end_s and any(map(_is_starting, iterate_descendants(proc_pid)))
             )
-            is_filter = pid in self._filter_pids or self._is_filter(proc_pid)
+            is_filter = self._is_filter(pid, proc_pid)
+            self._filter_pids.discard(pid)
             if _is_exiting(proc_pid):
-                self._filter_pids.discard(pid)
+                self._has_pending_filter |= self._has_filter_child(proc_pid)
             elif is_filter:
                 self._filter_pids.add(pid)
-            elif not is_starting:
+            elif is_starting:
+                self._has_pending_filter |= self._is_starting_reader(proc_pid)
+            else:
                 other_pids.append(pid)
         if len(other_pids) == len(orphans) or read_clock_s() >= self._end_at_s:
             self.end_wait()
-        for pid in () if self.is_ended else other_pids:  # They may keep a filter's pipe open.
-            with contextlib.suppress(OSError):
-                os.kill(pid, signal.SIGKILL)
+        elif may_kill:
+            for pid in other_pids:  # They may keep a filter's pipe open.
+                with contextlib.suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
 
     def end_wait(self) -> None:
-        self.is_ended, self.error = True, KILLED_FILTER_ERROR if self._filter_pids else ""
+        self.is_ended, self.error = True, KILLED_FILTER_ERROR if self.has_filter else ""
 
-    def _is_filter(self, proc_pid: int) -> bool:
-        ignored_pipes, own_paths = {self._input_pipe}, _list_descriptor_paths(proc_pid)
-        if any(_is_input_pipe(path, ignored_pipes) for path in own_paths):
+    def _is_filter(self, pid: int, proc_pid: int) -> bool:
+        if pid in self._reader_pids:
             return True
+        is_reader, pipes, fed_pipes = self._read_inputs(proc_pid)
+        if is_reader:
+            self._reader_pids.add(pid)
+            return True
+        # Once its first process has exited, `cat fifo | gzip` looks like one iteration of a loop.
+        pipelines = self._pipelines.setdefault(pid, [])
+        if pipelines and pipes & pipelines[-1]:
+            pipelines[-1] |= pipes
+        elif pipes:
+            pipelines.append(pipes)
+        return len(pipelines) < _LOOP_PIPELINE_COUNT and (pid in self._filter_pids or not pipes <= fed_pipes)
+
+    def _has_filter_child(self, proc_pid: int) -> bool:
+        for child in list_children(proc_pid):
+            is_starting_reader = self._is_starting_reader(child)
+            is_reader, pipes, fed_pipes = self._read_inputs(child)
+            if _is_exiting(child):
+                if self._has_filter_child(child):
+                    return True
+            elif is_starting_reader or is_reader or not pipes <= fed_pipes:
+                return True
+        return False
+
+    def _is_starting_reader(self, proc_pid: int) -> bool:
+        """A shell's child holds its input on another descriptor until it has redirected it."""
+        paths = _list_descriptor_paths(proc_pid) if _is_starting(proc_pid) else []
+        return bool(_find_input_pipes(paths, is_any_descriptor=True) - {self._input_pipe})
+
+    def _read_inputs(self, proc_pid: int) -> tuple[bool, set[str], set[str]]:
+        """Return whether the process has an input pipe or a descendant has a named one, the input pipes of
+        the descendants, and the targets that any of them writes to."""
+        own_paths = _list_descriptor_paths(proc_pid)
+        if _find_input_pipes(own_paths) - {self._input_pipe}:
+            return True, set(), set()
         paths = [path for each in iterate_descendants(proc_pid) for path in _list_descriptor_paths(each)]
+        fed_pipes = set()
         for path in (*own_paths, *paths):
             with contextlib.suppress(OSError):
                 if _is_writable(path):
-                    ignored_pipes.add(os.readlink(path))
-        return any(_is_input_pipe(path, ignored_pipes) for path in paths)
+                    fed_pipes.add(os.readlink(path))
+        pipes = _find_input_pipes(paths) - {self._input_pipe}
+        return any(not pipe.startswith("pipe:") for pipe in pipes), pipes, fed_pipes
 
 
 def _list_descriptor_paths(proc_pid: int) -> list[str]:
@@ -94,17 +146,22 @@ def _is_writable(path: str) -> bool:
     return bool(os.lstat(path).st_mode & stat.S_IWUSR)  # The link has the descriptor's access mode.
 
 
-def _is_input_pipe(path: str, ignored_pipes: set[str]) -> bool:
-    """Many daemons hold anonymous pipes, so one of those counts only as the standard input."""
-    with contextlib.suppress(OSError):
-        if _is_writable(path):
-            return False
-        if (target := os.readlink(path)).startswith("pipe:"):
-            return path.endswith("/0") and target not in ignored_pipes
-        identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
-        os.close(descriptor)
-        return identity is not None and identity.file_type == stat.S_IFIFO
-    return False
+def _find_input_pipes(paths: list[str], *, is_any_descriptor: bool = False) -> set[str]:
+    """Many daemons hold anonymous pipes, so by default one of those counts only as the standard input."""
+    pipes = set()
+    for path in paths:
+        with contextlib.suppress(OSError):
+            if _is_writable(path):
+                continue
+            if (target := os.readlink(path)).startswith("pipe:"):
+                if is_any_descriptor or path.endswith("/0"):
+                    pipes.add(target)
+                continue
+            identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+            os.close(descriptor)
+            if identity is not None and identity.file_type == stat.S_IFIFO:
+                pipes.add(target)
+    return pipes
 
 
 def list_group_orphans(group_id: int) -> list[tuple[int, int]]:

@@ -14,7 +14,13 @@ from nodelease.agent.containment.channel import Channel, RankStarted
 from nodelease.agent.containment.outcomes import OutcomeWriter
 from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.containment.private_directories import PrivateDirectories
-from nodelease.agent.containment.process_table import ProcessTable, has_executed, read_exit_code, send_signal
+from nodelease.agent.containment.process_table import (
+    ProcessTable,
+    has_ended,
+    has_executed,
+    read_exit_code,
+    send_signal,
+)
 from nodelease.agent.containment.workers import Worker, WorkerCache
 from nodelease.agent.spool import Spool
 from nodelease.launch.output_filters import FilterWait
@@ -115,7 +121,8 @@ class Supervisor:
         self._poller.unregister(pidfd)
         os.close(pidfd)
 
-    def kill_attempt(self, attempt: Attempt, kind: OutcomeKind) -> None:
+    def kill_attempt(self, attempt: Attempt, kind: OutcomeKind, proc_pid: int = 0) -> None:
+        """`proc_pid` is that of the main process, if the caller knows it."""
         if self.collect_answer(attempt):
             return
         if attempt.start_by_s is not None and self.has_executed(attempt):
@@ -126,6 +133,11 @@ class Supervisor:
         if attempt.is_awaiting_filters:
             self._end_filter_wait(attempt, kind)
         if attempt.pid in self.running:
+            if not attempt.kill_kind and attempt.start.run_command is None:
+                proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
+                if has_ended(proc_pid) and read_exit_code(proc_pid) == 0:  # It cannot be reaped yet.
+                    attempt.exit_code, attempt.filter_wait = 0, FilterWait(is_failed_rank=False)
+                    self._end_filter_wait(attempt, kind, (attempt.pid, proc_pid))
             attempt.kill_kind = attempt.kill_kind or kind
             send_signal(attempt.pid, signal.SIGKILL)
         elif attempt.is_starting and not attempt.pid:
@@ -152,8 +164,9 @@ class Supervisor:
     def kill_all_attempts(self, kind: OutcomeKind) -> None:
         self.reap_children()  # A main process that has exited may have left filters.
         self.is_closed = True
+        proc_pids = dict(self._process_table.list_unknown_children(set())) if self.running else {}
         for attempt in list(self.attempts.values()):
-            self.kill_attempt(attempt, kind)
+            self.kill_attempt(attempt, kind, proc_pids.get(attempt.pid, 0))
 
     def reap_children(self) -> None:
         while True:
@@ -225,21 +238,29 @@ class Supervisor:
     def _list_orphans(self) -> list[tuple[int, int]]:
         return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
 
-    def _end_filter_wait(self, attempt: Attempt, kind: OutcomeKind) -> None:
+    def _end_filter_wait(self, attempt: Attempt, kind: OutcomeKind, *unreaped: tuple[int, int]) -> None:
         """A filter that is cut short may leave a truncated result, so the attempt is no success."""
-        if attempt.filter_wait is not None and self._await_filters(attempt, self._list_orphans()):
-            attempt.filter_wait.end_wait()
-            if attempt.exit_code == 0:
-                attempt.signal_kind = attempt.signal_kind or kind
+        if attempt.filter_wait is None:
+            return
+        for _ in range(2):  # The second listing has the children of a process that exited during the first.
+            if not self._await_filters(attempt, [*self._list_orphans(), *unreaped], may_kill=False):
+                return
+            if attempt.filter_wait.has_filter:
+                break
+        attempt.filter_wait.end_wait()
+        if attempt.exit_code == 0 and attempt.filter_wait.error:
+            attempt.signal_kind = attempt.signal_kind or kind
 
-    def _await_filters(self, attempt: Attempt, orphans: list[tuple[int, int]]) -> bool:
+    def _await_filters(
+        self, attempt: Attempt, orphans: list[tuple[int, int]], *, may_kill: bool = True
+    ) -> bool:
         """Return whether `attempt`, which has no main process any more, still waits for its filters."""
         if attempt.filter_wait is None or attempt.filter_wait.is_ended:
             return False
         own_orphans = [
             orphan for orphan in orphans if self._process_table.get_attempt_tag(orphan[1]) == attempt.tag
         ]
-        attempt.filter_wait.check_orphans(own_orphans)
+        attempt.filter_wait.check_orphans(own_orphans, may_kill=may_kill)
         if attempt.filter_wait.is_ended and own_orphans:
             send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
         return not attempt.filter_wait.is_ended

@@ -1,0 +1,17 @@
+# A loop in the background times out a finished task
+
+**Found by.** An independent test of the latest fixes.
+
+**Symptom.** A task that exited with 0 and left `(while :; do ps aux | sort | head -3; done) &` held its slot, and failed
+as `timed_out` if its time limit fell within the next 10 s.
+
+**Cause.** A pipeline whose first process had just exited made the subshell a filter, and it stayed one.
+
+**Fix.** At one instant, such a pipeline cannot be told from `cat fifo | gzip` after `cat` has exited. So the subshell
+still counts as a filter, but only until it starts its third pipeline. One that was seen to read a pipe itself, or a
+named pipe in a descendant, stays a filter.
+
+**Cost.** A loop that is examined at that instant counts as a filter for up to two more iterations, and at most 10 s. A
+subshell whose input was never seen is killed without a report in its third pipeline.
+
+**Tests.** `tests/reproductions/usage/background_loop_times_out_finished_task.py`, `tests/agent/test_output_filters.py`.
