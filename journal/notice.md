@@ -21,7 +21,8 @@ nodes with a grace of 0.9 s, on an overloaded machine:
 | Infer it afterwards: a process with the default disposition and a normal exit code was not signalled | Unsafe. A process in `sigwait` shows an empty mask, and Python removes its handlers before it exits. Both would record a checkpoint's exit 0 as a success |
 | **SIGSTOP, then the signal when `wait4` reports the stop, then SIGCONT** | Chosen. A process that exits instead of stopping had finished. It costs one more wakeup of each main process |
 
-A process that is blocked in the kernel does not stop, so it gets the signal after 0.1 s. Its pending SIGSTOP keeps it from
+A process that is blocked in the kernel does not stop, so it gets the signal after 0.1 s. One that is runnable is
+awaited longer. The pending SIGSTOP keeps it from
 reaching `exit` meanwhile. SIGKILL needs none of this, because its exit status is proof.
 
 ## Checkpoints of 0 bytes

@@ -11,4 +11,4 @@ one, or a starting process that already holds a pipe's read end.
 
 **Cost.** A reader that has not yet returned from opening its named pipe is not seen at that instant.
 
-**Test.** `tests/reproductions/tasks/exiting_orphan_repeats_finished_task.py`.
+**Test.** `tests/reproductions/tasks/exiting_orphan_repeats_finished_task.py`, `tests/agent/test_output_filters.py`.

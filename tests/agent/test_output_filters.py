@@ -1,11 +1,13 @@
 """Processes that still hold a command's output when its main process exits."""
 
 import asyncio
+import sys
 
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
 from nodelease.protocol.attempts import AttemptId, Cancel, Output
 from tests.agent.harness import open_patched_site
 from tests.agent.test_containment import DAEMON, LOCK, WAIT_FOR, is_alive, with_agent
+from tests.agent.test_starvation import reclaim_task
 
 SHORT_TIMEOUT_SCRIPT = """
 import nodelease.launch.output_filters
@@ -13,6 +15,24 @@ nodelease.launch.output_filters.FILTER_TIMEOUT_S = 0.2
 """
 # The filter creates `eof` once the main process has exited.
 ENDLESS_FILTER_SCRIPT = LOCK.format("filter") + "exec > >(cat; touch eof; exec sleep 600); echo result"
+# The orphan's first thread exits. Its second one creates `reaped` once the main process is gone.
+EXITING_ORPHAN_PROGRAM = """
+import ctypes, os, pathlib, threading, time
+main_path = pathlib.Path("/proc/self").resolve()
+def wait_until(condition):
+    while not condition():
+        time.sleep(0.01)
+def report_states():
+    wait_until(lambda: "zombie" in pathlib.Path("/proc/self/status").read_text())
+    pathlib.Path("exiting").touch()
+    wait_until(lambda: not os.path.exists(main_path))
+    pathlib.Path("reaped").touch()
+    time.sleep(600)
+if not os.fork():
+    threading.Thread(target=report_states).start()
+    ctypes.CDLL(None).pthread_exit(0)
+wait_until(pathlib.Path("exiting").exists)
+"""
 
 
 @with_agent
@@ -88,9 +108,14 @@ async def test_subshell_finishes_after_its_pipeline_and_a_loop_of_pipelines_is_k
     # The reader has no writer, and ends only after the main process was reaped.
     pipeline = "true | { cat; touch ready; while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 0.5; }"
     for task_id, subshell, expected_output in (
-        (1, f"{pipeline}; sleep 1; echo done", b"done\n"),
-        (2, f"while :; do {pipeline}; done", b""),
+        (1, f"{pipeline}; sleep 1; echo done", Output(b"done\n")),
+        (2, f"while :; do {pipeline}; done", None),
     ):
         script = f"rm -f ready; ({subshell}) & until [ -e ready ]; do sleep 0.05; done"
         pilot.launch(task_id, ("bash", "-c", script))
-        assert (await pilot.receive_outcome(task_id)).stdout == Output(expected_output)
+        assert (await pilot.receive_outcome(task_id)).stdout == expected_output
+
+
+def test_revoke_does_not_repeat_a_task_whose_orphan_is_exiting():
+    outcome = reclaim_task("", (sys.executable, "-c", EXITING_ORPHAN_PROGRAM), "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)

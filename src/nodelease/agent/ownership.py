@@ -15,7 +15,7 @@ from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_dir
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
-# A containment that was asked to close is destroyed after this long.
+# A containment that was asked to close is destroyed after this long, unless its init is still busy.
 CLOSE_TIMEOUT_S = 2.0
 EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
@@ -97,7 +97,9 @@ class Ownership:
 
     @property
     def kernel_kill_at_s(self) -> float:
-        return min(self.lease_until_s, self.end_by_s - self._end_margin_s, self.kill_at_s + CLOSE_TIMEOUT_S)
+        """The agent alone times out the close of a pilot's containment, whose init holds results."""
+        close_timeout_at_s = math.inf if self.grant.queue_id else self.kill_at_s + CLOSE_TIMEOUT_S
+        return min(self.lease_until_s, self.end_by_s - self._end_margin_s, close_timeout_at_s)
 
     @property
     def faulty_at_s(self) -> float:

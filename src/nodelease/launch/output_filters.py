@@ -30,7 +30,7 @@ KILLED_FILTER_ERROR = (
 )
 
 _PF_EXITING = 0x4
-_STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS = 0, 11, 12
+_STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS, _STAT_PENDING_SIGNALS = 0, 11, 12, 28
 _MAX_STARTUP_TICK_COUNT = 2
 _DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
 _LOOP_PIPELINE_COUNT = 3  # An orphan that runs this many pipelines in sequence is a loop.
@@ -70,7 +70,7 @@ class FilterWait:
             )
             is_filter = self._is_filter(pid, proc_pid)
             self._filter_pids.discard(pid)
-            if _is_exiting(proc_pid):
+            if is_exiting(proc_pid):
                 self._has_pending_filter |= self._has_filter_child(proc_pid)
             elif is_filter:
                 self._filter_pids.add(pid)
@@ -107,7 +107,7 @@ class FilterWait:
         for child in list_children(proc_pid):
             is_starting_reader = self._is_starting_reader(child)
             is_reader, pipes, fed_pipes = self._read_inputs(child)
-            if _is_exiting(child):
+            if is_exiting(child):
                 if self._has_filter_child(child):
                     return True
             elif is_starting_reader or is_reader or not pipes <= fed_pipes:
@@ -188,7 +188,11 @@ def _is_starting(proc_pid: int) -> bool:
     )
 
 
-def _is_exiting(proc_pid: int) -> bool:
+def is_exiting(proc_pid: int) -> bool:
     """Its children, which may be filters, become orphans only afterwards."""
     fields = read_process_stat(str(proc_pid))
-    return not fields or bool(int(fields[STAT_FLAGS]) & _PF_EXITING)
+    if not fields or int(fields[STAT_FLAGS]) & _PF_EXITING:
+        return True
+    return bool(
+        int(fields[_STAT_PENDING_SIGNALS]) >> (signal.SIGKILL - 1) & 1
+    )  # Also by another thread's exit.

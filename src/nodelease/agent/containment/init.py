@@ -260,7 +260,9 @@ class _Init:
         if self._starter.timed_starts:
             times_s += self._starter.apply_deadlines(now_s)
         if (notice := self._notice) is not None:
-            if notice.stopping_pids and now_s < notice.timeout_at_s:
+            if now_s >= notice.timeout_at_s:
+                notice.handle_timeout()
+            if notice.stopping_pids:
                 times_s.append(notice.timeout_at_s)
             else:
                 self._finish_notice()

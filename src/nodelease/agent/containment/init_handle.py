@@ -12,8 +12,9 @@ from nodelease.agent.containment.channel import (
     StrictModeEntered,
 )
 from nodelease.agent.containment.emptiness import is_namespace_empty
+from nodelease.agent.containment.init import CLOSE_BATCH_S
 from nodelease.agent.containment.keeper_handle import KeeperHandle
-from nodelease.agent.containment.process_table import is_stopped
+from nodelease.agent.containment.process_table import is_stopped, read_thread_states
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import (
     CloseContainment,
@@ -25,6 +26,8 @@ from nodelease.agent.effects import (
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 from nodelease.linux import list_children
+
+MAX_CLOSE_EXTENSION_COUNT = 14  # A slow init gets `CLOSE_TIMEOUT_S` again at most this often.
 
 
 class Containment:
@@ -80,8 +83,19 @@ class Containment:
     def send(self, command: AgentToInit) -> None:
         if isinstance(command, CloseContainment):
             self._is_closing = True
-            self._loop.call_later(CLOSE_TIMEOUT_S, self.kill)
+            self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, MAX_CLOSE_EXTENSION_COUNT)
         self._teardown.submit_command(command)
+
+    def _time_out_close(self, extension_count: int, was_idle: bool = False) -> None:
+        """Only the init can tell which attempts have exited, so spare one that waits for a core or a disk."""
+        if not extension_count or self._channel is None:
+            self.kill()
+        elif read_thread_states(self.init_pid) & {b"R", b"D"}:
+            self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, extension_count - 1)
+        elif was_idle:
+            self.kill()
+        else:  # It may only just have read the close, and writes the outcomes `CLOSE_BATCH_S` later.
+            self._loop.call_later(2 * CLOSE_BATCH_S, self._time_out_close, extension_count, True)
 
     def _send_now(self, command: AgentToInit) -> None:
         if self._channel is None:

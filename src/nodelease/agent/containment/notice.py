@@ -14,6 +14,7 @@ from nodelease.agent.containment.process_table import (
     ProcessTable,
     has_ended,
     is_signal_handled,
+    read_thread_states,
     send_signal,
 )
 from nodelease.agent.containment.supervisor import Supervisor
@@ -30,7 +31,8 @@ _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 class Notice:
     """It stops each main process first. One that exits instead of stopping had finished before its signal.
 
-    The caller reaps children, and calls `finish` at `timeout_at_s` unless `stopping_pids` is empty by then.
+    The caller reaps children, calls `handle_timeout` at `timeout_at_s`, and `finish` once `stopping_pids`
+    is empty.
     """
 
     def __init__(self, command: SignalProcesses, supervisor: Supervisor, table: ProcessTable) -> None:
@@ -49,12 +51,25 @@ class Notice:
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
         supervisor.on_child_change = self._handle_child_change
 
+    def handle_timeout(self) -> None:
+        """A runnable process will stop or exit once it gets a core, so the wait for it continues."""
+        self._signal_unstopped_processes(may_wait=True)
+        self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
+
     def finish(self) -> None:
-        """A process that has not stopped is blocked in the kernel, was stopped before, or is exiting."""
         self._supervisor.on_child_change = None
-        for pid in self.stopping_pids:
-            if not has_ended(self._process_table.get_proc_pid(pid)):
-                self._signal_attempt(pid)
+        self._signal_unstopped_processes(may_wait=False)
+
+    def _signal_unstopped_processes(self, *, may_wait: bool) -> None:
+        """One that is not runnable is blocked in the kernel, was stopped before, or is exiting."""
+        for pid in list(self.stopping_pids):
+            proc_pid = self._process_table.get_proc_pid(pid)
+            if may_wait and b"R" in read_thread_states(proc_pid):
+                send_signal(pid, signal.SIGSTOP)  # A SIGCONT from another process discards the earlier one.
+            else:
+                self.stopping_pids.remove(pid)
+                if not has_ended(proc_pid):
+                    self._signal_attempt(pid)
 
     def _handle_child_change(self, pid: int, is_stopped: bool) -> None:
         if pid in self.stopping_pids:

@@ -47,6 +47,17 @@ def is_stopped(proc_pid: int) -> bool:
     return get_status_field(read_proc_file(f"{proc_pid}/status"), b"State")[:1] == [b"T"]
 
 
+def read_thread_states(proc_pid: int) -> set[bytes]:
+    """A thread in state R runs or waits for a core. One in state D waits for a disk or a lock."""
+    paths = (f"{proc_pid}/task/{thread_id}" for thread_id in list_thread_ids(proc_pid))
+    return {state for path in paths for state in read_process_stat(path)[:1]}
+
+
+def may_succeed(proc_pid: int) -> bool:
+    """Return whether the process exists, and /proc shows no nonzero exit status for it."""
+    return read_process_stat(str(proc_pid))[_STAT_EXIT_CODE : _STAT_EXIT_CODE + 1] == [b"0"]
+
+
 def has_executed(proc_pid: int) -> bool:
     """Return whether the process has completed an execve since its fork."""
     fields = read_process_stat(str(proc_pid))

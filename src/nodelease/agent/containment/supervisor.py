@@ -16,14 +16,14 @@ from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.process_table import (
     ProcessTable,
-    has_ended,
     has_executed,
+    may_succeed,
     read_exit_code,
     send_signal,
 )
 from nodelease.agent.containment.workers import Worker, WorkerCache
 from nodelease.agent.spool import Spool
-from nodelease.launch.output_filters import FilterWait
+from nodelease.launch.output_filters import FilterWait, is_exiting
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
@@ -135,8 +135,8 @@ class Supervisor:
         if attempt.pid in self.running:
             if not attempt.kill_kind and attempt.start.run_command is None:
                 proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
-                if has_ended(proc_pid) and read_exit_code(proc_pid) == 0:  # It cannot be reaped yet.
-                    attempt.exit_code, attempt.filter_wait = 0, FilterWait(is_failed_rank=False)
+                if is_exiting(proc_pid) and may_succeed(proc_pid):  # It cannot be reaped yet.
+                    attempt.filter_wait = FilterWait(is_failed_rank=False)
                     self._end_filter_wait(attempt, kind, (attempt.pid, proc_pid))
             attempt.kill_kind = attempt.kill_kind or kind
             send_signal(attempt.pid, signal.SIGKILL)
@@ -225,7 +225,7 @@ class Supervisor:
         self._publish_outcomes(ended)
 
     def spool_expected_outcomes(self) -> None:
-        """The init is killed `CLOSE_TIMEOUT_S` after the close, however slowly the processes exit.
+        """An idle init is killed soon after `CLOSE_TIMEOUT_S`, however slowly the processes exit.
 
         The agent reads these outcomes only after it has proven the containment empty.
         """
@@ -248,7 +248,7 @@ class Supervisor:
             if attempt.filter_wait.has_filter:
                 break
         attempt.filter_wait.end_wait()
-        if attempt.exit_code == 0 and attempt.filter_wait.error:
+        if not attempt.exit_code and attempt.filter_wait.error:
             attempt.signal_kind = attempt.signal_kind or kind
 
     def _await_filters(

@@ -1,0 +1,94 @@
+"""A reclaim of a node on which the init, or a task that has called exit, waits for a core."""
+
+import asyncio
+import sys
+
+import pytest
+
+from nodelease.launch.output_filters import KILLED_FILTER_ERROR
+from tests.agent.harness import open_patched_site
+from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
+
+# It exits with 0, but a busy child takes the core that its threads need to end. The child creates `exiting`.
+SLOW_EXIT_PROGRAM = """
+import hashlib, os, pathlib, threading, time
+os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+status_path = pathlib.Path("/proc/self/status").resolve()
+if not os.fork():
+    while "zombie" not in status_path.read_text():
+        pass
+    pathlib.Path("exiting").touch()
+    end_s = time.monotonic() + 0.6
+    while time.monotonic() < end_s:
+        pass
+    os._exit(0)
+threads = [threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**30)) for _ in range(16)]
+for thread in threads:
+    thread.start()
+for thread in threads:
+    os.setpriority(os.PRIO_PROCESS, thread.native_id, 19)
+time.sleep(0.3)
+os._exit(0)
+"""
+# From the task's exit, the init is runnable but makes no progress for `delay_s`.
+RUNNABLE_INIT_SCRIPT = """
+import pathlib, sys, time
+from nodelease.agent import ownership
+ownership.CLOSE_TIMEOUT_S = 0.3
+from nodelease.agent.containment import init_handle
+from nodelease.agent.containment.supervisor import Supervisor
+init_handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}
+end_main_process = Supervisor.end_main_process
+def end_late(self, attempt):
+    pathlib.Path(sys.argv[1], "work/reaped").touch()
+    end_s = time.monotonic() + {delay_s}
+    while time.monotonic() < end_s:
+        pass
+    end_main_process(self, attempt)
+Supervisor.end_main_process = end_late
+"""
+
+
+def reclaim_task(prologue, script, file_name, grace_s=0.0):
+    """Return the outcome of `script` after a Revoke that follows the creation of `file_name`."""
+
+    async def run_task():
+        async with open_patched_site(prologue) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, script)
+            await site.wait_for_files(file_name)
+            await site.revoke(2, grace_s=grace_s)
+            return await pilot.receive_outcome(1)
+
+    return asyncio.run(run_task())
+
+
+def test_task_that_has_called_exit_before_the_notice_has_exited():
+    argv = (sys.executable, "-c", SLOW_EXIT_PROGRAM)
+    outcome = reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT, argv, "exiting", grace_s=500)
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+@pytest.mark.parametrize(
+    ("redirection", "expected_kind", "expected_error"),
+    [("", "exited", ""), ("> >(cat; exec sleep 600)", "reclaimed", KILLED_FILTER_ERROR)],
+    ids=["no_filter", "filter"],
+)
+def test_kill_after_the_call_of_exit_counts_only_if_it_ends_a_filter(
+    redirection, expected_kind, expected_error
+):
+    argv = ("bash", "-c", f'exec "$@" {redirection}', "-", sys.executable, "-c", SLOW_EXIT_PROGRAM)
+    outcome = reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT, argv, "exiting")
+    error = outcome.stdout.error if outcome.stdout else ""
+    assert (outcome.kind, outcome.exit_code, error) == (expected_kind, 0, expected_error)
+
+
+def test_init_that_waits_for_a_core_outlasts_the_close_timeout():
+    prologue = RUNNABLE_INIT_SCRIPT.format(extension_count=1000, delay_s=1.5)
+    outcome = reclaim_task(prologue, "exit 0", "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+def test_runnable_init_is_killed_after_the_last_extension():
+    prologue = RUNNABLE_INIT_SCRIPT.format(extension_count=2, delay_s=600)
+    assert reclaim_task(prologue, "exit 0", "reaped").kind == "reclaimed"
