@@ -9,6 +9,7 @@ had not had a core since.
 
 **Fix.** While a thread of the init is in state R or D, the agent waits another 2 s, up to 30 s in all. On a pilot's node
 the keeper's timer enforces only the lease, the walltime and the loan, because the agent may be too slow to postpone it.
+The init also writes the outcome of a task that has exited while the thread that started it still waits for a core.
 
 **Failed attempt.** A budget of CPU time for an init in state R. With 64 tasks that staged output on that machine, the
 init was still killed before it had written their outcomes. One sample of the state also killed inits that had just read

@@ -3,10 +3,14 @@
 import asyncio
 import sys
 
+import pytest
+
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
 from nodelease.protocol.attempts import AttemptId, Cancel, Output
 from tests.agent.harness import open_patched_site
 from tests.agent.test_containment import DAEMON, LOCK, WAIT_FOR, is_alive, with_agent
+from tests.agent.test_notice import STALLED_NOTICE_SCRIPT
+from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 from tests.agent.test_starvation import reclaim_task
 
 SHORT_TIMEOUT_SCRIPT = """
@@ -119,3 +123,12 @@ async def test_subshell_finishes_after_its_pipeline_and_a_loop_of_pipelines_is_k
 def test_revoke_does_not_repeat_a_task_whose_orphan_is_exiting():
     outcome = reclaim_task("", (sys.executable, "-c", EXITING_ORPHAN_PROGRAM), "reaped")
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="the init looks for filters before it sends SIGKILL")
+def test_exit_just_before_the_kill_is_no_success_if_a_filter_is_killed():
+    script = "exec > >(sleep 600); echo $$ >pid; touch ready; until [ -e finish ]; do sleep 0.01; done"
+    assert (
+        reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT + STALLED_NOTICE_SCRIPT, ("bash", "-c", script), "ready").kind
+        == "reclaimed"
+    )

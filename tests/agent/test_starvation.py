@@ -34,7 +34,7 @@ os._exit(0)
 RUNNABLE_INIT_SCRIPT = """
 import pathlib, sys, time
 from nodelease.agent import ownership
-ownership.CLOSE_TIMEOUT_S = 0.3
+ownership.CLOSE_TIMEOUT_S = {close_timeout_s}
 from nodelease.agent.containment import init_handle
 from nodelease.agent.containment.supervisor import Supervisor
 init_handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}
@@ -46,6 +46,13 @@ def end_late(self, attempt):
         pass
     end_main_process(self, attempt)
 Supervisor.end_main_process = end_late
+"""
+# The thread that has started a command does not run again.
+STALLED_SPAWN_SCRIPT = """
+import time
+from nodelease.agent.containment import spawner
+spawn_process = spawner.spawn_process
+spawner.spawn_process = lambda *arguments: spawn_process(*arguments) and time.sleep(600)
 """
 
 
@@ -84,11 +91,18 @@ def test_kill_after_the_call_of_exit_counts_only_if_it_ends_a_filter(
 
 
 def test_init_that_waits_for_a_core_outlasts_the_close_timeout():
-    prologue = RUNNABLE_INIT_SCRIPT.format(extension_count=1000, delay_s=1.5)
+    prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=0.3, extension_count=1000, delay_s=1.5)
     outcome = reclaim_task(prologue, "exit 0", "reaped")
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
 
 def test_runnable_init_is_killed_after_the_last_extension():
-    prologue = RUNNABLE_INIT_SCRIPT.format(extension_count=2, delay_s=600)
+    prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=0.3, extension_count=2, delay_s=600)
     assert reclaim_task(prologue, "exit 0", "reaped").kind == "reclaimed"
+
+
+@pytest.mark.parametrize("exit_code", [0, 3])
+def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
+    prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=600, extension_count=0, delay_s=0)
+    outcome = reclaim_task(prologue + STALLED_SPAWN_SCRIPT, f"sleep 0.5; exit {exit_code}", "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("exited", exit_code)

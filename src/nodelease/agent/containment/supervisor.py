@@ -28,6 +28,13 @@ from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
+_FAILED_EXEC_EXIT_CODE = 127  # Of posix_spawn's child. Only the thread that called it knows the cause.
+
+
+def _has_started(attempt: Attempt) -> bool:
+    """A command can exit before the thread that has started it runs again."""
+    exit_code = attempt.exit_code
+    return not attempt.is_starting or (exit_code is not None and 0 <= exit_code != _FAILED_EXEC_EXIT_CODE)
 
 
 class Supervisor:
@@ -233,7 +240,7 @@ class Supervisor:
         self.reap_children()
         for pid, attempt in self.running.items():
             attempt.exit_code, attempt.duration_s = exit_codes[pid], read_clock_s() - attempt.started_at_s
-        self.outcomes.spool_outcomes([each for each in self.attempts.values() if not each.is_starting])
+        self.outcomes.spool_outcomes([each for each in self.attempts.values() if _has_started(each)])
 
     def _list_orphans(self) -> list[tuple[int, int]]:
         return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
