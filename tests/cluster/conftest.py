@@ -13,7 +13,7 @@ from nodelease.verify.workload import Workload
 def start_workload(start_cluster, tmp_path):
     """Return `start_workload(cluster, **options) -> Workload`. It is closed before the cluster stops."""
     with contextlib.ExitStack() as stack:
-        # On a disk, thousands of probes queue for the lock of one file, also between their end and their exit.
+        # On a disk, thousands of probes queue for one file's lock, also between their end and their exit.
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=find_memory_directory() or tmp_path))
         yield lambda cluster, **options: stack.enter_context(
             Workload(cluster.client_config_path, Path(directory, "evidence"), **options)

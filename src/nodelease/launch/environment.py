@@ -20,6 +20,9 @@ _MPI_DEFAULTS = {
     "OMPI_MCA_schizo": "^orte,slurm",  # These components of Open MPI 4 would declare the rank a singleton.
     "MPIR_CVAR_PMI_VERSION": "1",  # MPICH 5 refuses to choose if it finds the variables of both protocols.
 }
+# A step's caller may replace them. Each also gets its original value under `_DEFAULT_PREFIX`.
+_REPLACEABLE_NAMES = ("MASTER_ADDR", "MASTER_PORT", "CUDA_VISIBLE_DEVICES")
+_DEFAULT_PREFIX = "NODELEASE_DEFAULT_"
 _HANDSHAKE_TIMEOUT_S = "600"  # After it, Open MPI 5 would continue as a singleton.
 
 
@@ -44,6 +47,14 @@ def is_external_process(secret: bytes) -> bool:
     """Return whether this process does not stem from the command of the run that has `secret`."""
     digest = derive_run_digest(secret)  # An agent up to release 0.4.0 sets none.
     return SOCKET_VARIABLE not in os.environ or os.environ.get(RUN_DIGEST_VARIABLE, digest) != digest
+
+
+def get_changed_variables() -> dict[str, str]:
+    """Return the replaceable variables whose values in this process are not those that the run has set."""
+    variables = {name: os.environ[name] for name in _REPLACEABLE_NAMES if name in os.environ}
+    return {
+        name: value for name, value in variables.items() if os.getenv(_DEFAULT_PREFIX + name, value) != value
+    }
 
 
 def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_once: bool) -> dict[str, str]:
@@ -82,9 +93,18 @@ def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_on
 
 
 def create_rank_variables(
-    context: RunContext, step: Step, local_rank: int, environment: dict[str, str], *, is_launcher: bool
+    context: RunContext,
+    step: Step,
+    local_rank: int,
+    environment: dict[str, str],
+    *,
+    is_launcher: bool,
+    step_variables: dict[str, str] | None = None,
 ) -> dict[str, str]:
-    """Return what the rank gets on top of the user's `environment`. With `is_launcher`, it joins no world."""
+    """Return what the rank gets on top of the user's `environment`. With `is_launcher`, it joins no world.
+
+    `step_variables` are those that the caller of a step has set explicitly.
+    """
     variables = context.node_variables | {
         "NODELEASE_RANK": str(step.get_rank(local_rank)),
         "NODELEASE_LOCAL_RANK": str(local_rank),
@@ -97,10 +117,13 @@ def create_rank_variables(
     ):
         # The nodes share a machine. Open MPI 5 finds no route between two ranks with one external address.
         defaults["OMPI_MCA_btl_tcp_if_include"] = "lo"
+    if context.gpus and not is_launcher:
+        gpus = select_share(context.gpus, local_rank, step.ranks_per_node)
+        variables["CUDA_VISIBLE_DEVICES"] = ",".join(gpus)
+    for name in variables.keys() & _REPLACEABLE_NAMES:
+        variables[_DEFAULT_PREFIX + name] = variables[name]
+        variables[name] = (step_variables or {}).get(name, variables[name])
     if not is_launcher:
-        if context.gpus:
-            gpus = select_share(context.gpus, local_rank, step.ranks_per_node)
-            variables["CUDA_VISIBLE_DEVICES"] = ",".join(gpus)
         if step.node_count > 1 and "MASTER_ADDR" in variables:  # torchrun's options default to these.
             defaults["PET_NNODES"], defaults["PET_NODE_RANK"] = str(step.node_count), str(step.node_index)
             defaults["PET_MASTER_ADDR"] = split_address(step.addresses[0])[0]

@@ -37,6 +37,7 @@ def run_in_foreground(
     command: Command,
     *,
     has_terminal: bool = False,
+    has_input: bool = True,
     is_remote_shell: bool = False,
     write_output: Callable[[int, bytes], None] | None = None,
 ) -> StepResult:
@@ -50,9 +51,10 @@ def run_in_foreground(
         is_inside_run = os.environ.get("NODELEASE_NODE") in access.nodes
         arguments = (client, asyncio.get_running_loop(), has_terminal, is_inside_run)
         threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
+        can_read = has_terminal or not os.isatty(0) or _is_in_foreground()
         return await client.run(
             command,
-            read_input=_read_input if has_terminal or not os.isatty(0) or _is_in_foreground() else None,
+            read_input=_read_input if has_input and can_read else None,
             terminal_size=_read_terminal_size() if has_terminal else None,
             is_remote_shell=is_remote_shell,
         )
@@ -114,6 +116,8 @@ def _forward_signals(
             if number == signal.SIGWINCH:
                 if has_terminal:
                     loop.call_soon_threadsafe(client.send_to_nodes, ResizeTerminal(_read_terminal_size()))
+            elif number == signal.SIGHUP and signal.getsignal(number) == signal.SIG_IGN:
+                continue  # Under nohup. The kernel queues a blocked signal even if it is ignored.
             elif not client.is_started:
                 os._exit(get_shell_exit_code(-number))
             elif not is_inside_run or information.si_pid != 1:  # The run's inits signal the ranks too.

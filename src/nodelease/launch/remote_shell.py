@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 import sys
 
 from nodelease.launch.foreground import FORWARDED_SIGNALS, get_shell_exit_code, run_in_foreground
@@ -14,6 +15,7 @@ from nodelease.protocol.message import Command
 _TRAP = "trap '_status=$?; [ $_status -le 128 ] || exit $_status' {}; ".format(
     " ".join(map(str, sorted(FORWARDED_SIGNALS)))
 )
+_NO_INPUT_PATTERN = re.compile("-[46AaCgKkqTtvXxYy]*n")  # ssh's -n, also after other options without a value.
 
 
 def run_remote_shell(arguments: list[str]) -> int:
@@ -24,7 +26,10 @@ def run_remote_shell(arguments: list[str]) -> int:
         access = asyncio.run(fetch_own_access())
         node_indices = select_node_indices(access, words[0], all_nodes=False)
         command = Command(("/bin/sh", "-c", _TRAP + " ".join(words[1:])))
-        result = run_in_foreground(access, node_indices, 1, command, is_remote_shell=True)
+        has_input = not any(map(_NO_INPUT_PATTERN.match, arguments[: -len(words)]))
+        result = run_in_foreground(
+            access, node_indices, 1, command, has_input=has_input, is_remote_shell=True
+        )
     except NodeleaseError as error:
         print(f"nodelease-rsh: {error}", file=sys.stderr)
         return LOST_NODE_EXIT_CODE

@@ -14,7 +14,7 @@ import msgspec
 
 from nodelease.launch.channel import Channel, connect_channel
 from nodelease.launch.control import MAX_PACKET_BYTES
-from nodelease.launch.environment import SOCKET_VARIABLE, is_external_process
+from nodelease.launch.environment import SOCKET_VARIABLE, get_changed_variables, is_external_process
 from nodelease.launch.layout import Step
 from nodelease.launch.line_buffer import LineBuffer
 from nodelease.launch.messages import (
@@ -122,6 +122,8 @@ class StepClient:
         self._result = StepResult(0)
         self._input_consumed = asyncio.Event()
         self._is_killed = False
+        # By descriptor. It is written only if more output follows, so a single writer's bytes are unchanged.
+        self._pending_separators: dict[int, bytes] = {}
 
     async def run(
         self,
@@ -132,6 +134,10 @@ class StepClient:
         is_remote_shell: bool = False,
     ) -> StepResult:
         """The step starts on all of its nodes or on none. The first rank gets the input."""
+        if not is_remote_shell and not is_external_process(self._secret):
+            command = msgspec.structs.replace(
+                command, environment=get_changed_variables() | command.environment
+            )
         with contextlib.ExitStack() as stack:
             await self._connect_nodes(stack)
             is_external = is_external_process(self._secret)
@@ -200,17 +206,23 @@ class StepClient:
             if isinstance(message, Output):
                 buffer = buffers[message.local_rank, message.descriptor]
                 data = message.data if has_one_rank else buffer.take_lines(message.data)
-                self._write_output(message.descriptor, data)
+                self._write_lines(message.descriptor, data)
             elif isinstance(message, InputConsumed):
                 self._input_consumed.set()
             elif isinstance(message, StepFailed):
                 self._record_failure(message.cause, message.exit_code, ends_step=message.is_world)
         channel.close()  # The node goes back once its last step has ended.
         for (_, descriptor), buffer in buffers.items():
-            self._write_output(descriptor, buffer.take_last_line())
+            if last_line := buffer.take_last_line():
+                self._write_lines(descriptor, last_line[:-1])
+                self._pending_separators[descriptor] = last_line[-1:]
         if message is None:
             cause = f"the connection to {name} has closed: the run has ended, or the node is lost"
             self._record_failure(cause, LOST_NODE_EXIT_CODE, ends_step=True)
+
+    def _write_lines(self, descriptor: int, data: bytes) -> None:
+        if data:
+            self._write_output(descriptor, self._pending_separators.pop(descriptor, b"") + data)
 
     def _record_failure(self, cause: str, exit_code: int, *, ends_step: bool) -> None:
         """In a world, all nodes report the same cause, and only the node that it names has an exit code."""

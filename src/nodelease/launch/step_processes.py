@@ -169,7 +169,12 @@ class StepProcesses:
         environment = self._account_environment | unpack_variables(command.inheritance)
         environment |= {"PWD": command.working_directory} | command.environment
         environment |= create_rank_variables(
-            self._context, request.step, local_rank, environment, is_launcher=request.is_remote_shell
+            self._context,
+            request.step,
+            local_rank,
+            environment,
+            is_launcher=request.is_remote_shell,
+            step_variables=command.environment,
         )
         if request.is_external:
             environment[RUN_DIGEST_VARIABLE] = ""
