@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hmac
 import time
+from collections.abc import Awaitable, Callable
 from typing import Protocol, get_args
 
 import msgspec
@@ -48,7 +49,14 @@ class TokenStore(Protocol):
 
 
 class Authenticator:
-    def __init__(self, config: SiteConfig, store_client: TokenStore) -> None:
+    def __init__(
+        self,
+        config: SiteConfig,
+        store_client: TokenStore,
+        save_revocation: Callable[[str, bytes], Awaitable[None]] | None = None,
+    ) -> None:
+        """`save_revocation` gets the digest and the stored record before a revocation is acknowledged."""
+        self._save_revocation = save_revocation
         self._admin_digest = config.admin_token_sha256.strip().lower().encode()
         self._admin = Principal(config.admin_user, "admin")
         self._store = store_client
@@ -132,8 +140,11 @@ class Authenticator:
         for key, record in (await self._store.get_prefix(TOKEN_PREFIX + token_id)).items():
             if (token := _decode_record(record).token).id == token_id:
                 # The record stays, so that a retry after a lost answer succeeds too.
-                await self._store.put(key, msgspec.json.encode(TokenRecord(1, token, is_revoked=True)))
-                self._cache.pop(key.removeprefix(TOKEN_PREFIX), None)
+                value = msgspec.json.encode(TokenRecord(1, token, is_revoked=True))
+                await self._store.put(key, value)
+                self._cache.pop(digest := key.removeprefix(TOKEN_PREFIX), None)
+                if self._save_revocation is not None:
+                    await self._save_revocation(digest, value)
                 return token
         raise NotFoundError(f"no token has id={token_id!r}")
 

@@ -22,7 +22,7 @@ from nodelease.scheduler.service.directory_marking import MarkerWriter
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.liveness.process import supervise_heartbeat_process
 from nodelease.scheduler.service.replica import Replica
-from nodelease.scheduler.service.revocations import save_revocations
+from nodelease.scheduler.service.revocations import RevocationWriter
 from nodelease.store.client import StoreClient
 from nodelease.transport.connection import Connection
 from nodelease.transport.paced_listener import (
@@ -49,7 +49,8 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         replica = Replica(config, settings.name, client)
         context = create_context(config.tls_directory, identity, is_server=True)
         listening_socket = stack.enter_context(create_listening_socket(settings.address))
-        authenticator = Authenticator(config, client)
+        revocations = RevocationWriter(config)
+        authenticator = Authenticator(config, client, revocations.save_record)
         dashboard = DashboardRoutes(replica, authenticator)
         stack.push_async_callback(dashboard.close)
         health = Health(config, settings.name, client, authenticator)
@@ -86,7 +87,7 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
                     directory, settings.name, scheduler_names, is_replaceable=is_replaceable
                 )
                 group.create_task(writer.run(client))
-            group.create_task(save_revocations(config, authenticator))
+            group.create_task(revocations.run(authenticator))
             group.create_task(health.run())
             group.create_task(metrics.run())
             await replica.run()

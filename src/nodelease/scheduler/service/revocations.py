@@ -1,42 +1,56 @@
 """Copies the records of revoked tokens to `output_directory`, from which `store restore` applies them."""
 
 import asyncio
-import functools
 import logging
 from pathlib import Path
 
 from nodelease.api.authentication import Authenticator
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import write_archive_file
-from nodelease.file_calls import start_file_call
+from nodelease.file_calls import FileCallPool
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME
 
 SAVE_INTERVAL_S = 2.0  # Less than the 5 s in which a revocation takes effect.
+SAVE_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
 
 
-async def save_revocations(config: SiteConfig, authenticator: Authenticator) -> None:
-    """Run until cancelled. Every replica does, because any of them may lack the mount."""
-    directory, scheduler_names = Path(config.output_directory), [each.name for each in config.scheduler]
+class RevocationWriter:
+    def __init__(self, config: SiteConfig) -> None:
+        self._directory = Path(config.output_directory)
+        self._scheduler_names = [each.name for each in config.scheduler]
+        self._file_calls = FileCallPool(1)
 
-    def save_record(digest: str, record: bytes) -> None:
-        if not (directory / (name := f"{REVOCATION_DIRECTORY_NAME}/{digest}")).exists():
-            write_archive_file(directory, name, record, scheduler_names)
-
-    saved_digests: set[str] = set()
-    last_error = ""
-    while True:
-        await asyncio.sleep(SAVE_INTERVAL_S)
+    async def save_record(self, digest: str, record: bytes) -> None:
+        """Raise UnavailableError on a failure, so that the client tries another replica."""
         try:
-            for digest, record in (await authenticator.read_revoked_records()).items():
-                if digest not in saved_digests:
-                    await start_file_call(functools.partial(save_record, digest, record))
-                    saved_digests.add(digest)
-        except UnavailableError:
-            continue
+            await self._save_records({digest: record})
         except OSError as error:
-            if str(error) != last_error:
-                _logger.warning("cannot save a revocation yet, so a restore would undo it: %s", error)
-            last_error = str(error)
+            raise UnavailableError(
+                f"the token is revoked, but a restore would undo that until output_directory works: {error}"
+            ) from None
+
+    async def run(self, authenticator: Authenticator) -> None:
+        """Write missing records until cancelled. Every replica does, because any may lack the mount."""
+        last_error = ""
+        while True:
+            await asyncio.sleep(SAVE_INTERVAL_S)
+            try:
+                if records := await authenticator.read_revoked_records():
+                    await self._save_records(records)
+            except UnavailableError:
+                continue
+            except OSError as error:
+                if str(error) != last_error:
+                    _logger.warning("cannot save a revocation yet, so a restore would undo it: %s", error)
+                last_error = str(error)
+
+    async def _save_records(self, records: dict[str, bytes]) -> None:
+        def write_missing_files() -> None:
+            for digest, record in records.items():
+                if not (self._directory / (name := f"{REVOCATION_DIRECTORY_NAME}/{digest}")).exists():
+                    write_archive_file(self._directory, name, record, self._scheduler_names)
+
+        await self._file_calls.run_call(write_missing_files, SAVE_TIMEOUT_S)
