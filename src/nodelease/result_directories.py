@@ -154,11 +154,11 @@ def _require_marker(path: Path) -> None:
 
 def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        _move_directory(recorded_path, target_path)
+        move_directory(recorded_path, target_path)
         return True
     revalidate_directories(reversed(recorded_path.parents))
     try:
-        _move_directory(recorded_path, target_path)
+        move_directory(recorded_path, target_path)
     except FileNotFoundError:
         if target_path.exists():
             return False
@@ -166,7 +166,7 @@ def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
     return True
 
 
-def _move_directory(path: Path, target_path: Path) -> None:
+def move_directory(path: Path, target_path: Path) -> None:
     """rename(2) needs write permission on `path` for its `..` entry, which a task may have removed."""
     try:
         path.rename(target_path)

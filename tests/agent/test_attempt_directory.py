@@ -95,3 +95,15 @@ def test_restored_task_replaces_its_own_result_in_a_directory_that_another_pilot
     create_directory(tmp_path).rename(tmp_path / "4")
     create_directory(tmp_path, is_restored=True)
     assert not (tmp_path / "4").exists()
+
+
+def test_restored_task_moves_its_read_only_result(tmp_path, monkeypatch):
+    def rename_as_ordinary_user(path, target_path):
+        if not path.stat().st_mode & 0o200:
+            raise PermissionError(path)
+        os.rename(path, target_path)
+
+    create_directory(tmp_path).rename(tmp_path / "4").chmod(0o555)
+    monkeypatch.setattr(type(tmp_path), "rename", rename_as_ordinary_user)
+    create_directory(tmp_path, is_restored=True)
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob(".attempts-p/before-restore-*")] == [0o555]

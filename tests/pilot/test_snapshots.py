@@ -20,6 +20,7 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
 from tests.pilot import calls
 from tests.pilot.memory_storage import MemoryStorage, Site, Step
@@ -369,3 +370,19 @@ def test_incarnation_that_pauses_at_any_step_of_a_cleanup_deletes_only_committed
         assert [(task.id, task.exit_code) for task in read_queue_state(reader)[0]] == [(1, 0), (2, 0), (3, 0)]
         if is_complete:
             break
+
+
+def test_cleanup_after_a_restore_keeps_the_files_of_newer_data():
+    def run_incarnation():
+        log = QueueLog(MemoryStorage(site), "q")
+        finish_task(log, run_synchronously(log.recover_queue()))
+        run_synchronously(log.save_snapshot())
+
+    site = Site()
+    run_incarnation()
+    run_incarnation()
+    newer_values, site.values, site.term = site.values, {}, 1 << GENERATION_SHIFT
+    run_incarnation()
+    site.values = newer_values
+    reader = run_synchronously(QueueLog(MemoryStorage(site), "q").recover_queue())
+    assert [(task.id, task.exit_code) for task in read_queue_state(reader)[0]] == [(1, 0), (2, 0)]

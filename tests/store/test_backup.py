@@ -219,3 +219,38 @@ async def test_restore_accepts_an_unmarked_archive_that_a_purge_has_emptied(sing
     config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
     await restore_backup(config, "a", tmp_path / "store.db", tmp_path / "restored")
     assert (tmp_path / "archive/segment").read_bytes() == b"tasks"
+
+
+async def create_archived_backup(single_store, tmp_path, *names):
+    """Write a backup to each of `names`, delete the archive's only file, and return the configuration."""
+    (archive_directory := tmp_path / "archive").mkdir()
+    create_marker(archive_directory, "unused")
+    (archive_directory / "segment").write_bytes(b"tasks")
+    config = msgspec.structs.replace(single_store.config, archive_directory=str(archive_directory))
+    async with single_store.create_client() as client:
+        await Election(client, "first", 1.0).campaign()
+        for name in names:
+            await create_site_backup(config, client, tmp_path / name)
+    (archive_directory / "segment").unlink()
+    return config
+
+
+async def test_restore_through_a_symbolic_link_finds_the_archives_copy(single_store, tmp_path):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    (tmp_path / "latest.db").symlink_to("store.db")
+    await restore_backup(config, "a", tmp_path / "latest.db", tmp_path / "restored", 1)
+    assert (tmp_path / "archive/segment").read_bytes() == b"tasks"
+
+
+async def test_backup_inside_the_archive_copies_no_backup(single_store, tmp_path):
+    await create_archived_backup(single_store, tmp_path, "archive/backups/1.db", "archive/2.db")
+    for name in ("archive/backups/1.db.archive", "archive/2.db.archive"):
+        assert [path.name for path in (tmp_path / name).rglob("*") if path.is_file()] == ["segment"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a backup of 0.4.0")
+async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_store, tmp_path):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    moved_path = (tmp_path / "store.db").rename(tmp_path / "moved.db")
+    with pytest.raises(InvalidInputError, match="archive"):
+        await restore_backup(config, "a", moved_path, tmp_path / "restored", 1)

@@ -9,6 +9,7 @@ from pathlib import Path
 from nodelease.files import sync_path
 from nodelease.store.client import StoreClient, get_prefix_range
 
+_COPY_SUFFIX = ".archive"
 _EVENT_PREFIX = "ledger/events/"
 _CHECKPOINT_KEY = b"history/checkpoint"
 _SEGMENT_KEY_PATTERN = re.compile(rb"queues/[^/]+/segments/")
@@ -33,19 +34,22 @@ async def is_archive_unused(client: StoreClient) -> bool:
 
 
 def get_archive_copy_path(backup_path: Path) -> Path:
-    return Path(f"{backup_path}.archive")
+    return Path(f"{backup_path}{_COPY_SUFFIX}")
 
 
 def copy_missing_files(source: Path, destination: Path) -> list[str]:
     """Copy the archive's immutable files, and return the names of those that were deleted meanwhile.
 
-    Markers and temporary files, whose names start with a dot, are left out.
+    Markers and temporary files, whose names start with a dot, are left out, as are backups and their copies.
     """
     deleted_names = []
     destination.mkdir(mode=0o700, exist_ok=True)
     existing_names = set(os.listdir(destination))
-    for entry in list(os.scandir(source)):
+    entries = {entry.name: entry for entry in os.scandir(source)}
+    for entry in entries.values():
         if entry.name.startswith(".") or entry.name == "lost+found":
+            continue
+        if entry.name.endswith(_COPY_SUFFIX) or entry.name + _COPY_SUFFIX in entries:
             continue
         if entry.is_dir():
             deleted_names += copy_missing_files(source / entry.name, destination / entry.name)

@@ -158,7 +158,8 @@ async def restore_backup(
         restored_directory = Path(temporary, "restored")
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
-        _restore_archive(config, source)
+        for path in sorted({source.absolute(), source.resolve()}):  # `source` may be a symbolic link.
+            _restore_archive(config, path)
         _record_generation(config, name, digest, generation)
         (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
         if is_repeatable:
@@ -325,7 +326,7 @@ def _write_atomically(path: Path) -> Iterator[IO[bytes]]:
     """Replace `path` with a complete, synchronized file that only its owner can read."""
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=path.parent) as temporary:
+        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".") as temporary:
             partial_path = Path(temporary, "partial")
             partial_path.touch(0o600)
             with partial_path.open("wb") as file:

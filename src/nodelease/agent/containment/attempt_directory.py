@@ -9,7 +9,7 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.result_directories import get_attempt_directory
+from nodelease.result_directories import get_attempt_directory, move_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
@@ -33,7 +33,7 @@ def create_attempt_directory(
         if is_abandoned():  # A later attempt may have published it meanwhile.
             return
         epoch = command.environment["NODELEASE_EPOCH"]
-        result_path.rename(path.parent / f"before-restore-{target.result_id}.{epoch}")
+        move_directory(result_path, path.parent / f"before-restore-{target.result_id}.{epoch}")
     if not _create_directories(path, umask) and not is_abandoned():
         shutil.rmtree(path)
         _create_directories(path, umask)

@@ -11,6 +11,7 @@ from typing import Protocol, TypeVar
 
 from nodelease.pilot.queue.pages import PageAddress, SegmentBuilder
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
+from nodelease.protocol.identifiers import get_generation_base
 
 PART_BYTES = 128 * 2**10  # Of one key. A read of a page fetches whole parts.
 RANGES_PER_COMMIT = 100
@@ -95,7 +96,8 @@ class SegmentStore:
         """Delete what the stored snapshot does not use, including the files of log format version 1.
 
         This is safe even if a successor has the queue by now: it uses only the segments of this snapshot,
-        and files of its own, higher term.
+        and files of its own, higher term. Files of earlier generations stay, because data that is newer than
+        the restored backup may use them, and may be restored next.
         """
         stored_numbers = [number for number, term in sorted(self._locations.items()) if term is None]
         gaps = zip([-1, *stored_numbers], [*stored_numbers, self._next_number - 1], strict=True)
@@ -106,10 +108,11 @@ class SegmentStore:
             self._format_file_name(number, term) for number, term in self._locations.items() if term
         }
         pattern = re.compile(rf"{re.escape(self._queue_id)}\.(?:segment)?[0-9]+\.([0-9]+)")
+        terms = range(get_generation_base(self._storage.term), self._storage.term + 1)
 
         def is_unused(name: str) -> bool:
             match = pattern.fullmatch(name)
-            return match is not None and int(match[1]) <= self._storage.term and name not in used_names
+            return match is not None and int(match[1]) in terms and name not in used_names
 
         if self._storage.has_archive:
             try:
