@@ -11,6 +11,7 @@ from nodelease.protocol.version import VERSION
 from nodelease.scheduler.batch_pool.pool import list_pool_warnings
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.incarnations import list_live_hosts
 from nodelease.scheduler.owners.limits import count_urgent_nodes
 from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
 from nodelease.scheduler.owners.run_history import truncate_argv
@@ -121,7 +122,7 @@ class LedgerView:
     def build_pilot(self, pilot: Pilot) -> resources.Pilot:
         record = pilot.record
         reason = self._get_reason(pilot)
-        if record.needs_process and not self._ledger.service_hosts:
+        if record.needs_process and not list_live_hosts(self._ledger):
             reason = NO_SERVICE_HOST
         return resources.Pilot(
             name=pilot.name,
@@ -266,7 +267,7 @@ class LedgerView:
             urgent_available_node_count=count_urgent_available_nodes(ledger),
             urgent_headroom_nodes=ledger.get_headroom(),
             loaned_node_count=sum(len(pilot.loaned_nodes) for pilot in ledger.running_pilots.values()),
-            service_host_count=len(ledger.service_hosts),
+            service_host_count=len(list_live_hosts(ledger)),
             pilot_counts=dict(Counter(pilot.record.state for pilot in ledger.pilots.values())),
             urgent_counts=dict(Counter(record.state for record in records if record.urgent)),
             job_counts=dict(Counter(record.state for record in records if not record.urgent)),
@@ -282,7 +283,7 @@ class LedgerView:
 
     def _iterate_warnings(self) -> Iterator[str]:
         ledger = self._ledger
-        if not ledger.service_hosts:
+        if not list_live_hosts(ledger):
             yield f"{NO_SERVICE_HOST}. Until then no pilot starts or fails over"
         pilots = ledger.running_pilots.values()  # One whose first process is starting has no counts yet.
         if silent_count := sum(pilot.endpoint is None for pilot in pilots if pilot.record.task_counts):

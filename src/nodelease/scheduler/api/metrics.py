@@ -115,7 +115,7 @@ class Metrics(Collector):
             ("urgent_available_nodes", "Nodes that can be had now.", status.urgent_available_node_count),
             ("urgent_headroom_nodes", "The configured headroom.", status.urgent_headroom_nodes),
             ("loaned_nodes", "Nodes of accepted loans.", status.loaned_node_count),
-            ("service_hosts", "Connected service hosts.", status.service_host_count),
+            ("service_hosts", "Connected service hosts that report.", status.service_host_count),
         ):
             yield _create_gauge(name, description, value)
         for name, state_type, counts in (

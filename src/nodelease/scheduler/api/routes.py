@@ -47,6 +47,7 @@ from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.drains import find_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
+from nodelease.scheduler.owners.incarnations import list_live_hosts
 from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.owners.pilot_deletion import require_finished_tasks
 from nodelease.scheduler.owners.run_history import find_user_run
@@ -357,7 +358,7 @@ async def _wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
     call.scheduler.open_pilot(pilot, call.now_s)
     await call.leader.wait_until(pilot.owner, lambda: pilot.endpoint is not None, timeout_s)
     if pilot.endpoint is None:
-        cause = call.view.build_pilot(pilot).reason if not call.scheduler.ledger.service_hosts else None
+        cause = call.view.build_pilot(pilot).reason if not list_live_hosts(call.scheduler.ledger) else None
         raise UnavailableError(f"pilot {pilot.name!r} has no process: {cause or 'it is starting'}")
     return pilot
 

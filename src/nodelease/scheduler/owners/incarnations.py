@@ -18,7 +18,7 @@ HOST_AVOIDANCE_S = 600.0  # A pilot prefers other hosts for this long after it c
 DELETION_TOPIC = "deletions"  # Changes when the data of a deleted pilot may have lost its last writer.
 
 
-def _list_live_hosts(ledger: Ledger) -> list[ServiceHost]:
+def list_live_hosts(ledger: Ledger) -> list[ServiceHost]:
     return [
         host
         for host in ledger.service_hosts.values()
@@ -34,7 +34,7 @@ def _get_recent_failure_time(ledger: Ledger, pilot: Pilot, host: ServiceHost) ->
 def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
     """Start a process for `pilot` if it needs one and has none, on the least loaded sound service host."""
     record = pilot.record
-    hosts = _list_live_hosts(ledger)
+    hosts = list_live_hosts(ledger)
     if record.incarnation is not None or not record.needs_process or not hosts:
         return
     loads = Counter(p.record.incarnation.service_host for p in ledger.pilots.values() if p.record.incarnation)
@@ -98,7 +98,7 @@ def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> 
     name = incarnation.service_host
     if not any(
         host.name != name and _get_recent_failure_time(ledger, pilot, host) == -math.inf
-        for host in _list_live_hosts(ledger)
+        for host in list_live_hosts(ledger)
     ):
         return False
     pilot.host_failure_times_s[name], pilot.unreachable_times_s = now_s, {}
