@@ -7,7 +7,7 @@ import math
 import os
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -16,6 +16,8 @@ from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import start_file_call
 from nodelease.output_files import delete_output_directory
 from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.entities import Run
+from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import DELETION_TOPIC
 from nodelease.scheduler.owners.pilot_deletion import (
     delete_expired_pilots,
@@ -78,23 +80,39 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
         delete_expired_pilots(ledger)
         leader.request_step()
         retention_s = config.policy.run_log_retention_s
+        interval_s = min(EXPIRY_INTERVAL_S, retention_s or math.inf)
         if retention_s and (deletion is None or deletion.done()):
             # The logs of a run stay for the whole retention after its end, however early they were written.
-            kept_names = {
-                Path(get_output_path(ledger, run, 0, restart)).parent.name
-                for run in ledger.runs.values()
-                if run.owner in ledger.open_runs
-                or (run.record.end_time_s or 0.0) > ledger.now_s - retention_s
-                for restart in (0, *run.record.start_generation_bases)
-            }
-            directory = Path(config.output_directory, "runs")
-            delete_logs = partial(delete_old_logs, directory, time.time() - retention_s, kept_names)
+            runs = (
+                r for r in ledger.runs.values() if (r.record.end_time_s or 0.0) > ledger.now_s - retention_s
+            )
+            open_names = _list_directory_names(ledger, ledger.open_runs.values())
+            kept_names = open_names | _list_directory_names(ledger, runs)
+            directory, now = Path(config.output_directory, "runs"), time.time()
+            modified_times = dict.fromkeys(open_names, now + interval_s)
+            delete_logs = partial(delete_old_logs, directory, now - retention_s, kept_names, modified_times)
             deletion = start_file_call(partial(_log_deletion_error, delete_logs))
-        await asyncio.sleep(min(EXPIRY_INTERVAL_S, retention_s or math.inf))
+        await asyncio.sleep(interval_s)
 
 
-def delete_old_logs(directory: Path, oldest_time: float, kept_names: set[str]) -> None:
-    """Delete the logs in each run's directory in which nothing was modified after `oldest_time`."""
+def _list_directory_names(ledger: Ledger, runs: Iterable[Run]) -> set[str]:
+    return {
+        Path(get_output_path(ledger, run, 0, restart)).parent.name
+        for run in runs
+        for restart in (0, *run.record.start_generation_bases)
+    }
+
+
+def delete_old_logs(
+    directory: Path, oldest_time: float, kept_names: set[str], modified_times: Mapping[str, float] = {}
+) -> None:
+    """Delete the logs in each run's directory in which nothing was modified after `oldest_time`.
+
+    The directories of open runs get `modified_times`, because a run's record may not outlast the retention.
+    """
+    for name, modified_time in modified_times.items():
+        with contextlib.suppress(OSError):  # A queued run has no directory.
+            os.utime(directory / name, (modified_time, modified_time), follow_symlinks=False)
     with contextlib.suppress(FileNotFoundError):
         for name in os.listdir(directory):
             if name not in kept_names and re.fullmatch(r"(urgent|job)-.+-[0-9]+", name):
