@@ -1,5 +1,8 @@
+from functools import partial
+
 import pytest
 
+from nodelease.protocol.allocation import Allocation
 from tests.pilot.harness import Harness, create_task
 
 
@@ -15,3 +18,17 @@ def test_loss_of_a_pilot_and_a_node_counts_only_attempts_that_started():
     tasks = harness.queue.tasks.values()
     counted_ids = {task.id for task in tasks if task.history or task.unlocated_attempt_count}
     assert counted_ids == set(harness.list_started_ids())
+
+
+def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch):
+    harness = Harness(node_count=1, slots=1)
+    harness.submit(create_task(10_000))
+    harness.grant()
+    harness.run_for(20)
+    harness.restart_node("n0")
+    period_s = (harness.now_s, harness.now_s + 600)
+    harness.now_s += 600
+    monkeypatch.setattr("tests.pilot.harness.Allocation", partial(Allocation, leaderless_period_s=period_s))
+    harness.start_incarnation()
+    harness.run_for(2)
+    assert harness.queue.killed_slot_s == pytest.approx(20, abs=2)

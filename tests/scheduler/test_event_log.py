@@ -1,9 +1,11 @@
 """The event log on virtual time. The expected owners and usage come from the model agents."""
 
 import asyncio
+import itertools
 import random
 import types
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -12,11 +14,15 @@ from nodelease.config import SchedulerReplica
 from nodelease.directory_markers import create_marker
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.scheduler import pacing
+from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.owners.pilots import stop_pilot
 from nodelease.scheduler.records import decode_records
+from tests.scheduler import harness
 from tests.scheduler.harness import Cluster
 
 KEPT_EVENT_COUNT = 8
@@ -262,3 +268,60 @@ def test_segments_of_a_later_term_replace_those_after_a_restored_backup(monkeypa
     assert [event.owner for event in events if event.kind == "succeeded"] == [
         f"urgent:u{number}" for number in (*range(1, 6), *range(14, 26))
     ]
+
+
+def restore_backup(cluster, backup, generation):
+    cluster.store, cluster._terms = dict(backup), itertools.count(generation << GENERATION_SHIFT | 1)
+    cluster.start_term()
+
+
+def list_sequences(cluster, after=0):
+    return [event.sequence for event in asyncio.run(cluster.log.list_events(after, 10_000, None))]
+
+
+def test_restore_repeats_no_sequence_number_and_hides_no_event_of_a_newer_backup(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(2)
+    older_backup = dict(cluster.store)
+    cluster.run_requests(8)
+    newer_backup, sequences = dict(cluster.store), list_sequences(cluster)
+    restore_backup(cluster, older_backup, 1)
+    assert list_sequences(cluster, after=sequences[-1])
+    cluster.run_requests(3)
+    restore_backup(cluster, newer_backup, 2)
+    cluster.run_requests(3)
+    assert list_sequences(cluster)[: len(sequences)] == sequences
+    newest_events = asyncio.run(cluster.log.list_newest_events(10_000, None))
+    assert [event.sequence for event in newest_events] == list_sequences(cluster)
+
+
+def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 1)
+    cluster.advance_time(50)
+    backup, backup_time_s = dict(cluster.store), cluster.now_s
+    cluster.advance_time(500)
+    monkeypatch.setattr(harness, "Scheduler", partial(Scheduler, previous_time_s=backup_time_s))
+    restore_backup(cluster, backup, 1)
+    assert asyncio.run(cluster.log.get_usage(None, None, None)).users[0].node_s == pytest.approx(50, abs=2)
+    assert asyncio.run(cluster.log.get_node_history("n00", backup_time_s - 1)).owner == "pilot:tomo"
+    with pytest.raises(NotFoundError, match="was restored"):
+        asyncio.run(cluster.log.get_node_history("n00", backup_time_s + 1))
+
+
+@pytest.mark.parametrize(("exit_delay_s", "expected_s"), [(0, 0), (10, 10), (100, 20)])
+def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s):
+    cluster = LoggedCluster(monkeypatch, None)
+    pilot = cluster.start_pilot("tomo", 1, notice_s=20)
+    [name], stop_time_s = pilot.nodes, cluster.now_s
+    cluster.agents[name].has_unkillable_process = True
+    stop_pilot(cluster.scheduler.ledger, pilot, "test")
+    cluster.advance_time(exit_delay_s)
+    cluster.agents[name].has_unkillable_process = False
+    cluster.send_report(name)
+    cluster.advance_time(5)
+    cluster.start_term()  # The proof that it gets adds nothing.
+    [ownership] = asyncio.run(cluster.log.get_node_history(name, None)).ownerships
+    assert ownership.end_time == pytest.approx(stop_time_s + expected_s, abs=0.1)
+    [usage] = asyncio.run(cluster.log.get_usage(None, None, None)).users
+    assert usage.node_s == pytest.approx(ownership.end_time - ownership.start_time, abs=0.01)

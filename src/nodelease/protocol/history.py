@@ -6,7 +6,7 @@ from nodelease.protocol.identifiers import OwnerKind
 
 
 class Ownership(Struct, frozen=True):
-    """From a grant until the ledger fenced it. Its processes may have lived through a notice period."""
+    """From a grant until its fence, or until the end of processes that used over 1 s of a notice."""
 
     owner: str
     user: str

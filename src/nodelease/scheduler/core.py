@@ -1,5 +1,6 @@
 """The scheduler's state machine. It does no I/O and reads no clock: every `now_s` is cluster time."""
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -80,9 +81,13 @@ class Scheduler:
         now_s: float,
         clock_id: int = 0,
         node_index: NodeIndex | None = None,
+        previous_time_s: float = math.inf,
     ) -> None:
+        """`previous_time_s` is the time of the store's last commit. After a restore, that is the backup's."""
         node_index = node_index or NodeIndex()
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
+        ledger.leaderless_period_s = (min(previous_time_s, now_s), now_s)
+        nodes.record_restore(ledger)
         self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
         self._rejection_times_s: dict[str, deque[float]] = defaultdict(deque)  # Of the events, by user.
         pilots.recover_pilots(ledger)

@@ -72,6 +72,7 @@ class Ledger:
         self.config, self.timeouts, self.policy = config, config.timeouts, config.policy
         self.term, self.generation_base = term, get_generation_base(term)
         self.now_s = self.elected_time_s = now_s
+        self.leaderless_period_s = (now_s, now_s)  # Before this term.
         # When the leader last greeted a peer that had connected before the term. No silence counts before it.
         self.greeted_time_s = now_s
         self.clock_id = clock_id

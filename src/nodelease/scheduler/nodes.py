@@ -25,6 +25,7 @@ from nodelease.scheduler.ownership.states import (
     Revoked,
 )
 from nodelease.scheduler.ownership.transitions import (
+    MIN_OVERDUE_S,
     SIGTERM,
     AcceptProof,
     DiscardProof,
@@ -39,6 +40,7 @@ RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction 
 ESTIMATE_TOLERANCE_S = 0.05  # The same estimate moves by the delay of its report.
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
+MIN_RECORDED_NOTICE_S = 1.0  # A handoff whose processes exit at the signal has no further event to commit.
 NOT_CLEAN = "processes of the former owner remain after SIGKILL"
 
 
@@ -217,12 +219,26 @@ def _apply_proof(ledger: Ledger, node: Node, report: NodeReport) -> None:
     is_proof = report.state == "clean" and report.epoch == node.state.epoch
     if is_proof and not node.is_clean:
         apply_event(ledger, node, AcceptProof(report.epoch))
+        _record_notice_end(ledger, node)
         if node.demand_id is None:
             ledger.request_plan()
     elif node.is_clean and not is_proof:
         apply_event(ledger, node, DiscardProof())
         ledger.withhold_node(node)
         ledger.request_plan()
+
+
+def _record_notice_end(ledger: Ledger, node: Node) -> None:
+    """Record that the former owner's processes have outlived the fence. A step's nodes share one event."""
+    state, notice_epoch, node.notice_epoch = node.state, node.notice_epoch, None
+    if not isinstance(state, Revoked) or state.epoch != notice_epoch:
+        return
+    if min(ledger.now_s, state.kill_time_s) - state.signal_time_s > MIN_RECORDED_NOTICE_S:
+        if ledger.events[-1].kind != "emptied" or ledger.events[-1] not in ledger.outbox.records:
+            ledger.record_event("emptied", None, detail="the notice period has ended")
+        ledger.events[-1].nodes.append(node.name)
+        if (overdue_s := ledger.now_s - state.kill_time_s) > MIN_OVERDUE_S:
+            ledger.events[-1].overdue_s[node.name] = round(overdue_s, 3)
 
 
 def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
@@ -288,6 +304,17 @@ def end_ownership(ledger: Ledger, node: Node, reason: str, heard_time_s: float |
             ledger, owner, node, node.last_report_time_s if heard_time_s is None else heard_time_s
         )
         ledger.save(owner.record)
+
+
+def record_restore(ledger: Ledger) -> None:
+    """In the first term after a restore, enclose the period that the backup lacks in two events."""
+    counters = ledger.counters
+    if counters.sequence < ledger.generation_base == counters.epoch:
+        counters.sequence = ledger.generation_base  # Readers may have seen those that followed the backup.
+        nodes = [node for node in ledger.nodes.values() if node.owner is not None]
+        ledger.record_event("backup_ended", None, nodes, detail="the store was restored to this time")
+        ledger.events[-1].time_s = ledger.leaderless_period_s[0]
+        ledger.record_event("restored", None, detail="the events since the backup are lost")
 
 
 def end_restored_grants(ledger: Ledger) -> None:

@@ -31,7 +31,7 @@ CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must 
 FORMAT_VERSION = 1
 # An event of these kinds names nodes whose ownership has ended.
 OWNERSHIP_END_KINDS = frozenset(
-    ("revoked", "released", "lost", "stopped", "succeeded", "failed", "cancelled")
+    ("revoked", "released", "lost", "stopped", "succeeded", "failed", "cancelled", "backup_ended")
 )
 
 
@@ -188,7 +188,7 @@ class RunRecord(StoredRecord):
     first_failure: RankFailure | None = None  # Since the latest start.
     restart_count: int = 0
     restart_time_s: float | None = None  # When it last became a demand again.
-    generation_base: int = 0  # At its submission. A restore repeats the values of `sequence`.
+    generation_base: int = 0  # At its submission. A restore by 0.4.0 repeats values of `sequence`.
     start_generation_bases: dict[int, int] = {}  # By restart, of the starts that followed a restore.
     epoch: int = 0  # Of its latest start. Up to 0.4.0 it is 0.
 

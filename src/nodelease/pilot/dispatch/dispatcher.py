@@ -80,7 +80,7 @@ class Dispatcher:
         self.health = NodeHealth()
         self.now_s = now_s  # At the latest tick, as is the next.
         self.clock_offset_s = 0.0  # Cluster time minus the local clock.
-        self.unix_offset_s = 0.0  # Unix time minus the local clock. Only start times for display use it.
+        self.unix_offset_s = 0.0  # Unix time minus the local clock. Only start times and lost work use it.
         self.is_active = False
         self.has_queued_handshakes = False  # An agent may then be silent because this process is busy.
         # Admitted by an earlier incarnation, and not located yet.
@@ -90,6 +90,7 @@ class Dispatcher:
         self._queue_id = allocation.queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
+        self._leaderless_period_s = allocation.leaderless_period_s
         self._reclaim_grace_s = policy.reclaim_grace_s
         self._allocation_start_time = policy.allocation_start_time
         self._holder_time_limit_s = holder_time_limit_s
@@ -518,6 +519,8 @@ class Dispatcher:
                 attempt_id = AttemptId(task.id, task.attempt)
                 is_of_former_job = 0 < (task.start_time or 0) < self._allocation_start_time
                 kind: OutcomeKind = "reclaimed" if is_of_former_job else "lost"
+                if kind == "lost" and session.has_unknown_attempts and task.start_time is not None:
+                    started_at_s = min(started_at_s, self._convert_logged_start(task.start_time))
                 outcome = create_uncollected_outcome(
                     self._queue_id, attempt_id, session.record.epoch, kind, now_s - started_at_s
                 )
@@ -525,6 +528,12 @@ class Dispatcher:
             else:
                 self._withdraw_attempt(session, task, now_s)
         self._mark_known(session)
+
+    def _convert_logged_start(self, start_time: float) -> float:
+        """Return `start_time` on the local clock, later by any downtime of the site, which is no work."""
+        started_at_s = start_time - self.unix_offset_s
+        down_at_s, up_at_s = (time_s - self.clock_offset_s for time_s in self._leaderless_period_s)
+        return started_at_s + max(0.0, up_at_s - max(down_at_s, started_at_s))
 
     def _close_if_unused(self, session: Session) -> None:
         if session.grant is None and not session.attempts and not session.has_unknown_attempts:

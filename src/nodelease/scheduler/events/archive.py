@@ -120,7 +120,7 @@ class EventArchive:
     async def list_segments(self, sealed_sequence: int) -> tuple[list[SegmentName], str]:
         """Return the segments up to `sealed_sequence` in order, and why archived ones may be missing.
 
-        A later term replaces what an earlier one wrote before a failover or after a restored backup.
+        Each segment names its predecessor, which leaves out those that a failover or a restore has abandoned.
         """
         all_names, error = set(self._stored_sizes), ""
         if self._directory is not None:
@@ -131,12 +131,11 @@ class EventArchive:
                 file_names, error = [], f"cannot list the event archive: {timeout}"
             all_names.update(_parse_names(file_names))
         names: list[SegmentName] = []
-        for name in sorted(all_names):
-            if name.last_sequence <= sealed_sequence and not (names and name.term < names[-1].term):
-                while names and names[-1].last_sequence > name.after_sequence:
-                    names.pop()
+        for name in sorted(all_names, key=lambda name: (name.last_sequence, name.term), reverse=True):
+            next_sequence = names[-1].after_sequence if names else sealed_sequence
+            if name.last_sequence <= next_sequence and not (names and name.term > names[-1].term):
                 names.append(name)
-        return names, error
+        return names[::-1], error
 
     def _list_files(self, directory: Path) -> tuple[list[str], str]:
         file_names: list[str] = []

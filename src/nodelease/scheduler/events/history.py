@@ -132,6 +132,8 @@ class History:
         elif event.kind in OWNERSHIP_END_KINDS:
             self.apply_expiries(event, self.time)
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
+        elif event.kind == "emptied":
+            self._extend_ownerships(event)
         elif event.kind == "reclaimed":
             self._record_reclaim(event.nodes, reason)
         elif event.kind == "reclaim_withdrawn":
@@ -180,6 +182,17 @@ class History:
     def _record_reclaim(self, names: Iterable[str], reason: str | None) -> None:
         for ownership, group in self._group_open_nodes(names).items():
             self.ownerships |= dict.fromkeys(group, replace(ownership, end_reason=reason))
+
+    def _extend_ownerships(self, event: Event) -> None:
+        """Add the part of the notice period that the processes have used."""
+        for name in event.nodes:
+            end_time = round(self.time - event.overdue_s.get(name, 0.0), 3)
+            ownership = self.ownerships.get(name)
+            if ownership is not None and ownership.end_time is not None and ownership.end_time < end_time:
+                _get_usage(self._usage, ownership.owner, ownership.user).node_s += (
+                    end_time - ownership.end_time
+                )
+                self.ownerships[name] = replace(ownership, end_time=end_time)
 
     def _end_ownerships(self, names: Iterable[str], reason: str | None, time: float | None = None) -> None:
         for ownership, group in self._group_open_nodes(names).items():

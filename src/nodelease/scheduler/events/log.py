@@ -7,7 +7,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from functools import partial
 from typing import cast
 
@@ -246,15 +246,15 @@ class EventLog:
 
     async def list_newest_events(self, limit: int, node: str | None) -> list[Event]:
         """Read ever further into the archive, until it has `limit` events."""
-        records = self._ledger.events
-        newest_sequence, span = (records[-1].sequence if records else 0), max(1, len(records))
         matches = deque(self._create_view().list_events(None, limit, node), limit)
-        after = records[0].sequence - 1 if records else 0
-        while len(matches) < limit and after > 0:
-            span *= 4
-            after = max(0, newest_sequence - span) if newest_sequence - span < after else after
+        segment_count, has_older_segments = 1, self.is_sealed(0)
+        while len(matches) < limit and has_older_segments:
+            segment_count, indexes = 4 * segment_count, itertools.count()
             matches.clear()
-            _, events = await self._open_log(partial(_is_after, after), skips_gaps=True)
+            _, events = await self._open_log(
+                partial(_is_among_newest, segment_count, indexes), skips_gaps=True
+            )
+            has_older_segments = next(indexes) > segment_count
             async for event in events:
                 if node is None or node in event.nodes:
                     matches.append(event)
@@ -272,7 +272,14 @@ class EventLog:
             history, events = await self._open_log_at(at)
         unix_time = time.time() if at is None else at
         ownerships = [history.ownerships[node]] if node in history.ownerships else []
+        previous_time = history.time
         async for event in events:
+            if event.kind == "restored" and at is not None and previous_time < at < event.time:
+                raise NotFoundError(
+                    f"the event log does not cover {_format_time(at)}, because a backup of "
+                    f"{_format_time(previous_time)} was restored at {_format_time(event.time)}"
+                )
+            previous_time = event.time
             if node not in event.nodes:
                 continue
             history.apply_event(event)
@@ -316,6 +323,10 @@ class EventLog:
 
 def _is_after(after: int, last_sequence: int, _: float) -> bool:
     return last_sequence > after
+
+
+def _is_among_newest(segment_count: int, indexes: Iterator[int], *_: float) -> bool:
+    return next(indexes) < segment_count
 
 
 def _get_work(pilot: Pilot) -> Work:

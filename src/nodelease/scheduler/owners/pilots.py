@@ -364,4 +364,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         not record.predecessors,
         record.lease_timeouts,
         seal_id=pilot.seal.id if pilot.seal else 0,
+        leaderless_period_s=ledger.leaderless_period_s,
     )

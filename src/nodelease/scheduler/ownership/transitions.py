@@ -191,9 +191,10 @@ def fence_node(
         kill_time_s = min(kill_time_s, node.drain.kill_time_s)
     kill_time_s = max(kill_time_s, ledger.now_s)
     signal_time_s = ledger.now_s if has_notice else kill_time_s
-    apply_event(
-        ledger, node, FenceNode(Fenced(ledger.issue_epoch(), 0, signal_time_s, kill_time_s, signal_number))
-    )
+    state = Fenced(ledger.issue_epoch(), 0, signal_time_s, kill_time_s, signal_number)
+    if node.owner is not None and kill_time_s > signal_time_s:
+        node.notice_epoch = state.epoch
+    apply_event(ledger, node, FenceNode(state))
     if node.demand_id is not None:
         ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
 

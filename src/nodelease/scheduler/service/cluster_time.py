@@ -58,6 +58,7 @@ class ClusterClock:
         self._offset_s = 0.0
         # The latest term that began after an outage of unverified duration.
         self.clock_id = 0
+        self.previous_time_s = math.inf  # Of the last commit before this replica's term, if there was one.
         # The latest such term that may have moved time ahead, so that earlier witnesses verify nothing.
         self._min_witness_term = 0
         self._term = 0  # Of the latest heartbeat.
@@ -172,7 +173,7 @@ class ClusterClock:
             heartbeat = self._record_heartbeat(
                 leadership.previous_payload, leadership.observed_at_s, is_live=leadership.is_observed_live
             )
-            self._term = leadership.writer.term
+            self._term, self.previous_time_s = leadership.writer.term, heartbeat.cluster_time_s
             self._apply_downtime(self._select_second_estimate(heartbeat, now_s), now_s)
             self._followed_term = self._term
         self._offset_s = self._estimate.convert_time(now_s) - now_s

@@ -72,7 +72,13 @@ class LeaderDriver(ABC):
         standby.batch_log.start_term(term, is_batching=self._config.gateway.process_count > 0)
         records, clock = standby.list_records(self.codec), self.clock
         self.scheduler = Scheduler(
-            self._config, term, records, clock.read_time_s(), clock.clock_id, standby.node_index
+            self._config,
+            term,
+            records,
+            clock.read_time_s(),
+            clock.clock_id,
+            standby.node_index,
+            clock.previous_time_s,
         )
 
     async def _run_steps(self, deliver: Callable[[Output], None]) -> None:
