@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
 from nodelease.protocol.attempts import AttemptId, Cancel, Output
 from tests.agent.harness import open_patched_site
@@ -54,15 +55,19 @@ async def test_nested_filters_finish_although_a_daemon_holds_their_pipe(site):
     assert not is_alive(site, "daemon")
 
 
-def test_filter_that_outlasts_the_timeout_is_killed_and_reported():
+@pytest.mark.parametrize(("redirection", "expected_exit_code"), [("<", 0), (">>", LOST_FILES_EXIT_CODE)])
+def test_filter_that_outlasts_the_timeout_is_killed_and_reported(redirection, expected_exit_code):
+    """The task fails if the filter has a file open for writing."""
+    script = "touch filter.lock; " + ENDLESS_FILTER_SCRIPT.replace("9>>", f"9{redirection}")
+
     async def run_task():
         async with open_patched_site(SHORT_TIMEOUT_SCRIPT) as site:
             pilot = await site.grant_to_pilot(1)
-            pilot.launch(1, ("bash", "-c", ENDLESS_FILTER_SCRIPT))
+            pilot.launch(1, ("bash", "-c", script))
             outcome = await pilot.receive_outcome(1)
             assert (outcome.kind, outcome.exit_code, outcome.output_error) == (
                 "exited",
-                0,
+                expected_exit_code,
                 KILLED_FILTER_ERROR,
             )
             assert not is_alive(site, "filter")

@@ -277,6 +277,14 @@ def test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed(client):
     assert (process.returncode, process.stdout, process.stderr) == (0, b"RESULT\n", b"")
 
 
+@pytest.mark.slow
+def test_step_fails_if_its_filter_times_out_with_an_open_file(client, tmp_path):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
+    script = f"exec > >(sleep 600 >{tmp_path}/out); echo result"
+    process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
+    assert process.returncode == 74 and b"files may be incomplete" in process.stderr
+
+
 def test_last_lines_of_ranks_that_share_a_log_stay_apart(client):
     _, output = run_request(client, ["printf", "12"], 1, ranks_per_node=2)
     assert output == "12\n12\n"

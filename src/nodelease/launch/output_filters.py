@@ -28,6 +28,10 @@ FILTER_POLL_INTERVAL_S = 0.02
 KILLED_FILTER_ERROR = (
     "a process that read from a pipe was still running after the command's end, and was killed"
 )
+UNFINISHED_FILTER_ERROR = (
+    f"a process that read from a pipe was killed {FILTER_TIMEOUT_S:g} s after the command's end, so "
+    "its files may be incomplete; make the command wait for it or kill it"
+)
 
 _PF_EXITING = 0x4
 _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS, _STAT_PENDING_SIGNALS = 0, 11, 12, 28
@@ -42,6 +46,8 @@ class FilterWait:
     def __init__(self, *, is_failed_rank: bool, input_pipe: str = "") -> None:
         self.is_ended = False
         self.error = ""  # Why output may be missing.
+        self.has_timed_out = False  # A process that reads a pipe has outlasted the timeout.
+        self.has_unfinished_file = False  # Such a process has a regular file open for writing.
         self._end_at_s = read_clock_s() + (
             FAILED_RANK_FILTER_TIMEOUT_S if is_failed_rank else FILTER_TIMEOUT_S
         )
@@ -80,6 +86,7 @@ class FilterWait:
                 other_pids.append(pid)
         if len(other_pids) == len(orphans) or read_clock_s() >= self._end_at_s:
             self.end_wait()
+            self._examine_remaining_filters(orphans)
         elif may_kill:
             for pid in other_pids:  # They may keep a filter's pipe open.
                 with contextlib.suppress(OSError):
@@ -87,6 +94,14 @@ class FilterWait:
 
     def end_wait(self) -> None:
         self.is_ended, self.error = True, KILLED_FILTER_ERROR if self.has_filter else ""
+
+    def _examine_remaining_filters(self, orphans: list[tuple[int, int]]) -> None:
+        for pid, proc_pid in orphans:
+            # A subshell without a pipeline may be a loop between two iterations.
+            if pid in self._filter_pids and (pid in self._reader_pids or self._read_inputs(proc_pid)[1]):
+                self.has_timed_out = True
+                for each in (proc_pid, *iterate_descendants(proc_pid)):
+                    self.has_unfinished_file |= any(map(_is_output_file, _list_descriptor_paths(each)))
 
     def _is_filter(self, pid: int, proc_pid: int) -> bool:
         if pid in self._reader_pids:
@@ -146,6 +161,18 @@ def _is_writable(path: str) -> bool:
     return bool(os.lstat(path).st_mode & stat.S_IWUSR)  # The link has the descriptor's access mode.
 
 
+def _has_file_type(path: str, file_type: int) -> bool:
+    identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+    os.close(descriptor)
+    return identity is not None and identity.file_type == file_type
+
+
+def _is_output_file(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        return _is_writable(path) and _has_file_type(path, stat.S_IFREG)
+    return False
+
+
 def _find_input_pipes(paths: list[str], *, is_any_descriptor: bool = False) -> set[str]:
     """Many daemons hold anonymous pipes, so by default one of those counts only as the standard input."""
     pipes = set()
@@ -157,9 +184,7 @@ def _find_input_pipes(paths: list[str], *, is_any_descriptor: bool = False) -> s
                 if is_any_descriptor or path.endswith("/0"):
                     pipes.add(target)
                 continue
-            identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
-            os.close(descriptor)
-            if identity is not None and identity.file_type == stat.S_IFIFO:
+            if _has_file_type(path, stat.S_IFIFO):
                 pipes.add(target)
     return pipes
 

@@ -29,7 +29,12 @@ from nodelease.launch.messages import (
     StepEnded,
     StepFailed,
 )
-from nodelease.launch.output_filters import FILTER_POLL_INTERVAL_S, FilterWait, list_group_orphans
+from nodelease.launch.output_filters import (
+    FILTER_POLL_INTERVAL_S,
+    UNFINISHED_FILTER_ERROR,
+    FilterWait,
+    list_group_orphans,
+)
 from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
 from nodelease.output_files import format_loss_notice
@@ -123,7 +128,7 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
-            filter_error = await self._end_process_group(process.pid, exit_code := process.wait())
+            filter_wait = await self._end_process_group(process.pid, exit_code := process.wait())
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -131,16 +136,19 @@ class StepProcesses:
             for stream, reader in readers.items():
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
-            if filter_error:
-                self._channel.send(Output(local_rank, 2, format_loss_notice(filter_error)))
+            if filter_wait.error:
+                self._channel.send(Output(local_rank, 2, format_loss_notice(filter_wait.error)))
+            if exit_code == 0 and filter_wait.has_unfinished_file:
+                self._channel.send(Output(local_rank, 2, f"nodelease: {UNFINISHED_FILTER_ERROR}\n".encode()))
+                exit_code = LOST_FILES_EXIT_CODE
             request = DirectoryRequest(self._command, exit_code, preparation.conflict_count)
             if exit_code >= 0 and (cause := _call_init(request).error):
                 self._channel.send(Output(local_rank, 2, f"nodelease: {cause}\n".encode()))
                 exit_code = exit_code or LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
 
-    async def _end_process_group(self, group_id: int, exit_code: int) -> str:
-        """Kill what a reaped rank has left once its filters have ended. Return why output may be missing."""
+    async def _end_process_group(self, group_id: int, exit_code: int) -> FilterWait:
+        """Kill what a reaped rank has left once its filters have ended."""
         wait = FilterWait(is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
         with contextlib.suppress(OSError):
             while True:
@@ -150,7 +158,7 @@ class StepProcesses:
                     break
                 await asyncio.sleep(FILTER_POLL_INTERVAL_S)
             os.killpg(group_id, signal.SIGKILL)
-        return wait.error
+        return wait
 
     def _handle_exit(self, local_rank: int, exit_code: int) -> None:
         world = self.service.world

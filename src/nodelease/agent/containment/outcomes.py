@@ -12,8 +12,10 @@ from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.effects import OpenContainment
 from nodelease.agent.spool import Spool, SpoolRecord, write_record
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
+from nodelease.launch.output_filters import UNFINISHED_FILTER_ERROR
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
+from nodelease.result_directories import get_attempt_directory
 
 _logger = logging.getLogger(__name__)
 
@@ -69,6 +71,8 @@ class OutcomeWriter:
         records = []
         for attempt, kind in zip(attempts, kinds, strict=True):
             self._check_directories(attempt)
+            if kind == "exited":
+                self._check_filters(attempt)
             unsaved = self._pipes.drain_pipes(attempt)
             outcome = attempt.create_outcome(self._grant.epoch, kind)
             records.append(record := self._spool.create_record(self._grant.queue_id, outcome, unsaved))
@@ -84,6 +88,15 @@ class OutcomeWriter:
         if error := self._directories.check_command_end(start.command, exit_code, attempt.conflict_count):
             self._pipes.write_error(attempt, f"nodelease: {error}\n")
             attempt.exit_code = exit_code or LOST_FILES_EXIT_CODE
+
+    def _check_filters(self, attempt: Attempt) -> None:
+        """Fail an attempt whose killed filter may not have finished a file or the result directory."""
+        wait = attempt.filter_wait
+        if attempt.exit_code != 0 or wait is None or not wait.has_timed_out:
+            return
+        if wait.has_unfinished_file or get_attempt_directory(attempt.start.command):
+            self._pipes.write_error(attempt, f"nodelease: {UNFINISHED_FILTER_ERROR}\n")
+            attempt.exit_code = LOST_FILES_EXIT_CODE
 
     def publish_outcomes(self, attempts: list[Attempt]) -> None:
         for attempt, record in zip(attempts, self.spool_outcomes(attempts), strict=True):
