@@ -61,8 +61,9 @@ FUZZ_FACTOR ?= 50
 test-fuzz: install
 	NODELEASE_FUZZ_FACTOR=$(FUZZ_FACTOR) $(BIN)/pytest tests/fuzz --timeout 0 --numprocesses 3 $(ARGS)
 
+# Needs root, and the Debian package python3-venv.
 test-slurm: install
-	$(BIN)/python -m tests.slurm.private_slurm $(BIN)/pytest --numprocesses 3 tests/slurm/check_*.py $(ARGS)
+	bash tests/slurm/run --numprocesses 3 $(ARGS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -171,3 +171,12 @@ def test_only_the_directives_before_the_first_command_count():
 def test_requirements_of_a_held_job(fields, expected_names, expected_count):
     requirements = compute_requirements(JOB | fields, NODES)
     assert (requirements.excluded_nodes, requirements.min_node_count) == (expected_names, expected_count)
+
+
+def test_script_is_refused_if_its_user_cannot_run_the_python_of_the_bridge(
+    directories, tmp_path, monkeypatch
+):
+    (python_path := tmp_path / "python").touch(0o600)
+    monkeypatch.setattr("nodelease.integrations.slurm.scripts._PYTHON_PATH", str(python_path))
+    with pytest.raises(InvalidInputError, match=f"or run {python_path}"):
+        directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
