@@ -304,6 +304,24 @@ def test_loan_runs_only_tasks_that_end_before_its_notice_period():
     assert harness.list_messages(Accept)[0] == Accept("short", [])
 
 
+def test_holder_runs_only_tasks_that_end_before_its_notice_period():
+    harness = Harness(node_count=1, slots=1, holder=Holder("1"))
+    harness.notice_s = 6.0
+    harness.submit(create_task(3, 100, estimate_s=3.0))
+    harness.grant(lifetime_s=19)
+    harness.run_for(18)
+    assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
+
+
+def test_new_holder_starts_a_task_that_can_only_end_in_a_notice_period():
+    harness = Harness(node_count=1, holder=Holder("1"))
+    harness.notice_s = 20.0
+    harness.submit(create_task(90, estimate_s=90))
+    harness.grant(lifetime_s=100)
+    harness.run_for(5)
+    assert len(harness.starts) == 1
+
+
 def test_killed_attempt_ends_the_demand_for_equally_short_loans():
     harness = Harness(node_count=1)
     harness.submit(create_task(100, 100))

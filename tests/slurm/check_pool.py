@@ -100,9 +100,11 @@ def test_holder_that_ends_without_notice_loses_no_task(start_site, ending):
     assert check_gate(site).requeued_task_count == 4 * 2
 
 
-def test_holders_are_replaced_before_their_time_limit(start_site):
+@pytest.mark.parametrize("notice_s", [None, 5])
+def test_holders_are_replaced_before_their_time_limit(start_site, notice_s):
     site = start_site(holder_time_limit_s=60, max_nodes=2, task_duration_s=3)
-    fill_pool(site, 2)
+    site.workload.start_pilot("work", 1, max_nodes=2, notice_s=notice_s)
+    site.workload.wait_until_busy(TIMEOUT_S, 2)
     first_ids = set(list_holders())
     wait_for(lambda: first_ids <= list_holders("COMPLETED").keys())
     wait_for(lambda: len(list_holders("RUNNING")) == site.client.get_pilot("work").node_count == 2)

@@ -40,7 +40,7 @@ class Placement:
     ) -> None:
         self.holder_lifetimes = HolderLifetimes()
         self.notice_s = 0.0  # A reclaimed node's tasks are signalled this long before its reclaim time.
-        self.loan_notice_s = 0.0  # The same for the end of a loan.
+        self.loan_notice_s = 0.0  # The same for the end of a loan or of a holder.
         self.is_allowed: Callable[[Session, int], bool] | None = None  # Restricts a task id to some nodes.
         self._queue = queue
         self._window = window
@@ -162,11 +162,13 @@ class Placement:
             return True
         duration_s, is_reliable = self._queue.predict_duration(task_id)
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
-        end_margin_s = self._return_margin_s + (self.loan_notice_s if grant.is_loan else 0.0)
-        if has_near_end and end_s + clock_offset_s > grant.end_time_s - end_margin_s:
-            # Only an attempt corrects a learned prediction, so the longest lifetime admits any.
+        slack_s = grant.end_time_s - self._return_margin_s - end_s - clock_offset_s
+        if has_near_end and slack_s < self.loan_notice_s:
+            # Only an attempt corrects a learned prediction, so the longest lifetime admits any. It also
+            # admits a task that ends in its notice period, which no other node would start.
             is_learned = duration_s > (self._queue.get_entry(task_id).spec.estimate_s or 0.0)
-            return is_learned and self.holder_lifetimes.is_longest_lifetime(grant, now_s + clock_offset_s)
+            is_longest = self.holder_lifetimes.is_longest_lifetime(grant, now_s + clock_offset_s)
+            return is_longest and (is_learned or slack_s >= 0)
         if grant.reclaim_time_s is None:
             return True
         signal_at_s = grant.reclaim_time_s - self.notice_s - clock_offset_s
