@@ -12,6 +12,7 @@ from pathlib import Path
 from nodelease.files import replace_synced_file, sync_path
 
 MARKER_DIRECTORY_NAME = ".schedulers"
+MARKED_SITE_KEY = "marked-site"  # It is in the store once a shared directory has had most markers.
 
 
 def create_marker(directory: Path, scheduler_name: str, subdirectory: str = MARKER_DIRECTORY_NAME) -> None:
@@ -46,10 +47,10 @@ def require_marker_majority(
         )
 
 
-def require_shared_directory(directory: Path, scheduler_names: Sequence[str]) -> None:
-    """Like `require_marker_majority`, but accept a directory that only releases without markers have used."""
+def require_shared_directory(directory: Path, scheduler_names: Sequence[str], *, is_marked: bool) -> None:
+    """Like `require_marker_majority`, but unless `is_marked`, accept the data of releases without markers."""
     names = os.listdir(directory)
-    if MARKER_DIRECTORY_NAME in names or all(name.startswith(".") for name in names):
+    if is_marked or MARKER_DIRECTORY_NAME in names or all(name.startswith(".") for name in names):
         require_marker_majority(directory, scheduler_names)
 
 

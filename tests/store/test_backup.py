@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from nodelease.directory_markers import create_marker
+from nodelease.directory_markers import MARKED_SITE_KEY, create_marker
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.scheduler.records import CHECKPOINT_KEY, EventRecord
@@ -254,3 +254,21 @@ async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_
     moved_path = (tmp_path / "store.db").rename(tmp_path / "moved.db")
     with pytest.raises(InvalidInputError, match="archive"):
         await restore_backup(config, "a", moved_path, tmp_path / "restored", 1)
+
+
+async def test_marked_site_takes_no_nonempty_mount_point_for_a_shared_directory(single_store, tmp_path):
+    async with single_store.create_client() as client:
+        await client.put(MARKED_SITE_KEY, b"1")
+        config = await create_archived_backup(single_store, tmp_path, "store.db")
+        (tmp_path / "archive").rename(tmp_path / "unmounted")
+        for directory in (config.archive_directory, config.output_directory):
+            Path(directory, "lost+found").mkdir(parents=True)
+        with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
+            await create_site_backup(config, client, tmp_path / "second.db")
+    arguments = (config, "a", tmp_path / "store.db", tmp_path / "restored")
+    with pytest.raises(InvalidInputError, match="output is not mounted"):
+        await restore_backup(*arguments)
+    with pytest.raises(InvalidInputError, match="archive is not mounted"):
+        await restore_backup(*arguments, 1)
+    (tmp_path / "archive/segment").write_bytes(b"tasks")  # The copy replaces a lost archive.
+    assert await restore_backup(*arguments, 1) == 1

@@ -16,7 +16,7 @@ from aetcd import rpc
 from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
-from nodelease.directory_markers import require_shared_directory
+from nodelease.directory_markers import MARKED_SITE_KEY, require_shared_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
@@ -60,12 +60,15 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
     if config.archive_directory is None or await client.get_entry(LEADER_KEY) is None:
         return await create_backup(client, path)  # Only a cluster that has had a leader has an archive.
     archive_directory = Path(config.archive_directory)
+    is_marked = await client.get(MARKED_SITE_KEY) is not None
     errors: list[str] = []
 
     def copy_archive() -> None:
         errors.clear()
         try:
-            require_shared_directory(archive_directory, [each.name for each in config.scheduler])
+            require_shared_directory(
+                archive_directory, [each.name for each in config.scheduler], is_marked=is_marked
+            )
             path.parent.mkdir(parents=True, exist_ok=True)
             if names := copy_missing_files(archive_directory, get_archive_copy_path(path)):
                 errors.append(f"a purge has deleted {names[0]} meanwhile")
@@ -144,8 +147,9 @@ async def restore_backup(
         with run_child_etcd(command) as process:
             async with StoreClient(config, name, [staging_member]) as client:
                 source_generation = await _read_source_generation(client, process)
+                is_marked = await client.get(MARKED_SITE_KEY) is not None
                 if generation is None and await client.get_entry(LEADER_KEY) is not None:
-                    _require_generation_records(config)
+                    _require_generation_records(config, is_marked=is_marked)
                 generation = _select_generation(config, name, digest, source_generation, generation)
                 await clear_space_alarms(client)
                 try:  # Exactly these writes, so that all members restore the same revisions.
@@ -159,7 +163,7 @@ async def restore_backup(
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
         for path in sorted({source.absolute(), source.resolve()}):  # `source` may be a symbolic link.
-            _restore_archive(config, path)
+            _restore_archive(config, path, is_marked=is_marked)
         _record_generation(config, name, digest, generation)
         (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
         if is_repeatable:
@@ -186,9 +190,11 @@ def _read_revocations(config: SiteConfig) -> list[tuple[bytes, bytes]]:
         raise InvalidInputError(f"cannot read the revoked tokens in {directory}: {error}") from None
 
 
-def _require_generation_records(config: SiteConfig) -> None:
+def _require_generation_records(config: SiteConfig, *, is_marked: bool) -> None:
     try:
-        require_shared_directory(Path(config.output_directory), [each.name for each in config.scheduler])
+        require_shared_directory(
+            Path(config.output_directory), [each.name for each in config.scheduler], is_marked=is_marked
+        )
     except OSError as error:
         raise InvalidInputError(
             f"output_directory records the generations and revoked tokens: {error}; mount it, or, if it is "
@@ -196,12 +202,16 @@ def _require_generation_records(config: SiteConfig) -> None:
         ) from None
 
 
-def _restore_archive(config: SiteConfig, source: Path) -> None:
+def _restore_archive(config: SiteConfig, source: Path, *, is_marked: bool) -> None:
     copy_path = get_archive_copy_path(source)
     if config.archive_directory is None or not any(copy_path.glob("[!.]*")):
         return
     try:
-        require_shared_directory(Path(config.archive_directory), [each.name for each in config.scheduler])
+        # A copy that has replaced a lost archive has no markers yet.
+        is_marked &= not all(Path(config.archive_directory, p.name).exists() for p in copy_path.glob("[!.]*"))
+        require_shared_directory(
+            Path(config.archive_directory), [each.name for each in config.scheduler], is_marked=is_marked
+        )
         copy_missing_files(copy_path, Path(config.archive_directory))
     except OSError as error:
         raise InvalidInputError(

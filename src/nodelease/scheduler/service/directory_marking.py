@@ -5,7 +5,12 @@ import logging
 import os
 from pathlib import Path
 
-from nodelease.directory_markers import MARKER_DIRECTORY_NAME, create_marker, require_marker_majority
+from nodelease.directory_markers import (
+    MARKED_SITE_KEY,
+    MARKER_DIRECTORY_NAME,
+    create_marker,
+    require_marker_majority,
+)
 from nodelease.file_calls import start_file_call
 from nodelease.mounts import find_mount_point
 from nodelease.protocol.errors import UnavailableError
@@ -35,13 +40,16 @@ class MarkerWriter:
         """The marker of a single replica is a majority, so it keeps the mount point in the store."""
         key, is_single_replica = f"{MOUNT_POINT_PREFIX}{self._directory}", len(self._scheduler_names) == 1
         stored_mount_point = self._mount_point = await _load_text(client, key) if is_single_replica else ""
-        last_error = ""
+        last_error, is_recorded = "", False
         while True:
             try:
                 await start_file_call(self.update_marker)
                 if is_single_replica and self._mount_point != stored_mount_point:
                     await client.put(key, os.fsencode(self._mount_point))
                     stored_mount_point = self._mount_point
+                if self._verified_id is not None and not is_recorded:
+                    await client.put(MARKED_SITE_KEY, b"1")
+                    is_recorded = True
                 last_error = ""
             except (OSError, UnavailableError) as error:
                 if str(error) != last_error:
