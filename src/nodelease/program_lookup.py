@@ -31,7 +31,11 @@ def explain_missing_program(
     if program.startswith("/"):
         cause = "does not exist"
     for directory in directories:
-        mode = _read_mode(path := os.path.join(working_directory, directory, program))
+        try:
+            mode = _read_mode(path := os.path.join(working_directory, directory, program))
+        except PermissionError:  # A search of PATH skips such a directory.
+            cause = "is in a directory that the user cannot enter" if "/" in program else cause
+            continue
         if stat.S_ISREG(mode) and mode & 0o111:
             errors = (
                 explain_missing_program(name, working_directory, search_path, checks_interpreter=False)
