@@ -121,6 +121,7 @@ class EventArchive:
         """Return the segments up to `sealed_sequence` in order, and why archived ones may be missing.
 
         Each segment names its predecessor, which leaves out those that a failover or a restore has abandoned.
+        Of two with the same last sequence number, the earlier may be from a former store.
         """
         all_names, error = set(self._stored_sizes), ""
         if self._directory is not None:
@@ -131,7 +132,7 @@ class EventArchive:
                 file_names, error = [], f"cannot list the event archive: {timeout}"
             all_names.update(_parse_names(file_names))
         names: list[SegmentName] = []
-        for name in sorted(all_names, key=lambda name: (name.last_sequence, name.term), reverse=True):
+        for name in sorted(all_names, key=lambda n: (n.last_sequence, n.end_time_ms, n.term), reverse=True):
             next_sequence = names[-1].after_sequence if names else sealed_sequence
             if name.last_sequence <= next_sequence and not (names and name.term > names[-1].term):
                 names.append(name)
