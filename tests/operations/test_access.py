@@ -291,7 +291,11 @@ def test_logs_of_the_scheduler_and_the_agent_have_the_request_id_and_the_epoch(s
     request = site.alice.request_urgent(["true"], nodes=1, **URGENT)
     site.alice.wait_for_urgent(request.id, timeout_s=60)
     epoch = site.admin.get_node_history(request.nodes[0]).ownerships[-1].epoch
-    for name in ("scheduler*", request.nodes[0]):
+
+    def has_record(name):
         lines = [line for path in site.cluster.state_directory.glob(f"*/{name}.log") for line in path.open()]
         records = [json.loads(line) for line in lines if request.id in line]
-        assert (request.id, epoch) in [(record["request_id"], record["epoch"]) for record in records]
+        return (request.id, epoch) in [(record["request_id"], record["epoch"]) for record in records]
+
+    # An agent defers its log during a handoff.
+    wait_until(lambda: all(map(has_record, ("scheduler*", request.nodes[0]))), 30, "the records in both logs")
