@@ -10,6 +10,6 @@
 explicit variables, which replace the run's.
 
 **Cost.** Three more variables. A program that passes all of `os.environ` as a step's `environment` now gives every rank
-its own GPUs. The run's own command still gets the run's values.
+the caller's GPUs. The run's own command still gets the run's values.
 
 **Test.** `tests/reproductions/clients/step_ignores_callers_variables.py`.

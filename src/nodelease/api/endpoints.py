@@ -14,6 +14,7 @@ from msgspec import Meta
 from nodelease.api.authentication import require_role
 from nodelease.api.call_order import CallOrder
 from nodelease.protocol.errors import InvalidInputError, TooLargeError
+from nodelease.protocol.json_keys import require_unique_fields, require_unique_keys
 from nodelease.protocol.resources import Duration, Principal, Role, Spec
 from nodelease.protocol.validation import create_validation_error
 
@@ -131,10 +132,13 @@ async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
         )
     try:
         try:
-            return msgspec.json.decode(body, type=body_type)
+            value = msgspec.json.decode(body, type=body_type)
         except msgspec.ValidationError as error:
             document = msgspec.json.decode(body) if len(body) <= MAX_QUOTED_BODY_BYTES else msgspec.UNSET
             raise create_validation_error(error, document, body_type) from None
+        # The pilot checks the tasks of a large submission one by one, so that its event loop keeps running.
+        (require_unique_keys if len(body) <= MAX_QUOTED_BODY_BYTES else require_unique_fields)(body)
+        return value
     except RecursionError:
         raise InvalidInputError("the request body is nested deeper than any field's type") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

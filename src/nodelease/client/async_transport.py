@@ -20,6 +20,7 @@ from nodelease.client.transport import (
     create_headers,
     create_tls_context,
     get_timeout,
+    reload_authorities,
 )
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
@@ -43,6 +44,7 @@ class _LoopState:
 
 class AsyncTransport:
     def __init__(self, config: ClientConfig) -> None:
+        self._config = config
         self._context = create_tls_context(config)
         self._headers = create_headers(config)
         self._states: dict[asyncio.AbstractEventLoop, _LoopState] = defaultdict(_LoopState)
@@ -70,6 +72,7 @@ class AsyncTransport:
                 location, queue_id = map(response.headers.get, ("Location", QUEUE_ID_HEADER))
                 return Response(response.status, location, await response.read(), queue_id)
         except aiohttp.ClientConnectorCertificateError as error:
+            reload_authorities(self._context, self._config, error)
             raise error.certificate_error from None
         except aiohttp.ClientConnectorError as error:
             raise error.os_error from None

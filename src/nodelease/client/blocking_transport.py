@@ -21,6 +21,7 @@ from nodelease.client.transport import (
     create_headers,
     create_tls_context,
     get_timeout,
+    reload_authorities,
 )
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
@@ -28,6 +29,7 @@ from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
 class BlockingTransport:
     def __init__(self, config: ClientConfig) -> None:
+        self._config = config
         self._context = create_tls_context(config)
         self._headers = create_headers(config)
         self._resolver = Resolver()
@@ -49,6 +51,7 @@ class BlockingTransport:
                 connection.close()
                 if is_reused and isinstance(error, ConnectionError | ssl.SSLError):
                     continue  # The server closed the connection while it was idle.
+                reload_authorities(self._context, self._config, error)
                 raise
             idle.append(connection)
             if self._idle.get((os.getpid(), address)) is not idle:  # `close` was called meanwhile.

@@ -2,13 +2,13 @@
 
 import json
 import re
-from collections import Counter
 from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import Any
 
 from nodelease.client.specs import PathLike, create_spec, parse_ranges, validate_command
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.json_keys import UNIQUE_KEY_DECODER
 from nodelease.protocol.tasks import TaskSpec
 
 MAX_LINE_LENGTH = 8 * 2**20
@@ -61,19 +61,9 @@ def iterate_lines(path: PathLike) -> Iterator[str]:
         raise InvalidInputError(f"the task file {path} contains no tasks")
 
 
-def _create_object(items: list[tuple[str, Any]]) -> dict[str, Any]:
-    if len(document := dict(items)) < len(items):
-        ((key, _),) = Counter(key for key, _ in items).most_common(1)
-        raise InvalidInputError(f"the key {key!r} has more than one value")
-    return document
-
-
-_DECODER = json.JSONDecoder(object_pairs_hook=_create_object)
-
-
 def _parse_row(row: str, defaults: Mapping[str, Any]) -> TaskSpec:
     try:
-        document, cause = _DECODER.decode(row), "the value is no object"
+        document, cause = UNIQUE_KEY_DECODER.decode(row), "the value is no object"
     except json.JSONDecodeError as error:
         document, cause = None, f"it is not valid JSON at character {error.colno} ({error.msg})"
     except (ValueError, RecursionError):

@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import Coroutine, Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import urlsplit
 
@@ -67,6 +67,13 @@ def create_tls_context(config: ClientConfig) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=config.ca_file)
     except OSError as error:
         raise InvalidInputError(f"cannot load ca_file={config.ca_file!r}: {error}") from None
+
+
+def reload_authorities(context: ssl.SSLContext, config: ClientConfig, error: BaseException) -> None:
+    """After a failed verification, let the retry trust what a rotation has added to `ca_file`."""
+    if isinstance(error, ssl.SSLCertVerificationError) and config.ca_file:
+        with suppress(OSError):  # The file may be in the middle of its replacement.
+            context.load_verify_locations(config.ca_file)
 
 
 def create_headers(config: ClientConfig) -> dict[str, str]:

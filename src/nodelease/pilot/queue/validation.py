@@ -28,6 +28,7 @@ from nodelease.pilot.queue.pages import PageSource
 from nodelease.protocol.commands import validate_arguments, validate_context
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.inheritance import Inheritance, validate_inheritance
+from nodelease.protocol.json_keys import require_unique_keys
 from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import create_validation_error
 
@@ -178,7 +179,11 @@ def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT
     if (byte_count := len(item)) > MAX_ENTRY_BYTES:
         raise RefusedError(f"{parameter} has {byte_count=}, above {MAX_ENTRY_BYTES=}")
     try:
-        return msgspec.json.decode(item, type=value_type)
+        value = msgspec.json.decode(item, type=value_type)
+        require_unique_keys(bytes(item))
+        return value
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{parameter}: {error}") from None
     except msgspec.ValidationError as error:
         try:
             document = msgspec.json.decode(item)
