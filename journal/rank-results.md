@@ -20,7 +20,7 @@ The leader ended every open rank at the walltime. That timer decided things that
 | Store the run at each rank's exit | 4,000 writes of a record with 4,000 ranks |
 | **Store it 1 s after a rank's exit** | Chosen. An exit is lost only if its agent and the leader both die in that second |
 
-None was timed; the rejected ones were not built.
+None was timed; the rejected ones were not built. The loss after the walltime was [removed later](bugs/walltime-shortens-silence-timeout.md).
 
 ## What the change broke
 

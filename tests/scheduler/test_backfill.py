@@ -92,13 +92,15 @@ def test_forward_step_of_cluster_time_at_a_failover_kills_no_command():
     assert cluster.get_run(job_id).state == "succeeded"
 
 
-def test_command_of_an_earlier_term_is_lost_after_its_walltime_on_a_silent_node(monkeypatch):
+def test_command_of_an_earlier_term_is_lost_after_the_outage_limit_on_a_silent_node(monkeypatch):
     monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts())
     cluster = Cluster(1)
     job_id = cluster.submit_job(1, 100)
     cluster.elect_leader()
     cluster.agents["n00"].is_muted = True
-    cluster.advance_time(100 + Timeouts().node_timeout_s)
+    cluster.advance_time(Timeouts().outage_limit_s - 1)
+    assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["running"]
+    cluster.advance_time(1)
     assert [rank.state for rank in cluster.get_run(job_id).ranks] == ["lost"]
 
 

@@ -268,14 +268,17 @@ def test_starting_pilot_gets_the_size_of_a_resize(node_count):
     assert len(cluster.list_nodes_of("pilot:b")) == node_count
 
 
+OUTAGE_TIMEOUTS = replace(TIMEOUTS, node_timeout_s=15, pilot_lease_s=60, outage_limit_s=60)
+
+
 @pytest.mark.parametrize(
     ("has_reported_start", "silence_s", "expected_state"),
-    [(True, 19, "running"), (True, 20, "lost"), (False, 44, "starting"), (False, 46, "lost")],
+    [(True, 59, "running"), (True, 60, "lost"), (False, 59, "starting"), (False, 61, "lost")],
 )
 def test_silent_rank_is_lost_only_when_no_report_can_be_in_transit(
     has_reported_start, silence_s, expected_state, monkeypatch
 ):
-    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, node_timeout_s=15))
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", OUTAGE_TIMEOUTS)
     cluster = Cluster(1)
     [agent] = cluster.agents.values()
     run_id = cluster.request_urgent(1, deadline_s=30, walltime_s=5, start_after_s=1.0)
@@ -300,7 +303,7 @@ def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
 
 
 def test_walltime_counts_from_a_late_start_also_after_an_extension(monkeypatch):
-    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", replace(TIMEOUTS, node_timeout_s=15))
+    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", OUTAGE_TIMEOUTS)
     cluster = Cluster(2)
     request_id = cluster.request_urgent(2, walltime_s=5, grace_s=0)
     run = cluster.scheduler.get_run("urgent", request_id)
@@ -312,9 +315,10 @@ def test_walltime_counts_from_a_late_start_also_after_an_extension(monkeypatch):
         cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
         expected_end_time_s = pytest.approx(run.record.start_time_s + 4.5 + walltime_s)
         assert [node.end_time_s for node in run.nodes.values()] == 2 * [expected_end_time_s]
+        assert run.record.end_time_s == expected_end_time_s
     for agent in cluster.agents.values():
         agent.is_muted = True
-    cluster.advance_time(15 + 11)
+    cluster.advance_time(OUTAGE_TIMEOUTS.outage_limit_s - 1)
     assert run.record.state == "running"
     cluster.advance_time(1)
     assert run.record.state == "failed"

@@ -366,3 +366,20 @@ def test_restarted_job_precedes_the_queue(cluster):
         ("running", 1),
         ("queued", 0),
     ]
+
+
+@pytest.mark.parametrize(
+    ("is_outage", "timeout_s"), [(False, TIMEOUTS.node_lease_s), (True, TIMEOUTS.outage_limit_s)]
+)
+@pytest.mark.parametrize("does_return", [False, True])
+def test_walltime_shortens_no_timeout_of_a_silent_rank(cluster, kind, is_outage, timeout_s, does_return):
+    run_id = (cluster.submit_job if kind == "job" else cluster.request_urgent)(1, walltime_s=5)
+    cluster.run_for(1)
+    [name] = cluster.get_run(run_id).nodes
+    for silent_name in cluster.agents if is_outage else [name]:
+        cluster.agents[silent_name].is_muted = True
+    cluster.run_for(timeout_s - 1)
+    if does_return:
+        cluster.report_fields(name, is_muted=False, exit_code=0)
+    cluster.run_for(2)
+    assert cluster.get_states(run_id) == (("succeeded", ["exited"]) if does_return else ("failed", ["lost"]))

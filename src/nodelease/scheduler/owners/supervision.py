@@ -282,7 +282,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         last_heard_s = max(since_times_s.values())
         for name in silent_names:
             since_s = since_times_s[name] if is_supervised else last_heard_s
-            lost_times_s[name] = min(since_s + timeout_s, _compute_walltime_loss_time(ledger, run, name))
+            lost_times_s[name] = since_s + timeout_s
     lost_names = sorted(
         (name for name in silent_names if lost_times_s[name] <= now_s), key=since_times_s.__getitem__
     )
@@ -304,17 +304,6 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     if lost_names:
         ledger.mark_run(run)
         _advance_run(ledger, run)
-
-
-def _compute_walltime_loss_time(ledger: Ledger, run: Run, name: str) -> float:
-    """Agents enforce the walltime, and only they know how a command ended. A rank without a report is lost.
-
-    A wall-clock step can move cluster time forward at a failover, so a node that reports keeps its command.
-    """
-    is_started = run.record.rank_states[run.ranks[name]] == "running"
-    last_start_time_s = -math.inf if is_started else get_last_start_time(ledger, run)
-    times_s = (_get_silence_start(ledger, name), last_start_time_s, run.record.end_time_s or 0.0)
-    return max(times_s) + ledger.timeouts.node_timeout_s
 
 
 def _is_outage(ledger: Ledger) -> bool:
