@@ -13,4 +13,11 @@ pilots were killed, and started again after 1 s. Requests continued. The new ter
 
 The losses of the first two fit [late answers to a request](mass-emptying-loses-term.md), and no expired lease. The third was not traced, and may include
 expired leases. The model agents needed 40 s or more to reconnect, with one handshake thread for 1,000 of them, so none of this shows the timing of real nodes.
-It has no test.
+
+The [release of slow nodes](slow-adoption-releases-live-nodes.md) is fixed.
+
+**Why the rest stays.** If the schedulers and a pilot's process are down together for `node_lease_s`, nobody renews the lease. A node cannot tell that
+from its own partition, in which the pilot repeats its attempts after the lease. A node that waited for `outage_limit_s` would run two attempts at once,
+unless the tasks of every dead node waited that long too. A site can choose that with `node_lease_s`.
+
+**Test.** `test_tasks_outlive_an_outage_of_the_schedulers_and_their_pilot` in `tests/pilot/test_adoption.py` is expected to fail.

@@ -6,6 +6,7 @@ from functools import partial
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.allocation.workload import NodeRelease, Progress, is_useful_size
+from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.dispatch.wait_reasons import explain_backlog
@@ -21,7 +22,11 @@ WAIT_REASON_INTERVAL_S = 1.0  # Finding the reason reads every node.
 
 class TaskWorkload:
     def __init__(
-        self, dispatcher: Dispatcher, negotiator: Negotiator, read_clock_s: Callable[[], float]
+        self,
+        dispatcher: Dispatcher,
+        negotiator: Negotiator,
+        timeouts: Timeouts,
+        read_clock_s: Callable[[], float],
     ) -> None:
         self._dispatcher = dispatcher
         self._queue = dispatcher.queue
@@ -30,6 +35,9 @@ class TaskWorkload:
         self._refill_s = 0.0
         self._wait_reason = (-math.inf, "")  # With the time at which it was found.
         self._unfit_since_s: dict[str, float] = {}  # By node.
+        self._timeouts = timeouts
+        self._unadopted_count = 0  # Of the nodes of an earlier incarnation that have not answered this one.
+        self._adopted_at_s = -math.inf  # When that count last fell.
 
     def get_node_demand(self, max_duration_s: float) -> int:
         queue = self._queue
@@ -105,6 +113,14 @@ class TaskWorkload:
     def take_losses(self) -> list[NodeLoss]:
         return self._queue.node_losses.take_losses()
 
+    def _is_adoption_progressing(self, now_s: float) -> bool:
+        """While agents still give a new process their first answers, others may be queued behind them."""
+        count = sum(session.has_unknown_attempts for session in self._dispatcher.granted_sessions.values())
+        if count < self._unadopted_count:
+            self._adopted_at_s = now_s
+        self._unadopted_count = count
+        return now_s < self._adopted_at_s + self._timeouts.node_timeout_s
+
     def list_unusable_nodes(self) -> list[NodeRelease]:
         dispatcher, now_s, releases = self._dispatcher, self._read_clock_s(), []
         required_sizes = list_minimal_sizes(self._list_waiting_sizes())
@@ -112,7 +128,10 @@ class TaskWorkload:
             each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
         }
         earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
+        is_adoption_progressing = self._is_adoption_progressing(now_s)
         for node, session in dispatcher.granted_sessions.items():
+            if session.has_unknown_attempts and is_adoption_progressing:
+                continue
             if dispatcher.is_silent(session, timeout_fraction=1.0):
                 detail = f"its agent at {session.record.address} does not answer the pilot"
                 releases.append(NodeRelease(node, "unreachable", detail))

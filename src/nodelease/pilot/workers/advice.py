@@ -46,7 +46,7 @@ class AdvisedWorkload(TaskWorkload):
         timeouts: Timeouts,
         read_clock_s: Callable[[], float],
     ) -> None:
-        super().__init__(dispatcher, negotiator, read_clock_s)
+        super().__init__(dispatcher, negotiator, timeouts, read_clock_s)
         self.pool = pool
         self._timeouts = timeouts
         self._costs: dict[int, _ReportedCost] = {}  # By worker id.
