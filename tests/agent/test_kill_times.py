@@ -6,7 +6,7 @@ from nodelease.agent.effects import SetKillTimer
 from nodelease.agent.fence import Fence
 from nodelease.config import Timeouts
 from nodelease.protocol.node import NodeDescription
-from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE
+from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, Driver
 
 
 def run_fence(grant, *, teardown_s=0.0, revoke=None):
@@ -38,3 +38,12 @@ def test_notice_outlasts_the_node_lease_without_the_pilot():
 def test_loan_has_time_for_memory_that_no_prediction_has_covered():
     exit_duration_s = 4.4  # Of 24 GiB without the agent; see journal/heavy-victims.md.
     assert run_fence(LOAN) + exit_duration_s <= LOAN.end_by_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspension pauses only tasks' time limits")
+def test_suspension_counts_against_no_walltime():
+    fence = Driver([RANK_GRANT, True]).fence
+    fence.handle_suspension(1.0)
+    fence.handle_resumption(RANK_GRANT.end_by_s - 1)
+    fence.handle_timer(RANK_GRANT.end_by_s + 1)
+    assert fence.state == "owned"

@@ -89,3 +89,14 @@ def test_outcome_with_unsaved_files_does_not_outlast_a_reboot(restart_spool):
     write_record(descriptor, 0, record._replace(kernel_boot_id="earlier"))
     os.close(descriptor)
     assert restart_spool()[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spool is not synced")
+def test_unconfirmed_outcome_survives_a_power_loss(tmp_path, restart_spool, monkeypatch):
+    path, synced_contents = tmp_path / "spool" / "outcomes", [b""]
+    for name in ("fsync", "fdatasync"):
+        monkeypatch.setattr(os, name, lambda _: synced_contents.append(path.read_bytes()))
+    spool, _ = restart_spool()
+    spool.add_outcome("q", create_outcome(1))
+    path.write_bytes(synced_contents[-1])  # All that a power loss must keep.
+    assert restart_spool()[1] == [SpoolRecord("q", create_outcome(1))]

@@ -1,9 +1,12 @@
+import os
+import signal
 from pathlib import Path
 
 import pytest
 
 from nodelease import Client
 from nodelease.config import load_site_config
+from nodelease.scheduler.service.cleanup import MOUNT_RETRY_INTERVAL_S
 from nodelease.verify.waiting import wait_until
 
 
@@ -11,8 +14,16 @@ def is_forgotten(client):
     return any(event.kind == "deleted" for event in client.list_events(after=0))
 
 
-@pytest.mark.parametrize("exceeds_timeout", [False, True])
-def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(start_cluster, patch_daemons, exceeds_timeout):
+IN_MEMORY_ONLY = pytest.mark.xfail(strict=True, reason="only the leader's memory lists the files that remain")
+
+
+@pytest.mark.parametrize(
+    ("exceeds_timeout", "has_failover"),
+    [(False, False), (True, False), pytest.param(True, True, marks=IN_MEMORY_ONLY)],
+)
+def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(
+    start_cluster, patch_daemons, exceeds_timeout, has_failover
+):
     if exceeds_timeout:
         patch_daemons("import nodelease.scheduler.service.cleanup as cleanup; cleanup.MOUNT_TIMEOUT_S = 1")
     cluster = start_cluster(1, 1, replicas=1)
@@ -27,12 +38,20 @@ def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(start_cluster, patch
         hidden_directory = directory.rename(directory.with_name("unmounted"))
         directory.symlink_to("absent")
         client.delete_pilot("tomo", force=True)
-        log_path = Path(next(p.log_file for p in cluster.list_processes() if p.role == "scheduler"))
+        scheduler = next(p for p in cluster.list_processes() if p.role == "scheduler")
+        log_path = Path(scheduler.log_file)
         wait_until(
             lambda: "cannot delete" in log_path.read_text() or is_forgotten(client), 60, "the first try"
         )
         if exceeds_timeout:
             wait_until(lambda: is_forgotten(client), 60, "the release of the name")
+        if has_failover:
+            os.kill(scheduler.pid, signal.SIGKILL)
+            wait_until(lambda: scheduler not in cluster.list_processes(), 60, "the exit of the scheduler")
         directory.unlink()
         hidden_directory.rename(directory)
-        wait_until(lambda: not list(directory.glob("tasks/*")), 60, "the deletion of the output")
+        if has_failover:
+            cluster.start_processes([scheduler.name])
+            client.list_pilots()
+        timeout_s = MOUNT_RETRY_INTERVAL_S + 1 if has_failover else 60
+        wait_until(lambda: not list(directory.glob("tasks/*")), timeout_s, "the deletion of the output")

@@ -170,3 +170,35 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
         )
     assert exit_codes == [0, 127]
     assert sorted(os.listdir(tmp_path / ".attempts-p")) == ["1.1", "before-restore-1.7"]
+
+
+@pytest.mark.parametrize(
+    "is_mounted",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no mount reads as no attempts"))],
+)
+def test_unpublished_success_of_version_3_is_published_once_the_mount_is_present(tmp_path, is_mounted):
+    queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
+    append_success(queue, staging_directory, is_version_3=True)
+    asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
+    publisher = Publisher(store, store, queue, InProcessPublisher())
+    directory = (tmp_path / "out").rename(tmp_path / ("out" if is_mounted else "unmounted"))
+    asyncio.run(publisher.recover())
+    directory.rename(tmp_path / "out")
+    asyncio.run(publisher.retry_publications(None))
+    assert (tmp_path / "out/1").is_dir()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no files for a lost attempt")
+def test_purge_deletes_the_output_of_a_lost_attempt_of_version_3():
+    queue, deleted_paths = TaskQueue(), []
+    append_tasks(queue, Submission(key="1", tasks=[TaskSpec(command=("true",))]))
+    for attempt, kind, exit_code in ((1, "lost", None), (2, "exited", 0)):
+        queue.append(Admitted(1))
+        queue.append(Placed(1, "node", 1))
+        queue.append(Ended(Outcome(AttemptId(1, attempt), 1, kind, exit_code, 1.0)))
+
+    async def delete_outputs(paths):
+        deleted_paths.extend(paths)
+
+    asyncio.run(purge_tasks(queue, TaskSelection(), delete_outputs))
+    assert deleted_paths

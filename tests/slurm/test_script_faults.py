@@ -1,0 +1,39 @@
+"""Urgent scripts with a wrong wall clock, or a hung `output_directory`."""
+
+import os
+import pwd
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from nodelease.config import Pool
+from nodelease.integrations.slurm import commands, scripts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapper compares two wall clocks")
+def test_script_does_not_start_late_if_the_clock_of_a_failed_bridge_was_ahead(tmp_path):
+    directories = scripts.ScriptDirectories(tmp_path / "scripts")
+    directory = directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
+    deadline_time, bridge_clock_offset_s = time.time() - 10, 3600
+    script, path = scripts.BatchScript("scan.sh", b"#!/bin/sh\necho started\n"), tmp_path / "slurm_script"
+    path.write_bytes(script.create_wrapper(directory, deadline_time + bridge_clock_offset_s, [], {}))
+    path.chmod(0o700)
+    assert subprocess.run([path], capture_output=True).stdout == b""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bridge reads files in its only thread")
+def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monkeypatch):
+    pool = Pool(partition="pool", max_nodes=1, urgent_partition="urgent")
+    system = commands.SlurmSystem(pool, tmp_path / "site.toml", tmp_path)
+    has_recovered = threading.Event()
+    monkeypatch.setattr(commands, "_read_job_rows", lambda *_: [])
+    monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and [])
+    with ThreadPoolExecutor() as executor:
+        listing = executor.submit(system.list_jobs)
+        has_returned = bool(wait([listing], timeout=2).done)
+        has_recovered.set()
+    listing.result()
+    assert has_returned
