@@ -49,6 +49,7 @@ REGRESSION_SEEDS = {
     "growth_shortly_before_an_advance_notice": 1013135,
     "growth_shortly_before_a_waiting_request": 1013496,
     "offer_of_an_emptied_node_beside_the_head": 1004025,
+    "job_is_queued_again_after_its_kills": 9002327,
 }
 FAILING_SEEDS = {
     "floor_would_have_to_move_over_time": 1005243,
@@ -56,7 +57,6 @@ FAILING_SEEDS = {
     "backfill_moves_the_head_beside_a_reservation": 1007982,
     "returned_node_stays_idle": 1008686,
     "idle_node_replaces_an_exiting_one": 9000582,
-    "job_is_queued_again_after_its_kills": 9002327,
     "head_is_delayed_when_its_nodes_are_due": 9004578,
     "node_of_a_lost_command_counts_as_feasible": 540,
 }

@@ -5,6 +5,7 @@ import pytest
 from nodelease.protocol.resources import NodeSelection, PilotResize
 from nodelease.scheduler.ownership.states import Fenced
 from tests.scheduler.harness import Cluster
+from tests.scheduler.test_reservations import create_reservation
 
 
 def start_busy_pilot(cluster, nodes, **fields):
@@ -50,3 +51,27 @@ def test_stop_does_not_extend_the_grace_of_a_drain():
     cluster.scheduler.stop_pilot(pilot, cluster.now_s)
     cluster.advance_time(1)
     assert list_notices_s(nodes) == [20]
+
+
+@pytest.mark.parametrize(("margin_s", "expected_count"), [(90, 3), (15, 0)])
+def test_no_task_is_killed_for_a_job_that_the_notice_would_move_into_a_reservation(margin_s, expected_count):
+    cluster = Cluster(4)
+    pilot, _ = start_busy_pilot(cluster, 1, max_nodes=4, notice_s=25)
+    create_reservation(cluster, 4, start_after_s=600)
+    job = cluster.submit_job(3, 600 - margin_s)
+    cluster.advance_time(29)
+    assert 4 - len(pilot.nodes) == expected_count
+    assert expected_count or cluster.get_run(job).planned_start_time > cluster.now_s + 600
+
+
+@pytest.mark.parametrize(("remaining_s", "expected_count"), [(1000, 3), (290, 5)])
+def test_no_task_is_killed_for_a_pilot_in_the_notice_period_of_its_walltime(remaining_s, expected_count):
+    cluster = Cluster(6)
+    cluster.start_pilot("ending", 1, demand=1, max_nodes=6, walltime_s=2000, notice_s=300)
+    donor = cluster.start_pilot("donor", 1, max_nodes=5)
+    cluster.publish_costs("donor", dict.fromkeys(donor.nodes, 100))
+    cluster.advance_time(2000 - remaining_s)
+    cluster.demands["ending"] = 6
+    cluster.publish_costs("ending", {})
+    cluster.advance_time(150)
+    assert len(donor.nodes) == expected_count

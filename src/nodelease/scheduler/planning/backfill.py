@@ -201,9 +201,11 @@ class QueuePlanner:
         if quotas is None:
             return False
         assignment = self._create_selector(demand, start_time_s, kill_time_s, quotas).select_nodes()
-        # A notice period can end after `kill_time_s`, and the entry would then delay the head.
-        is_late = self._plan.head is not None and _get_last_kill_time(assignment) > max(
-            kill_time_s, self._now_s
+        counts = claims.count_by_pool(assignment.kill_times_s)
+        # A notice period can end after `kill_time_s`. The entry may then delay the head or overlap a booking.
+        is_late = _get_last_kill_time(assignment) > max(kill_time_s, self._now_s) and (
+            self._plan.head is not None
+            or not self.timelines.find_quotas_by_shifts(demand, start_time_s, assignment.ready_time_s, counts)
         )
         if is_late or len(assignment.kill_times_s) < demand.node_count:
             for node in assignment.kill_times_s:
@@ -211,7 +213,6 @@ class QueuePlanner:
             return False
         assignment.commit_node_count = demand.node_count
         self._plan.assignments[demand.id] = assignment
-        counts = claims.count_by_pool(assignment.kill_times_s)
         self.timelines.add_bookings(demand, start_time_s, assignment.ready_time_s, dict(counts))
         return True
 

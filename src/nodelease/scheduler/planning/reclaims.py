@@ -22,7 +22,7 @@ from nodelease.scheduler.planning.results import (
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch
 
-MIN_RECIPIENT_WALLTIME_S = 60.0  # No task is killed for a pilot that ends this soon after the grace.
+MIN_RECIPIENT_WALLTIME_S = 60.0  # From the end of the grace until the recipient's own notice period.
 DRAIN = Demand("drain", "drain")
 
 
@@ -170,7 +170,8 @@ class SurplusBalancer:
         offers, policy = self._offers, self._ledger.policy
         if self._ledger.now_s < pilot.next_reclaim_time_s or pilot in self._plan.unserved_pilots:
             return False
-        if pilot.end_time_s < self._ledger.now_s + policy.reclaim_grace_s + MIN_RECIPIENT_WALLTIME_S:
+        last_launch_time_s = pilot.end_time_s - pilot.record.spec.get_end_notice_s()
+        if last_launch_time_s < self._ledger.now_s + policy.reclaim_grace_s + MIN_RECIPIENT_WALLTIME_S:
             return False
         if (
             offers.count_backlog_nodes(pilot) <= 0
