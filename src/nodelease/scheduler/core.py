@@ -290,7 +290,7 @@ class Scheduler:
         if not is_admin:
             limits.check_walltime_limit(self.ledger, walltime_s)
         if principal and run.record.urgent and run.ranks and walltime_s > run.record.spec.walltime_s:
-            limits.check_urgent_quota(self._set_time(now_s), principal, 0, now_s)
+            limits.check_extension_quota(self._set_time(now_s), principal, run, walltime_s)
         runs.extend_run(self._set_time(now_s), run, walltime_s)
 
     def cancel_run(self, run: Run, now_s: float) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
@@ -78,48 +79,107 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
             )
 
 
-def count_urgent_nodes(ledger: Ledger, user: str, *, with_restarts: bool = False) -> int:
-    """With `with_restarts`, a request that can still restart counts with the size that it would regain."""
-    return sum(
-        len(run.nodes)
-        if (run.ranks or run.stopping_ranks)
-        and not run.record.needs_restart
-        and not (with_restarts and run.record.restart_count < run.record.spec.restarts)
-        else run.record.spec.nodes
-        for run in ledger.open_runs.values()
-        if run.record.urgent and run.record.user == user
+class _QuotaUse(NamedTuple):
+    """The period in which a request may hold `node_count` nodes."""
+
+    start_time_s: float
+    end_time_s: float
+    node_count: int
+
+
+def _list_open_requests(ledger: Ledger, user: str) -> list[Run]:
+    return [run for run in ledger.open_runs.values() if run.record.urgent and run.record.user == user]
+
+
+def _count_request_nodes(run: Run) -> int:
+    is_running = (run.ranks or run.stopping_ranks) and not run.record.needs_restart
+    return len(run.nodes) if is_running else run.record.spec.nodes
+
+
+def count_urgent_nodes(ledger: Ledger, user: str) -> int:
+    return sum(map(_count_request_nodes, _list_open_requests(ledger, user)))
+
+
+def _compute_restart_duration(ledger: Ledger, spec: UrgentSpec, walltime_s: float) -> float:
+    return ledger.timeouts.node_timeout_s + spec.deadline_s - spec.start_after_s + walltime_s
+
+
+def _compute_quota_use(ledger: Ledger, run: Run, walltime_s: float) -> _QuotaUse:
+    """A request that can still restart counts with the size and the time that it would regain."""
+    record = run.record
+    assert record.urgent is not None
+    spec, restart_count = record.urgent.spec, record.spec.restarts - record.restart_count
+    end_time_s = record.end_time_s or run.deadline_time_s + record.spec.walltime_s
+    end_time_s = max(ledger.now_s, end_time_s + walltime_s - record.spec.walltime_s)
+    return _QuotaUse(
+        -math.inf if record.nodes else record.submit_time_s + spec.start_after_s,
+        end_time_s + restart_count * _compute_restart_duration(ledger, spec, walltime_s),
+        record.spec.nodes if restart_count else _count_request_nodes(run),
     )
 
 
 def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
     if principal.role != "admin":
         check_user_limits(ledger, spec, principal.user)
+    if (quota := _get_urgent_quota(ledger, principal)) is None:
+        return
     age_s = 0.0 if spec.sent_cluster_time_s is None else max(0.0, ledger.now_s - spec.sent_cluster_time_s)
     # The planner starts a request as early as it can, and counts `start_after_s` from the send time.
-    check_urgent_quota(ledger, principal, spec.nodes, ledger.now_s + max(0.0, spec.start_after_s - age_s))
+    start_time_s = ledger.now_s + max(0.0, spec.start_after_s - age_s)
+    end_time_s = ledger.now_s - age_s + spec.deadline_s + spec.walltime_s
+    end_time_s += spec.restarts * _compute_restart_duration(ledger, spec, spec.walltime_s)
+    runs = _list_open_requests(ledger, principal.user)
+    uses = [_compute_quota_use(ledger, run, run.record.spec.walltime_s) for run in runs]
+    for time_s, held_count in _iterate_held_counts([*uses, _QuotaUse(start_time_s, end_time_s, 0)]):
+        if start_time_s <= time_s <= max(start_time_s, end_time_s):
+            _check_urgent_quota(ledger, principal.user, quota, time_s, held_count, spec.nodes)
 
 
-def check_urgent_quota(ledger: Ledger, principal: Principal, node_count: int, start_time_s: float) -> None:
-    """An extension adds a `node_count` of 0. The user's reservations at `start_time_s` raise the quota."""
-    quota = principal.urgent_node_quota
-    if principal.has_default_quota:
-        site_count = _count_site_nodes(ledger)
-        quota = max((site_count + 1) // 2, ledger.policy.get_headroom(site_count))
-    if quota is None:
+def check_extension_quota(ledger: Ledger, principal: Principal, run: Run, walltime_s: float) -> None:
+    """A pending request was checked for its own start, beside `run` until its present end."""
+    if (quota := _get_urgent_quota(ledger, principal)) is None:
         return
+    runs = _list_open_requests(ledger, principal.user)
+    _check_urgent_quota(ledger, principal.user, quota, ledger.now_s, sum(len(each.nodes) for each in runs))
+    previous_end_time_s = _compute_quota_use(ledger, run, run.record.spec.walltime_s).end_time_s
+    end_time_s = _compute_quota_use(ledger, run, walltime_s).end_time_s
+    uses = [_compute_quota_use(ledger, r, walltime_s if r is run else r.record.spec.walltime_s) for r in runs]
+    for time_s, held_count in _iterate_held_counts(uses):
+        if previous_end_time_s < time_s <= end_time_s:
+            _check_urgent_quota(ledger, principal.user, quota, time_s, held_count)
+
+
+def _iterate_held_counts(uses: list[_QuotaUse]) -> Iterator[tuple[float, int]]:
+    """Yield the start time of each of `uses`, with the nodes of those that have started and not ended."""
+    changes = [(use.start_time_s, False, use.node_count) for use in uses]
+    changes += ((use.end_time_s, True, -use.node_count) for use in uses)
+    held_count = 0
+    for time_s, is_end, difference in sorted(changes):
+        held_count += difference
+        if not is_end:
+            yield time_s, held_count
+
+
+def _get_urgent_quota(ledger: Ledger, principal: Principal) -> int | None:
+    if not principal.has_default_quota:
+        return principal.urgent_node_quota
+    site_count = _count_site_nodes(ledger)
+    return max((site_count + 1) // 2, ledger.policy.get_headroom(site_count))
+
+
+def _check_urgent_quota(
+    ledger: Ledger, user: str, quota: int, time_s: float, held_count: int, node_count: int = 0
+) -> None:
+    """An extension adds a `node_count` of 0. The reservations of `user` at `time_s` raise `quota`."""
     reserved_count = sum(
         record.spec.nodes
         for record in ledger.reservations.values()
-        if record.spec.user == principal.user and record.start_time_s <= start_time_s < record.end_time_s
+        if record.spec.user == user and record.start_time_s <= time_s < record.end_time_s
     )
-    held_count = count_urgent_nodes(ledger, principal.user, with_restarts=True)
-    if not node_count:  # A pending request was checked for its own start, beside the one that is extended.
-        runs = (run for run in ledger.open_runs.values() if run.record.urgent)
-        held_count = sum(len(run.nodes) for run in runs if run.record.user == principal.user)
     if held_count + node_count > max(quota, reserved_count):
         raise ForbiddenError(
             f"{'$nodes and ' if node_count else ''}the {held_count} nodes of open requests exceed "
-            f"$urgent_node_quota of user {principal.user!r}; ask for a token with a larger one",
+            f"$urgent_node_quota of user {user!r}; ask for a token with a larger one",
             **({"nodes": node_count} if node_count else {}),
             urgent_node_quota=quota,
         )
