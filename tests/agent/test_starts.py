@@ -305,3 +305,34 @@ def test_spawn_passes_bytes_that_are_not_utf_8(tmp_path):
         )
     assert os.waitpid(pid, 0)[1] == 0
     assert (tmp_path / "output").read_bytes().split() == [b"caf\xe9"] * 4
+
+
+def test_start_that_outlasts_the_time_limit_is_an_error_of_the_node():
+    async def run_task():
+        async with open_patched_site(LOOKUP_SCRIPT) as site:
+            (site.directory / "run/hung").touch()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "true", time_limit_s=0.05)
+            assert "cannot start the command" in (await pilot.receive_outcome(1)).node_error
+
+    asyncio.run(run_task())
+
+
+STALLED_INIT_SCRIPT = """
+import time
+from nodelease.agent.containment.starter import Starter
+start_attempt = Starter.start_attempt
+Starter.start_attempt = lambda self, start: (time.sleep({}), start_attempt(self, start))
+"""
+
+
+@pytest.mark.parametrize("delay_s", [0.7, 1.2])
+def test_command_that_starts_late_gets_its_whole_time_limit(delay_s):
+    async def run_task():
+        async with open_patched_site(STALLED_INIT_SCRIPT.format(delay_s)) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("sleep", "600"), time_limit_s=1)
+            outcome = await pilot.receive_outcome(1)
+            assert outcome.kind == "timed_out" and outcome.duration_s >= 1
+
+    asyncio.run(run_task())

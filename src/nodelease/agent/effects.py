@@ -71,13 +71,17 @@ class StartProcess(Message):
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
     is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
     time_out_at_s: float = math.inf  # The init kills it then, also while the agent is stopped.
+    time_limit_s: float = 0.0  # A command that starts late gets this long, also beyond `time_out_at_s`.
     optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
     result_target: ResultTarget | None = None
     queue_id: str = ""  # Of a task.
 
 
 class KillAttempt(Message):
-    """The attempt's outcome has `kind`, unless it has already ended or been signalled."""
+    """The attempt's outcome has `kind`, unless it has already ended or been signalled.
+
+    With "timed_out" it only resumes a stopped init, which alone knows when the command has started.
+    """
 
     attempt_id: AttemptId
     kind: OutcomeKind

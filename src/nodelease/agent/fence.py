@@ -230,7 +230,7 @@ class Fence:
         if self._suspended_at_s is None:
             self._suspended_at_s = now_s
         if (ownership := self._get_live_ownership()) is not None:
-            self._effects.append(SetTimeLimits([(attempt_id, math.inf) for attempt_id in ownership.running]))
+            self._effects.append(SetTimeLimits([(key, math.inf) for key, _ in ownership.list_time_limits()]))
         return self._finish_step(now_s)
 
     def handle_resumption(self, now_s: float) -> list[Effect]:
@@ -238,10 +238,7 @@ class Fence:
         if suspended_at_s is not None and (ownership := self._get_live_ownership()) is not None:
             for attempt in ownership.running.values():
                 attempt.time_out_at_s += now_s - max(suspended_at_s, attempt.started_at_s)
-            times_s = [
-                (attempt_id, attempt.time_out_at_s) for attempt_id, attempt in ownership.running.items()
-            ]
-            self._effects.append(SetTimeLimits(times_s))
+            self._effects.append(SetTimeLimits(ownership.list_time_limits()))
         return self._finish_step(now_s)
 
     def handle_unsaved_outcome(self, queue_id: str, outcome: Outcome, now_s: float) -> list[Effect]:
@@ -436,7 +433,9 @@ class Fence:
 
     def _kill_attempt(self, ownership: Ownership, attempt_id: AttemptId, kind: OutcomeKind) -> None:
         if (attempt := ownership.running.get(attempt_id)) is not None:
-            attempt.kill_kind, attempt.time_out_at_s = attempt.kill_kind or kind, math.inf
+            attempt.time_out_at_s = math.inf
+            if kind != "timed_out":  # Only the init's outcome shows that the command has had its time.
+                attempt.kill_kind = attempt.kill_kind or kind
             self._effects.append(KillAttempt(attempt_id, kind))
 
     def _publish_outcomes(self, ownership: Ownership, outcomes: Iterable[Outcome]) -> None:

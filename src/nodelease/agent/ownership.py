@@ -193,7 +193,13 @@ class Ownership:
             result_target=launch.result_target,
             queue_id=self.grant.queue_id,
             time_out_at_s=attempt.time_out_at_s,
+            time_limit_s=launch.time_limit_s or 0.0,
         )
+
+    def list_time_limits(self) -> list[tuple[AttemptId, float]]:
+        """Omit a limit that has expired here, because the init still applies it after a late start."""
+        times_s = ((attempt_id, attempt.time_out_at_s) for attempt_id, attempt in self.running.items())
+        return [(attempt_id, time_s) for attempt_id, time_s in times_s if time_s < math.inf]
 
     def apply_revoke_signal(self, revoke: Revoke) -> None:
         """A pilot's tasks get one signal. A run's command gets that of a Revoke also after its notice."""

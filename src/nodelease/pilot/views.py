@@ -166,7 +166,7 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
         task.peak_memory_mb = _convert_to_mb(outcome.peak_memory_bytes)
         if outcome.kind == "exited":
             task.exit_code, task.reason = outcome.exit_code, outcome.kill_reason or None
-        if outcome.kind == "timed_out":
+        if outcome.kind == "timed_out" and not outcome.node_error:
             task.reason = f"killed at its time limit of {entry.spec.time_limit_s:g} s"
         elif outcome.kind != "exited" or outcome.node_error:
             task.reason = explain_exhausted_attempts(status)

@@ -14,6 +14,8 @@ from nodelease.launch.output_filters import FilterWait
 from nodelease.protocol.attempts import Outcome, OutcomeKind
 from nodelease.result_directories import get_attempt_directory
 
+START_TIMEOUT_ERROR = "cannot start the command within time_limit_s"
+
 
 class Attempt(Struct, eq=False):
     start: StartProcess
@@ -21,6 +23,8 @@ class Attempt(Struct, eq=False):
     started_at_s: float
     pid: int = 0  # Of the main process, once it exists.
     is_starting: bool = True  # Until the exec has succeeded or failed, or the start is abandoned.
+    executed_at_s: float | None = None
+    is_start_timed_out: bool = False  # Its time limit has passed before the exec.
     start_by_s: float | None = None  # Set while the agent awaits its `RankStarted`.
     spawn: Spawn | None = None
     worker: Worker | None = None  # Set while its answer is awaited.
@@ -42,6 +46,11 @@ class Attempt(Struct, eq=False):
     conflict_count: int = 0  # That of `PrivateDirectories` at the start.
 
     @property
+    def time_out_at_s(self) -> float:
+        own_time_s = (self.executed_at_s or self.started_at_s) + self.start.time_limit_s
+        return max(self.start.time_out_at_s, own_time_s)
+
+    @property
     def is_awaiting_filters(self) -> bool:
         return self.filter_wait is not None and not self.filter_wait.is_ended
 
@@ -60,7 +69,7 @@ class Attempt(Struct, eq=False):
             self.duration_s,
             captures["stdout"].get_output() if captures else None,
             captures["stderr"].get_output() if captures else None,
-            self.node_error,
+            START_TIMEOUT_ERROR if self.is_start_timed_out and kind == "timed_out" else self.node_error,
             self.cpu_time_s,
             self.peak_memory_bytes,
             kill_reason=self.kill_reason,

@@ -217,6 +217,8 @@ class _Init:
                 self._pipes.open_grant(command)
                 self._supervisor.outcomes.open_grant(command, self._poller)
                 self._starter.open_grant(command)
+            case KillAttempt(kind="timed_out"):
+                self._supervisor.apply_time_limits(read_clock_s())
             case KillAttempt():
                 if (attempt := self._supervisor.attempts.get(command.attempt_id)) is not None:
                     self._supervisor.kill_attempt(attempt, command.kind)

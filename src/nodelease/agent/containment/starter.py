@@ -106,7 +106,7 @@ class Starter:
         if isinstance(error, StartMissedError):
             self._miss_start(attempt)
             return
-        attempt.is_starting = False
+        attempt.is_starting, attempt.executed_at_s = False, read_clock_s()
         if error is not None:
             message = f"cannot start the command: {error}"[:_MAX_ERROR_LENGTH]
             self._pipes.write_error(attempt, f"nodelease: {message}\n")

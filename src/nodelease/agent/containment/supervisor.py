@@ -163,10 +163,14 @@ class Supervisor:
         self.time_out_at_s = math.inf
         self.reap_children()  # A main process that has exited may have left filters.
         for attempt in list(self.attempts.values()):
-            if now_s >= attempt.start.time_out_at_s:
+            if attempt.is_starting and attempt.executed_at_s is None and self.has_executed(attempt):
+                attempt.executed_at_s = now_s
+            if now_s >= attempt.time_out_at_s:
+                if not attempt.kill_kind:
+                    attempt.is_start_timed_out = attempt.is_starting and attempt.executed_at_s is None
                 self.kill_attempt(attempt, "timed_out")
             else:
-                self.time_out_at_s = min(self.time_out_at_s, attempt.start.time_out_at_s)
+                self.time_out_at_s = min(self.time_out_at_s, attempt.time_out_at_s)
 
     def kill_all_attempts(self, kind: OutcomeKind) -> None:
         self.reap_children()  # A main process that has exited may have left filters.
