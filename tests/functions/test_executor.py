@@ -156,3 +156,14 @@ def test_oversized_call_fails_alone_and_a_received_value_does_not_stop_an_export
     assert [type(future.exception()) for future in futures] == [NoneType, InvalidInputError, NoneType]
     with Client() as client:
         assert [result.stdout for result in client.iterate_task_results("functions")] == [None, None]
+
+
+def test_call_runs_in_the_directory_of_its_submission(cluster, tmp_path, monkeypatch):
+    directories, futures = [tmp_path / name for name in "abc"], []
+    with Executor("functions") as executor, Executor("functions", working_directory=".") as fixed_executor:
+        for directory in directories:
+            directory.mkdir()
+            monkeypatch.chdir(directory)
+            futures.append(executor.submit(Path.cwd))
+        assert [future.result(TIMEOUT_S) for future in futures] == directories
+        assert fixed_executor.submit(Path.cwd).result(TIMEOUT_S) == tmp_path

@@ -13,7 +13,7 @@ import pandas
 import psutil
 import pytest
 
-from nodelease import Executor, InvalidInputError
+from nodelease import Executor, InvalidInputError, NodeleaseError
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -210,3 +210,29 @@ def test_worker_is_retired_before_its_node_goes(idle_client, signal_number):
         assert dask_client.gather(futures) == list(range(40))
     counts = client.get_task_summary("peers").counts
     assert counts["queued"] == counts["running"] == 0
+
+
+def test_append_is_repeated_only_after_the_file_is_truncated(client, tmp_path):
+    class RescheduledValue:
+        def __str__(self):
+            if "NODELEASE_NODE" in os.environ and not (tmp_path / "rescheduled").exists():
+                (tmp_path / "rescheduled").touch()
+                raise distributed.Reschedule
+            return "3"
+
+    def write_rows(last_value):
+        with dask.config.set({"dataframe.convert-string": False}):
+            frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": [0, 1, 2, last_value]}), 2)
+            options = {"single_file": True, "index": False, "header": False, "chunksize": 1}
+            return dask_client.compute(frame.to_csv(str(path), compute=False, **options))[0]
+
+    path = tmp_path / "all.csv"
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        with pytest.raises(NodeleaseError, match="could repeat rows"):
+            write_rows(RescheduledValue()).result(TIMEOUT_S)
+        (future := write_rows(3)).result(TIMEOUT_S)
+        path.unlink()
+        # Dask computes the lost result of `future` again, starting with the first partition.
+        client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
+        wait_until(lambda: path.exists() and path.read_text().split() == list("0123"), TIMEOUT_S, "all rows")
+        future.result(TIMEOUT_S)

@@ -12,6 +12,7 @@ from dask.dataframe.io.sql import _to_sql_chunk
 
 from nodelease import InvalidInputError, NodeleaseError
 from nodelease.functions.payloads import encode_call
+from nodelease.integrations.dask_appends import find_write_mode
 
 
 class PicklingExecutor(concurrent.futures.Executor):
@@ -79,3 +80,17 @@ def test_repeated_append_to_table_fails(writer, monkeypatch):
     monkeypatch.setenv("NODELEASE_ATTEMPT", "2")
     with pytest.raises(NodeleaseError, match="attempt=2"):
         dask.delayed(writer)().compute(scheduler=PicklingExecutor())
+
+
+def test_write_modes_of_a_graph(tmp_path):
+    def list_modes(*values):
+        graph = dask.base.collections_to_expr(list(values)).optimize().__dask_graph__()
+        tasks = dask._task_spec.convert_legacy_graph(dict(graph)).values()
+        return sorted(filter(None, map(find_write_mode, tasks)))
+
+    frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": range(6)}), npartitions=3) + 1
+    expected = ["append", "append", "truncate"]
+    assert list_modes(*frame.to_csv(str(tmp_path / "all.csv"), single_file=True, compute=False)) == expected
+    assert list_modes(frame.to_hdf(tmp_path / "all.h5", key="/data", mode="w", compute=False)) == expected
+    assert list_modes(frame.to_sql("events", "sqlite://", compute=False)) == ["append"] * 4
+    assert list_modes(frame.sum()) == []

@@ -1,9 +1,11 @@
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import parsl
+import psutil
 import pytest
 from parsl.executors.errors import BadStateException, InvalidResourceSpecification
 from parsl.executors.high_throughput.errors import ManagerLost
@@ -136,3 +138,81 @@ def test_managers_follow_the_backlog(client, tmp_path):
         (tmp_path / "finish").touch()
         assert add(*squares).result() == sum(value**2 for value in range(40))
         assert len(client.list_tasks("peers")) == 3
+
+
+@parsl.bash_app
+def run_script(script, stdout=None):
+    return script
+
+
+def reclaim_all_nodes(client):
+    client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
+
+
+INTERRUPTED_SCRIPT = "echo first; test $NODELEASE_ATTEMPT != 1 || sleep 1000; echo last"
+
+
+def test_stdout_keeps_earlier_apps_but_no_killed_attempt(client):
+    with parsl.load(create_executor_config()):
+        run_script("echo earlier", stdout="rows").result()
+        future = run_script(INTERRUPTED_SCRIPT, stdout="rows")
+        wait_until(lambda: "first" in Path("rows").read_text(), 120, "the first attempt")
+        reclaim_all_nodes(client)
+        future.result()
+    assert Path("rows").read_text().split() == ["earlier", "first", "last"]
+    assert not list(Path().glob(".nodelease*"))
+
+
+@pytest.fixture
+def shared_stdout_rows(client):
+    """The rows of a file to which another app has appended during a killed attempt."""
+    Path("rows").touch()
+    with parsl.load(create_executor_config()):
+        futures = [run_script(INTERRUPTED_SCRIPT, stdout="rows")]
+        wait_until(lambda: "first" in Path("rows").read_text(), 120, "the first attempt")
+        script = "test $NODELEASE_ATTEMPT != 1 || echo other; until grep -q last rows; do sleep 0.1; done"
+        futures.append(run_script(script, stdout="./rows"))
+        wait_until(lambda: "other" in Path("rows").read_text(), 120, "the other app")
+        reclaim_all_nodes(client)
+        assert [future.result() for future in futures] == [0, 0]
+    return Path("rows").read_text().split()
+
+
+def test_shared_stdout_keeps_the_rows_of_other_apps(shared_stdout_rows):
+    assert shared_stdout_rows.count("other") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with several writers is not truncated")
+def test_shared_stdout_has_no_rows_of_a_killed_attempt(shared_stdout_rows):
+    assert shared_stdout_rows.count("first") == 1
+
+
+WAITING_WORKFLOW = """
+import parsl, signal
+from nodelease.integrations.parsl import NodeleaseExecutor
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+parsl.load(parsl.Config(executors=[NodeleaseExecutor("peers")]))
+wait = parsl.bash_app(lambda: "sleep 1000")
+[wait() for _ in range(20)][0].result()
+"""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_end_of_the_workflow_cancels_only_its_apps(client, signal_number):
+    client.submit_tasks("peers", [["sleep", "1000"]])
+    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW], start_new_session=True) as workflow:
+        wait_until(lambda: len(client.list_tasks("peers")) == 21, 120, "the submission")
+        os.killpg(workflow.pid, signal_number)
+    wait_until(lambda: len(client.list_tasks("peers", state="cancelled")) == 20, 60, "the cancellation")
+    assert client.get_task("peers", 1).state != "cancelled"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the workflow's host cancels its apps")
+def test_apps_are_cancelled_if_the_watchdog_is_killed_too(client):
+    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW]) as workflow:
+        wait_until(lambda: len(client.list_tasks("peers")) == 20, 120, "the submission")
+        for process in [*psutil.Process(workflow.pid).children(), workflow]:
+            process.kill()
+    with parsl.load(create_executor_config()):
+        assert len(client.list_tasks("peers", state="cancelled")) == 20

@@ -107,3 +107,60 @@ rule write:
     subprocess.run(COMMAND, check=True)
     assert (tmp_path / "plain").read_text() == "buffered"
     assert (tmp_path / "handler").exists()
+
+
+@pytest.mark.parametrize("is_rewriting", [False, True])
+def test_next_run_cancels_the_task_of_a_complete_input(client, tmp_path, is_rewriting):
+    # The task outlives its job, like one that is queued again. `is_rewriting` marks the output as
+    # incomplete at the cancellation, like an attempt that has started since Snakemake's own check.
+    (tmp_path / "Snakefile").write_text(
+        f"""
+import atexit, os
+from nodelease.integrations.snakemake_markers import TaskMarkers
+
+if {is_rewriting} and os.path.exists("complete"):
+    TaskMarkers.cancel_earlier_tasks = lambda *_: [workflow.persistence.started(j) for j in workflow.dag.jobs]
+
+rule copy:
+    input: "rows"
+    output: "copy"
+    shell: "cp rows copy"
+
+rule write:
+    output: "rows"
+    run:
+        shell("touch rows")
+        atexit.register(os.system, "touch complete; sleep 1000")
+"""
+    )
+    with subprocess.Popen(COMMAND) as workflow:
+        wait_until((tmp_path / "complete").exists, 120, "the job's end")
+        workflow.kill()
+    subprocess.run([*COMMAND, "--unlock"], check=True)
+    workflow = subprocess.run(COMMAND, capture_output=True, text=True)
+    if is_rewriting:
+        assert "has left rows incomplete" in workflow.stderr + workflow.stdout
+        assert workflow.returncode == 1
+    else:
+        assert [task.state for task in client.list_tasks("peers")] == ["cancelled", "succeeded"]
+
+
+def test_updated_outputs_have_the_changes_of_one_attempt(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+workdir: "data"
+rule add_row:
+    output: update("a b"), update(directory("tables")), update("absent")
+    shell: "echo new | tee -a 'a b' tables/rows absent; test $NODELEASE_ATTEMPT != 1 || sleep 1000"
+"""
+    )
+    paths = [tmp_path / "data" / name for name in ("a b", "tables/rows", "absent")]
+    paths[1].parent.mkdir(parents=True)
+    for path in paths[:2]:
+        path.write_text("old\n")
+    with subprocess.Popen(COMMAND) as workflow:
+        wait_until(lambda: paths[2].exists() and paths[2].read_text(), 120, "the first attempt")
+        client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
+    assert workflow.returncode == 0
+    assert [path.read_text() for path in paths] == ["old\nnew\n", "old\nnew\n", "new\n"]
+    assert not list(tmp_path.glob("data/.snakemake/nodelease-backups/*"))

@@ -6,12 +6,14 @@ import os
 from collections.abc import Callable
 from functools import partial
 from types import FunctionType
-from typing import Any
+from typing import Any, Literal
 
 import cloudpickle
 
 from nodelease.functions.named_paths import CallPickler, pickle_with_paths
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+
+WriteMode = Literal["append", "truncate"]
 
 
 class _TaskPickler(CallPickler):
@@ -20,16 +22,15 @@ class _TaskPickler(CallPickler):
     has_append = False
 
     def reducer_override(self, obj: Any) -> Any:
-        class_name = f"{type(obj).__module__}.{type(obj).__name__}"
-        if class_name == "dask._task_spec.Task":
+        self.has_append |= get_write_mode(obj) == "append"
+        if _get_class_name(obj) == "dask._task_spec.Task":
             _refuse_process_local_lock(obj)
-            self.has_append |= _is_hdf_append(obj)
-        elif class_name == "fsspec.core.OpenFile":
-            self.has_append |= "a" in obj.mode
-        elif isinstance(obj, FunctionType):
-            if (obj.__module__, obj.__name__) == ("dask.array.core", "load_store_chunk"):
-                return partial, (_store_chunk,)
-            self.has_append |= obj.__name__ == "_to_sql_chunk"
+        elif (
+            isinstance(obj, FunctionType)
+            and obj.__module__ == "dask.array.core"
+            and obj.__name__ == "load_store_chunk"
+        ):
+            return partial, (_store_chunk,)
         return super().reducer_override(obj)
 
 
@@ -62,11 +63,27 @@ def _refuse_process_local_lock(task: Any) -> None:
         )
 
 
-def _is_hdf_append(task: Any) -> bool:
-    """The fourth argument of `_pd_to_hdf` has the options. Only mode="w" discards an earlier attempt."""
-    return _get_function_name(task) == "_pd_to_hdf" and not any(
-        options.get("mode") == "w" for options in task.args[3:]
+def get_write_mode(obj: Any) -> WriteMode | None:
+    """Return how a task writes if it contains `obj`, which is a task, a function or an argument."""
+    class_name = _get_class_name(obj)
+    if class_name == "dask._task_spec.Task" and _get_function_name(obj) == "_pd_to_hdf":
+        # The fourth argument has the options. Only mode="w" discards an earlier attempt.
+        return "truncate" if any(options.get("mode") == "w" for options in obj.args[3:]) else "append"
+    if class_name == "fsspec.core.OpenFile":
+        return "append" if "a" in obj.mode else "truncate" if "w" in obj.mode else None
+    return "append" if isinstance(obj, FunctionType) and obj.__name__ == "_to_sql_chunk" else None
+
+
+def create_append_error(attempt_description: str) -> NodeleaseError:
+    return NodeleaseError(
+        f"the Dask task appends to a file or table, so {attempt_description} could repeat rows; "
+        "discard the incomplete output and compute again, or write one file for each partition "
+        "with mode='w'"
     )
+
+
+def _get_class_name(obj: object) -> str:
+    return f"{type(obj).__module__}.{type(obj).__name__}"
 
 
 def _get_function_name(task: Any) -> str | None:
@@ -94,9 +111,5 @@ def _store_chunk(chunk: Any, target: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 def _run_first_attempt(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     if (attempt := int(os.environ["NODELEASE_ATTEMPT"])) > 1:
-        raise NodeleaseError(
-            f"the Dask task appends to a file or table, so {attempt=} could repeat rows; "
-            "discard the incomplete output and compute again, or write one file for each partition "
-            "with mode='w'"
-        )
+        raise create_append_error(f"{attempt=}")
     return function(*args, **kwargs)

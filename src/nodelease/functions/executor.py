@@ -58,6 +58,7 @@ class _Call:
     payload_path: Path | None
     inheritance: Inheritance  # The caller's environment and umask at `submit`.
     environment: dict[str, str]  # The executor's, with the caller's module path at `submit`.
+    working_directory: str  # The executor's, or else the caller's at `submit`.
 
 
 class Executor(concurrent.futures.Executor):
@@ -83,7 +84,7 @@ class Executor(concurrent.futures.Executor):
         # The random argument keeps workers with modules of an earlier run from serving this executor.
         self._command = (sys.executable, "-P", "-m", "nodelease.functions.worker", os.urandom(8).hex())
         self._default_spec = self._create_spec({})
-        self._working_directory = resolve_directory(working_directory)
+        self._working_directory = resolve_directory(working_directory) if working_directory else None
         self._environment = {"PYTHONHASHSEED": get_hash_seed(), **(environment or {})}
         self._module_directory = os.getcwd()
         self._export = export
@@ -135,6 +136,7 @@ class Executor(concurrent.futures.Executor):
         """Like `submit`, with `task_options` that override those of the executor."""
         spec = self._create_spec(task_options) if task_options else self._default_spec
         inheritance = capture_inheritance(self._export)
+        working_directory = self._working_directory or resolve_directory(None)
         request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_files.write_file)
         call = _Call(
             Future(),
@@ -142,6 +144,7 @@ class Executor(concurrent.futures.Executor):
             payload_path,
             inheritance,
             add_module_path(self._environment, self._module_directory),
+            working_directory,
         )
         with self._condition:
             if self._error is None and not self._is_shut_down:
@@ -224,10 +227,9 @@ class Executor(concurrent.futures.Executor):
                     self._is_sender_finished = True
                     self._condition.notify_all()
                     return
-                # A submission has one environment, so the batch ends where that changes.
-                _, group = next(
-                    itertools.groupby(self._unsent_calls, attrgetter("inheritance", "environment"))
-                )
+                # A submission has one environment and directory, so the batch ends where they change.
+                get_settings = attrgetter("inheritance", "environment", "working_directory")
+                _, group = next(itertools.groupby(self._unsent_calls, get_settings))
                 call_count = len(list(itertools.islice(group, MAX_BATCH_CALLS)))
                 calls = [self._unsent_calls.popleft() for _ in range(call_count)]
                 if self._is_cancel_requested:
@@ -252,8 +254,8 @@ class Executor(concurrent.futures.Executor):
             self._client.submit_tasks,
             self.pilot,
             [call.spec for call in calls],
-            key=os.urandom(16).hex(),
-            working_directory=self._working_directory,
+            key=self._create_submission_key(),
+            working_directory=calls[0].working_directory,
             environment=calls[0].environment,
             export=calls[0].inheritance,
         )
@@ -268,6 +270,9 @@ class Executor(concurrent.futures.Executor):
                 failures.update(dict.fromkeys(calls, error))
                 return {}
         return dict(item for group in groups.values() for item in self._submit_calls(group, failures).items())
+
+    def _create_submission_key(self) -> str:
+        return os.urandom(16).hex()
 
     def _wait_for_batch(self) -> None:
         """Return once `_sent_calls` has the ids of every task that the queue has accepted until now."""

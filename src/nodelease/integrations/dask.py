@@ -13,7 +13,9 @@ from distributed.core import Status
 from nodelease import Allocation, Client, Work, Worker
 from nodelease.client.specs import PathLike
 from nodelease.functions.dask_shuffles import HASH_SEED
+from nodelease.functions.dask_writes import WriteMode
 from nodelease.functions.module_path import add_module_path
+from nodelease.integrations.dask_appends import start_write
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
@@ -55,6 +57,7 @@ class NodeleaseCluster(distributed.LocalCluster):
                 dashboard_address=f"{host}:0",
                 scheduler_kwargs={"allowed_failures": ALLOWED_WORKER_LOSSES, "dashboard": False},
             )
+        self.scheduler.handlers["nodelease_start_write"] = self._start_write
         module = "nodelease.integrations.dask_worker"
         keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
@@ -91,6 +94,9 @@ class NodeleaseCluster(distributed.LocalCluster):
         if allocation is not None:
             allocation.close()
         return super().close(timeout)
+
+    def _start_write(self, key: Any, mode: WriteMode) -> bool:
+        return start_write(self.scheduler, key, mode)
 
     def _start_coroutine(self, coroutine: Any) -> Any:
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)

@@ -9,10 +9,12 @@ from typing import Any
 
 import dask
 import distributed
-from distributed.worker_state_machine import RescheduleEvent
+from distributed.worker_state_machine import ExecuteFailureEvent, RescheduleEvent
 
 from nodelease.agent.sentinel import Sentinel, fork_sentinel
+from nodelease.functions.dask_writes import create_append_error
 from nodelease.functions.module_path import restore_python_path
+from nodelease.integrations.dask_appends import find_write_mode
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
@@ -34,6 +36,17 @@ class ReclaimableWorker(distributed.Worker):
 
     async def execute(self, key: Any, *, stimulus_id: str) -> Any:
         """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
+        if mode := find_write_mode(self.state.tasks[key].run_spec):
+            if self.is_signalled:  # Another worker can still run it for the first time.
+                return RescheduleEvent(key=key, stimulus_id=stimulus_id)
+            run_id = self.state.tasks[key].run_id
+            try:
+                if not await self.scheduler.nodelease_start_write(key=key, mode=mode):
+                    raise create_append_error("another attempt")
+            except Exception as error:  # An exception from `execute` would close the worker.
+                return ExecuteFailureEvent.from_exception(
+                    error, key=key, run_id=run_id, stimulus_id=stimulus_id
+                )
         event = await super().execute(key, stimulus_id=stimulus_id)
         if self.sentinel is not None and self.sentinel.is_signalled():
             with contextlib.suppress(TimeoutError):

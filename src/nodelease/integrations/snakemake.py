@@ -1,8 +1,10 @@
 """A Snakemake executor that runs each job as a task of a pilot."""
 
+import asyncio
 import contextlib
 import os
 import shlex
+import shutil
 import sys
 import threading
 from collections.abc import AsyncIterator
@@ -19,13 +21,14 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 from nodelease.client.client import QueueClient
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
-from nodelease.integrations.snakemake_markers import TaskMarkers
+from nodelease.integrations.snakemake_markers import TaskMarkers, hash_path
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
 RESULT_WAIT_S = 0.5
+BACKUP_DIRECTORY = Path(".snakemake/nodelease-backups")
 
 
 @dataclass
@@ -50,11 +53,35 @@ common_settings = CommonSettings(
 )
 
 
+def _list_members(job: Any) -> list[Any]:
+    return list(job.jobs) if job.is_group() else [job]
+
+
 def _unprotect_outputs(job: Any) -> str:
     """Return a script's prefix. A killed attempt may have write-protected outputs, which fails the next."""
-    jobs = job.jobs if job.is_group() else [job]
-    paths = shlex.join(os.path.abspath(path) for each in jobs for path in each.protected_output)
+    paths = shlex.join(os.path.abspath(path) for each in _list_members(job) for path in each.protected_output)
     return paths and f'test "$NODELEASE_ATTEMPT" = 1 || chmod -fR u+w -- {paths}; '
+
+
+def _list_updated_outputs(job: Any) -> list[str]:
+    return sorted(
+        str(path) for each in _list_members(job) for path in each.output if path.flags.get("update")
+    )
+
+
+def _reset_updated_outputs(job: Any) -> str:
+    """Return a script's prefix that undoes an earlier attempt's changes to the `update()` outputs."""
+    if not (paths := _list_updated_outputs(job)):
+        return ""
+    directory = BACKUP_DIRECTORY / hash_path(paths[0]) / os.urandom(8).hex()
+    command = [sys.executable, "-P", "-m", "nodelease.integrations.snakemake_updates", str(directory), *paths]
+    return f"(cd {shlex.quote(os.getcwd())} && {shlex.join(command)}) || exit; "
+
+
+def _delete_backups(job: Any) -> None:
+    """This includes those that an interrupted run has left for the same job."""
+    if paths := _list_updated_outputs(job):
+        shutil.rmtree(BACKUP_DIRECTORY / hash_path(paths[0]), ignore_errors=True)
 
 
 class Executor(RemoteExecutor):
@@ -80,6 +107,7 @@ class Executor(RemoteExecutor):
         try:
             self._client = QueueClient(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
+            self._cancel_input_writers()
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
 
@@ -102,6 +130,7 @@ class Executor(RemoteExecutor):
                 continue
             self._markers.delete_markers(job_info.job)
             if (error := self._errors.pop(task_id)) is None:
+                _delete_backups(job_info.job)
                 self.report_job_success(job_info)
             else:
                 logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
@@ -112,6 +141,22 @@ class Executor(RemoteExecutor):
         if task_ids := list(self._unfinished_ids):
             with contextlib.suppress(NotFoundError):  # The pilot was deleted with its tasks.
                 self._client.cancel_tasks(self._pilot, task_ids)
+
+    def _cancel_input_writers(self) -> None:
+        """A killed run's task can be queued though its output is complete, if it finished within a notice."""
+        dag, persistence = self.workflow.dag, self.workflow.persistence
+        files = set(self._markers.list_marked_files(file for job in dag.jobs for file in job.input))
+        self._markers.cancel_earlier_tasks(files)
+        if not files or self.workflow.execution_settings.ignore_incomplete:
+            return
+        persistence.deactivate_cache()
+        for job in dag.jobs:  # Such a task may have started since Snakemake's own check.
+            is_reused = not files.isdisjoint(job.output) and not dag.needrun(job)
+            if is_reused and asyncio.run(persistence.incomplete(job)):
+                raise WorkflowError(
+                    f"nodelease: a task of an earlier run has left {job.output} incomplete; "
+                    "run again with --rerun-incomplete"
+                )
 
     def _submit_jobs(self, jobs: list[Any]) -> None:
         submit_tasks = partial(
@@ -124,7 +169,7 @@ class Executor(RemoteExecutor):
         )
         with self._lock:
             try:
-                self._markers.cancel_earlier_tasks(jobs)
+                self._markers.cancel_earlier_tasks(file for job in jobs for file in job.output)
                 task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
             except NodeleaseError as error:
                 raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
@@ -136,10 +181,11 @@ class Executor(RemoteExecutor):
 
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
+        script = _unprotect_outputs(job) + _reset_updated_outputs(job) + self.format_job_exec(job)
         try:
             return create_spec(
                 TaskSpec,
-                **self._create_command_fields(_unprotect_outputs(job) + self.format_job_exec(job)),
+                **self._create_command_fields(script),
                 slots=max(job.threads, 1),
                 memory_mb=memory_mb if isinstance(memory_mb, int) else None,
                 gpus=gpus,

@@ -23,17 +23,21 @@ class TaskMarkers:
         directory.mkdir(parents=True, exist_ok=True)
 
     def write_markers(self, job: Any, pilot: str, queue_id: str, task_id: int) -> None:
-        for path in self._list_paths(job):
+        for path in self._list_paths(job.output):
             path.write_bytes(msgspec.json.encode((pilot, queue_id, task_id)))
 
     def delete_markers(self, job: Any) -> None:
-        for path in self._list_paths(job):
+        for path in self._list_paths(job.output):
             path.unlink(missing_ok=True)
 
-    def cancel_earlier_tasks(self, jobs: Iterable[Any]) -> None:
-        """Return once no earlier task can write an output of `jobs`, which this run has locked."""
+    def list_marked_files(self, files: Iterable[Any]) -> list[Any]:
+        names = set(os.listdir(self._directory))
+        return [file for file in files if hash_path(file) in names] if names else []
+
+    def cancel_earlier_tasks(self, files: Iterable[Any]) -> None:
+        """Return once no earlier task can write one of `files`, which this run has locked."""
         task_ids: dict[tuple[str, str], set[int]] = defaultdict(set)
-        for path in (path for job in jobs for path in self._list_paths(job)):
+        for path in self._list_paths(files):
             with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # A kill can leave it empty.
                 pilot, queue_id, task_id = msgspec.json.decode(path.read_bytes(), type=tuple[str, str, int])
                 task_ids[pilot, queue_id].add(task_id)
@@ -43,5 +47,9 @@ class TaskMarkers:
                 client.cancel_tasks(pilot, ids)
                 client.wait_for_tasks(pilot, ids)
 
-    def _list_paths(self, job: Any) -> list[Path]:
-        return [self._directory / hashlib.sha256(os.fsencode(str(path))).hexdigest() for path in job.output]
+    def _list_paths(self, files: Iterable[Any]) -> list[Path]:
+        return [self._directory / hash_path(file) for file in files]
+
+
+def hash_path(path: object) -> str:
+    return hashlib.sha256(os.fsencode(str(path))).hexdigest()
