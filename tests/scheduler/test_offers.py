@@ -5,6 +5,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
+from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler import planner
 from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.backfill import QueuePlanner
@@ -237,7 +238,7 @@ def test_regrowth_does_not_wait_for_the_plan_of_a_waiting_job(monkeypatch):
 
 @pytest.mark.parametrize(
     ("fields", "walltime_notice_s", "loan_notice_s"),
-    [({}, 2, 2), ({"signal_number": 10}, 2, 2), ({"notice_s": 20}, 20, 20), ({"notice_s": 5000}, 1000, 1000)],
+    [({}, 2, 2), ({"signal_number": 10}, 2, 2), ({"notice_s": 20}, 20, 20), ({"notice_s": 1500}, 1500, 1500)],
 )
 def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loan_notice_s):
     cluster = Cluster(3)
@@ -253,6 +254,11 @@ def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loa
         True: loan_notice_s,
     }
     assert {grant.signal_number for grant in grants} == {fields.get("signal_number", 15)}
+
+
+def test_notice_beyond_the_walltime_is_rejected():
+    with pytest.raises(InvalidInputError, match="notice_s=5000 is not less than walltime_s=4000"):
+        Cluster(1).start_pilot("p", 1, walltime_s=4000, notice_s=5000)
 
 
 def test_loan_is_short_and_is_extended_while_the_job_waits():

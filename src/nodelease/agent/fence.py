@@ -20,6 +20,7 @@ from nodelease.agent.effects import (
     SetTimeLimits,
     SignalProcesses,
     SpoolOutcome,
+    WithdrawWarning,
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
 from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, Ownership
@@ -337,7 +338,10 @@ class Fence:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
                 ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
                 # An extension ends the notice period.
-                ownership.is_signalled &= now_s >= ownership.signal_at_s
+                if ownership.is_signalled and now_s < ownership.signal_at_s:
+                    ownership.is_signalled = False
+                    if not grant.queue_id and ownership.is_active:
+                        self._effects.append(WithdrawWarning())
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
@@ -404,8 +408,8 @@ class Fence:
     def _apply_command(
         self, peer: Hashable, command: Launch | Cancel | RenewLease, now_s: float
     ) -> RejectReason | None:
-        is_renewal = isinstance(command, RenewLease)
-        get_ownership = self._get_pilot_ownership if is_renewal else self._get_current_ownership
+        is_launch = isinstance(command, Launch)
+        get_ownership = self._get_current_ownership if is_launch else self._get_pilot_ownership
         ownership = get_ownership(command.authority.epoch)
         if ownership is None:
             return "epoch"

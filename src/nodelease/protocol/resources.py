@@ -62,7 +62,12 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
         return self.max_nodes or self.nodes
 
     def get_end_notice_s(self) -> float:
-        """Return the notice period before the end of the walltime, or of a loan."""
+        """Return the notice period before the end of the walltime, or of a loan.
+
+        A short walltime shortens only the default, and a stored notice that exceeds it.
+        """
+        if DEFAULT_NOTICE_S < self.notice_s < self.walltime_s:
+            return self.notice_s
         return min(self.notice_s, self.walltime_s / 4)
 
 

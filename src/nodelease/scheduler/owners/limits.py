@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
-from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
+from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, RunSpec, UrgentSpec
 from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
@@ -21,6 +21,13 @@ ACTIVE_STATES = ("queued", "starting", "running")
 
 def _count_site_nodes(ledger: Ledger) -> int:
     return max(len(ledger.nodes), ledger.config.pool.max_nodes if ledger.config.pool else 0)
+
+
+def validate_notice(spec: RunSpec | PilotSpec) -> None:
+    if spec.notice_s >= spec.walltime_s:
+        raise InvalidInputError(
+            "$notice_s is not less than $walltime_s", notice_s=spec.notice_s, walltime_s=spec.walltime_s
+        )
 
 
 def validate_node_count(ledger: Ledger, spec: JobSpec | PilotSpec) -> None:

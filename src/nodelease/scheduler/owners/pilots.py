@@ -19,7 +19,7 @@ from nodelease.protocol.allocation import (
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import LeaseTimeouts
-from nodelease.protocol.resources import PilotResize, PilotSpec
+from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import set_lease_timer, start_incarnation
@@ -29,6 +29,7 @@ from nodelease.scheduler.owners.limits import (
     check_user_limits,
     select_releasable_nodes,
     validate_node_count,
+    validate_notice,
 )
 from nodelease.scheduler.ownership.states import Granted, Reclaiming
 from nodelease.scheduler.ownership.transitions import fence_node, grant_node, track_loan
@@ -71,6 +72,8 @@ def submit_pilot(
     if pilot is not None and pilot.record.user == user and call_id in pilot.record.start_call_ids:
         return pilot
     _validate_spec(ledger, spec, user, is_admin=is_admin)
+    if spec.notice_s > DEFAULT_NOTICE_S:
+        validate_notice(spec)
     if pilot is None:
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
         pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))

@@ -16,7 +16,7 @@ from nodelease.protocol.resources import (
 )
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.limits import check_user_limits, validate_node_count
+from nodelease.scheduler.owners.limits import check_user_limits, validate_node_count, validate_notice
 from nodelease.scheduler.owners.run_history import compute_content_digest, find_duplicate
 from nodelease.scheduler.planning.demands import compute_min_lifetime_s
 from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
@@ -50,10 +50,7 @@ def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
 def _validate_run_spec(spec: RunSpec) -> None:
     validate_name("id", spec.id)
     validate_command(spec.command)
-    if spec.notice_s >= spec.walltime_s:
-        raise InvalidInputError(
-            "$notice_s is not less than $walltime_s", notice_s=spec.notice_s, walltime_s=spec.walltime_s
-        )
+    validate_notice(spec)
     if spec.signal_number != DEFAULT_SIGNAL_NUMBER and not spec.notice_s:
         raise InvalidInputError(
             "$signal_number is never sent with $notice_s; state how long before the "
