@@ -93,7 +93,8 @@ def test_report_of_an_earlier_release_counts_without_a_nonce():
     report = replace(cluster.agents["n00"].build_report(cluster.now_s), nonce=None)
     cluster.scheduler.handle_agent_message("n00", report, cluster.now_s)
     cluster.advance_time(0)
-    assert cluster.get_run(request_id).status == "granted"
+    request = cluster.get_run(request_id)  # The muted node does not confirm its start.
+    assert (request.state, request.nodes, request.status) == ("running", ["n00"], "pending")
 
 
 @pytest.mark.parametrize(("node_count", "lost_count"), [(1, 1), (20, 1), (20, 20)])
@@ -165,7 +166,8 @@ def test_leader_that_is_cut_off_after_the_proofs_resigns():
         agent.nonce = cluster.now_s
         cluster.send_report(name)
     cluster.advance_time(0.55)
-    assert cluster.get_run(request_id).status == "granted"
+    request = cluster.get_run(request_id)
+    assert (request.state, len(request.nodes), request.status) == ("running", 2, "pending")
     assert cluster.scheduler.ledger.is_partitioned
 
 

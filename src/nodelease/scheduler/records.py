@@ -160,6 +160,8 @@ class RankFailure(Struct, frozen=True, omit_defaults=True):
     description: str
     state: RankState | None = None  # None if the node's other ranks had not ended yet.
     agent_time_s: float | None = None  # When it happened by its agent's report, which an outage can delay.
+    # The ranks whose nodes are not known to have reported since `time_s`. None means all of them.
+    silent_ranks: tuple[int, ...] | None = None
 
 
 class RunRecord(StoredRecord):

@@ -28,6 +28,23 @@ _STATUSES_WITHOUT_NODES: dict[str, Literal["pending", "unavailable"]] = {
 }
 
 
+def get_urgent_status(
+    run: Run, *, is_due: bool
+) -> tuple[Literal["pending", "granted", "refused", "unavailable"], str | None]:
+    """Return the status, and the reason if a commit is `unavailable`. `is_due`: the deadline has come."""
+    record = run.record
+    if not record.nodes:
+        return _STATUSES_WITHOUT_NODES.get(record.state, "refused"), None
+    states = record.rank_states
+    if record.restart_count or not states or any(s not in ("starting", "not_started") for s in states):
+        return "granted", None
+    if "starting" not in states:
+        return "unavailable", "its nodes were committed, but none could start it in time"
+    if not is_due:
+        return "pending", None
+    return "unavailable", "its nodes were committed, but none has confirmed the start of the command in time"
+
+
 class LedgerView:
     def __init__(self, ledger: Ledger, unix_offset_s: float) -> None:
         """`unix_offset_s` is Unix time minus cluster time."""
@@ -171,9 +188,11 @@ class LedgerView:
         )
         fields = {name: getattr(common, name) for name in common.__struct_fields__}
         if urgent := record.urgent:
+            status, reason = get_urgent_status(run, is_due=self._ledger.now_s >= run.deadline_time_s)
+            fields["reason"] = common.reason or reason
             return resources.UrgentRequest(
                 **fields,
-                status="granted" if record.nodes else _STATUSES_WITHOUT_NODES.get(record.state, "refused"),
+                status=status,
                 secured_node_count=urgent.secured_node_count,
                 deadline_time=max(0.0, self._convert_time(run.deadline_time_s)),
                 reclaimed_node_counts=dict(urgent.reclaimed_node_counts),

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from nodelease.protocol.resources import UrgentRequest
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Run
+from nodelease.scheduler.views import get_urgent_status
 
 MAX_START_WAIT_S = 1.0  # From the commit or the election. Ranks that start later do not delay the answer.
 ANSWER_MARGIN_S = 0.05  # Before the deadline.
@@ -28,22 +29,10 @@ async def wait_for_answer(call: Call, run: Run, wait_s: float) -> UrgentRequest:
         await wait_until(run.owner, lambda: not _is_start_unconfirmed(run), timeout_s)
     answer = call.view.build_run(run)
     assert isinstance(answer, UrgentRequest)
-    if _is_start_unconfirmed(run) and end_time_s < answer_time_s:
-        return replace(answer, status="pending")
-    if _is_start_unconfirmed(run):
-        return replace(
-            answer,
-            status="unavailable",
-            reason="its nodes were committed, but none has confirmed the start of the command in time",
-        )
-    if not record.restart_count and set(record.rank_states) == {"not_started"}:
-        return replace(
-            answer, status="unavailable", reason="its nodes were committed, but none could start it in time"
-        )
-    return answer
+    status, reason = get_urgent_status(run, is_due=end_time_s >= answer_time_s)
+    return replace(answer, status=status, reason=reason or answer.reason)
 
 
 def _is_start_unconfirmed(run: Run) -> bool:
     """Return whether no rank of the first start has started or lost its node, and one still may."""
-    states = set(run.record.rank_states)
-    return not run.record.restart_count and "starting" in states and states <= {"starting", "not_started"}
+    return bool(run.record.nodes) and get_urgent_status(run, is_due=False)[0] == "pending"

@@ -167,6 +167,8 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
     rank_states = run.record.rank_states
     was_starting, rank_states[index] = rank_states[index] == "starting", state
     if was_starting and run.starting_rank_count:
+        if run.record.urgent and run.starting_rank_count == len(rank_states):
+            ledger.save(run.record)  # The first start makes it `granted`, also for the next leader.
         run.starting_rank_count -= 1
         ledger.outbox.topics[run.owner] = None  # The answer to an urgent request awaits the first start.
         if run.starting_rank_count == 0:
@@ -189,7 +191,9 @@ def _close_rank(
     if record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
         record.first_failure = None  # The other nodes run no command, in whichever order they report.
     elif state != "killed" and record.exit_codes[index] != 0:
-        description = describe_rank_end(record, index, state)
+        description, first = describe_rank_end(record, index, state), record.first_failure
+        if first and first.silent_ranks is not None and index not in first.silent_ranks:
+            time_s = max(time_s, first.time_s)  # An earlier leader may have had that report.
         _record_failure(ledger, run, RankFailure(time_s, description, state, agent_time_s))
 
 
@@ -200,11 +204,40 @@ def _record_failure(ledger: Ledger, run: Run, failure: RankFailure) -> None:
         if not _must_stop(ledger, run):  # The answers prove that a later loss is not the cause.
             for name in run.ranks:
                 ledger.send("agent", name, Probe(nonce=ledger.now_s))
+        _set_silent_ranks_timer(ledger, run)
     elif failure.agent_time_s is not None and first.agent_time_s is not None:
         if failure.agent_time_s < first.agent_time_s - REPORT_DELAY_TOLERANCE_S:
-            run.record.first_failure = msgspec.structs.replace(failure, time_s=first.time_s)
+            run.record.first_failure = msgspec.structs.replace(
+                failure, time_s=first.time_s, silent_ranks=first.silent_ranks
+            )
     elif failure.time_s < first.time_s:
         run.record.first_failure = failure
+
+
+def _set_silent_ranks_timer(ledger: Ledger, run: Run, delay_s: float = RETURN_DELAY_S) -> None:
+    ledger.timers.set(
+        f"silent_ranks/{run.owner}", ledger.now_s + delay_s, lambda: _store_silent_ranks(ledger, run, delay_s)
+    )
+
+
+def _store_silent_ranks(ledger: Ledger, run: Run, delay_s: float) -> None:
+    """Tell later leaders which nodes have outlived the first failure, so that their loss is not its cause."""
+    first, ranks = run.record.first_failure, run.ranks | run.stopping_ranks
+    if first is None or first.state == "lost" or not ranks:
+        return
+    indices = {index for name, index in ranks.items() if _get_heard_time(ledger, name) < first.time_s}
+    if first.silent_ranks is not None:
+        indices.intersection_update(first.silent_ranks)
+    if (silent_ranks := tuple(sorted(indices))) != first.silent_ranks:
+        run.record.first_failure = msgspec.structs.replace(first, silent_ranks=silent_ranks)
+        ledger.save(run.record)
+    if silent_ranks:
+        _set_silent_ranks_timer(ledger, run, min(2 * delay_s, ledger.timeouts.node_timeout_s / 4))
+
+
+def _get_heard_time(ledger: Ledger, name: str) -> float:
+    node = ledger.nodes.get(name)  # A stopping rank's node may have been removed.
+    return node.last_report_time_s if node else -math.inf
 
 
 def _is_coupled(run: Run) -> bool:
@@ -251,6 +284,8 @@ def supervise_run(ledger: Ledger, run: Run) -> None:
     """Start to watch `run`, after its grant or after an election."""
     _set_silence_timer(ledger, run, ledger.now_s + ledger.timeouts.node_timeout_s)
     _set_walltime_timer(ledger, run)
+    if run.record.first_failure:
+        _set_silent_ranks_timer(ledger, run)
     if not run.ranks and not run.stopping_ranks:
         finish_run(ledger, run)
     elif len(run.ranks) < len(run.nodes):
@@ -262,8 +297,7 @@ def _set_silence_timer(ledger: Ledger, run: Run, time_s: float) -> None:
 
 
 def _get_silence_start(ledger: Ledger, name: str) -> float:
-    node = ledger.nodes.get(name)  # A stopping rank's node may have been removed.
-    return max(ledger.greeted_time_s, node.last_report_time_s if node else -math.inf)
+    return max(ledger.greeted_time_s, _get_heard_time(ledger, name))
 
 
 def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
@@ -299,7 +333,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
     for name in lost_names:
         run.unconfirmed_names.discard(name)
-        heard_time_s = ledger.nodes[name].last_report_time_s if name in ledger.nodes else -math.inf
+        heard_time_s = _get_heard_time(ledger, name)
         _close_rank(ledger, run, name, "lost", _get_earliest_loss_time(ledger, heard_time_s))
     if lost_names:
         ledger.mark_run(run)

@@ -1,0 +1,59 @@
+"""What a lookup says about a run whose nodes have stalled or were lost."""
+
+import pytest
+
+from tests.scheduler import test_supervision
+from tests.scheduler.test_supervision import TIMEOUTS, RankAgent
+
+cluster = test_supervision.cluster
+
+
+@pytest.mark.parametrize("has_agent_restart", [False, True])
+@pytest.mark.parametrize(("answer_delay_s", "expected_restart_count"), [(0, 0), (1, 0), (None, 1)])
+def test_new_leader_knows_whether_a_lost_node_has_outlived_the_first_failure(
+    cluster, has_agent_restart, answer_delay_s, expected_restart_count
+):
+    run_id, nodes = cluster.start_run("job", 2, restarts=1)
+    cluster.agents[nodes[1]].is_muted = answer_delay_s != 0
+    cluster.advance_time(0.1)
+    cluster.report_fields(nodes[0], exit_code=3)
+    if answer_delay_s:
+        cluster.run_for(answer_delay_s)
+        cluster.report_fields(nodes[1])
+    cluster.agents[nodes[1]].is_muted = True
+    cluster.run_for(2)
+    if has_agent_restart:
+        cluster.agents[nodes[1]] = RankAgent("boot2")
+    cluster.elect_leader()
+    cluster.run_for(TIMEOUTS.node_timeout_s + 2)
+    run = cluster.get_run(run_id)
+    assert run.restart_count == expected_restart_count
+    if not expected_restart_count:
+        assert run.state == "failed" and run.reason.startswith(f"rank 0 on {nodes[0]}: exit code 3")
+
+
+@pytest.mark.parametrize(("is_started", "expected_status"), [(True, "granted"), (False, "unavailable")])
+def test_lookup_says_granted_only_after_a_start(cluster, is_started, expected_status):
+    for agent in cluster.agents.values():
+        agent.is_muted_from_grant = True
+    run_id, [name] = cluster.start_run("urgent", 1, deadline_s=3)
+    assert cluster.get_run(run_id).status == "pending"
+    cluster.run_for(3)
+    assert cluster.get_run(run_id).status == "unavailable"
+    report = cluster.agents[name].build_report(cluster.now_s)
+    report.epoch, report.is_started = cluster.scheduler.ledger.nodes[name].state.epoch, is_started
+    report.state, report.end_reason = ("owned", None) if is_started else ("ended", "start_missed")
+    cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    cluster.advance_time(0)
+    cluster.elect_leader()
+    assert cluster.get_run(run_id).status == expected_status
+
+
+def test_request_with_one_started_rank_stays_granted_after_a_failover(cluster):
+    for name in list(cluster.agents)[1:]:
+        cluster.agents[name].is_muted_from_grant = True
+    run_id, _ = cluster.start_run("urgent", 5)
+    assert cluster.get_run(run_id).status == "granted"
+    cluster.agents["n00"].is_muted = True
+    cluster.elect_leader()
+    assert cluster.get_run(run_id).status == "granted"
