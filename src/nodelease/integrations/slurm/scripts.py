@@ -17,6 +17,8 @@ from nodelease.protocol.errors import InvalidInputError, UnavailableError
 
 MAX_SCRIPT_BYTES = 2**26  # Slurm's own limit is 4 MiB by default.
 _PYTHON_PATH = os.path.realpath(sys.executable)
+# With these, Slurm may not start the job on the nodes, or at the time, that the scheduler has chosen.
+_SCHEDULING_OPTIONS = {"--nodelist": "-w", "--nodefile": "-F", "--contiguous": None, "--dependency": "-d"}
 
 
 class BatchScript:
@@ -40,17 +42,34 @@ class BatchScript:
                 "--wait" in self._words or "-W" in self._words,
                 "has #SBATCH --wait; pass --wait to the request",
             ),
+            *(
+                (
+                    self.has_option(name, short_name),
+                    f"has #SBATCH {name}, but nodelease selects the nodes and the start time; remove it",
+                )
+                for name, short_name in _SCHEDULING_OPTIONS.items()
+            ),
+            (
+                any("[" in value or "*" in value for value in self._list_values("--constraint", "-C")),
+                "has #SBATCH --constraint with brackets or a count; name features that each node must have",
+            ),
         ):
             if is_invalid:
                 raise InvalidInputError(f"the script {path} {cause}")
 
     def has_option(self, long_name: str, short_name: str | None = None) -> bool:
-        """sbatch also accepts a prefix of a long name."""
-        names = (word.partition("=")[0] for word in self._words)
-        return any(
-            (len(name) > len("--x") and long_name.startswith(name)) or name[:2] == short_name
-            for name in names
-        )
+        return bool(self._list_values(long_name, short_name))
+
+    def _list_values(self, long_name: str, short_name: str | None) -> list[str]:
+        """Return the text after each use of an option. sbatch also accepts a prefix of a long name."""
+        values = []
+        for word, next_word in itertools.pairwise([*self._words, ""]):
+            name, separator, value = word.partition("=")
+            if len(name) > len("--x") and long_name.startswith(name):
+                values.append(value if separator else next_word)
+            elif word[:2] == short_name:
+                values.append(word[2:] or next_word)
+        return values
 
     def create_wrapper(
         self, directory: Path, latest_start_time: float, arguments: list[str], variables: dict[str, str]
