@@ -21,6 +21,7 @@ from nodelease.launch.messages import Input, InputConsumed, Output, StartStep
 from nodelease.protocol.message import Command
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.launch.support import (
+    MPICH,
     NODELEASE,
     TIMEOUT_S,
     list_expected_lines,
@@ -85,6 +86,17 @@ def test_stock_mpirun_uses_all_nodes(client, mpi, program):
     )
     assert request.state == "succeeded", output
     assert select_world_lines(output) == list_expected_lines(3, 2)
+
+
+def test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script(client):
+    script = """
+        print_values() { echo $NODELEASE_NODE $NODELEASE_NODE_RANK $SCAN $HOME $EXTRA; }
+        export -f print_values
+        SCAN=7 HOME=/ "$0" -genv EXTRA 8 bash -c print_values
+    """
+    request, output = run_request(client, ["bash", "-c", script, MPICH.launcher], 3, is_once=True)
+    expected_lines = [f"{name} {index} 7 / 8" for index, name in enumerate(request.nodes)]
+    assert sorted(output.splitlines()) == sorted(expected_lines)
 
 
 def test_step_from_outside_through_each_interface(client):

@@ -12,6 +12,7 @@ SOCKET_VARIABLE = "NODELEASE_LAUNCH_SOCKET"
 # It identifies the run from whose command the process stems. In a step from outside it is empty.
 RUN_DIGEST_VARIABLE = "NODELEASE_LAUNCH_RUN"
 TOKEN_VARIABLE = "NODELEASE_SERVER_TOKEN"
+EXPORT_OPTION = "--export-all"  # The remote shell passes its caller's variables, and starts no shell.
 OPEN_MPI_HOSTFILE_SUFFIX = ".openmpi"
 MASTER_PORTS = range(20_000, 30_000)  # Below the kernel's ephemeral ports.
 
@@ -77,6 +78,9 @@ def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_on
             "HYDRA_RMK": "user",
             "HYDRA_LAUNCHER": "rsh",
             "HYDRA_LAUNCHER_EXEC": _REMOTE_SHELL_PATH,
+            # Hydra would copy this node's variables to all ranks, so the remote shell passes the others.
+            "HYDRA_ENV": "none",
+            "HYDRA_LAUNCHER_EXTRA_ARGS": EXPORT_OPTION,
             "I_MPI_HYDRA_HOST_FILE": hostfile_path,
             "I_MPI_HYDRA_BOOTSTRAP": "rsh",
             "I_MPI_HYDRA_BOOTSTRAP_EXEC": _REMOTE_SHELL_PATH,

@@ -2,12 +2,16 @@
 
 import asyncio
 import itertools
+import os
 import re
+import shlex
 import sys
 
+from nodelease.launch.environment import EXPORT_OPTION
 from nodelease.launch.foreground import FORWARDED_SIGNALS, get_shell_exit_code, run_in_foreground
 from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.inheritance import Inheritance, pack_variables
 from nodelease.protocol.message import Command
 
 # A notice goes to every process, and the end of the shell would kill a daemon that handles it. With this
@@ -26,7 +30,10 @@ def run_remote_shell(arguments: list[str]) -> int:
         access = asyncio.run(fetch_own_access())
         node_indices = select_node_indices(access, words[0], all_nodes=False)
         command = Command(("/bin/sh", "-c", _TRAP + " ".join(words[1:])))
-        has_input = not any(map(_NO_INPUT_PATTERN.match, arguments[: -len(words)]))
+        options = arguments[: -len(words)]
+        if EXPORT_OPTION in options:  # /bin/sh would drop exported functions.
+            command = Command(tuple(shlex.split(" ".join(words[1:]))), inheritance=_read_parent_variables())
+        has_input = not any(map(_NO_INPUT_PATTERN.match, options))
         result = run_in_foreground(
             access, node_indices, 1, command, has_input=has_input, is_remote_shell=True
         )
@@ -34,6 +41,13 @@ def run_remote_shell(arguments: list[str]) -> int:
         print(f"nodelease-rsh: {error}", file=sys.stderr)
         return LOST_NODE_EXIT_CODE
     return get_shell_exit_code(result.exit_code)
+
+
+def _read_parent_variables() -> Inheritance:
+    """The script `nodelease-rsh` and its shell have changed those of this process."""
+    with open(f"/proc/{os.getppid()}/environ", "rb") as file:
+        entries = (entry.partition(b"=") for entry in file.read().split(b"\0"))
+    return Inheritance(variables=pack_variables({name: value for name, _, value in entries if name}))
 
 
 if __name__ == "__main__":

@@ -176,6 +176,8 @@ class StepProcesses:
         umask = command.inheritance.umask if command.inheritance else None
         environment = self._account_environment | unpack_variables(command.inheritance)
         environment |= {"PWD": command.working_directory} | command.environment
+        exported_variables = unpack_variables(request.command.inheritance) if request.is_remote_shell else {}
+        environment |= exported_variables
         environment |= create_rank_variables(
             self._context,
             request.step,
@@ -184,6 +186,9 @@ class StepProcesses:
             is_launcher=request.is_remote_shell,
             step_variables=command.environment,
         )
+        environment |= {
+            name: value for name, value in exported_variables.items() if not name.startswith("NODELEASE_")
+        }
         if request.is_external:
             environment[RUN_DIGEST_VARIABLE] = ""
         cpu_indices = select_cpus(self._context.cores, local_rank, request.step.ranks_per_node)
