@@ -2,6 +2,7 @@
 
 import enum
 import importlib
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -132,3 +133,37 @@ futures = [executor.submit(abs, index) for index in range(20)]
     subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
     with Client() as client:
         assert client.wait_for_tasks("functions", timeout_s=TIMEOUT_S).counts["succeeded"] == 20
+
+
+def test_exception_with_zero_length_is_raised(executor):
+    class EmptyError(Exception):
+        def __len__(self):
+            return 0
+
+    def raise_error():
+        raise EmptyError
+
+    with pytest.raises(EmptyError):
+        executor.submit(raise_error).result(TIMEOUT_S)
+
+
+def test_closed_stream_does_not_fail_later_calls(executor):
+    def use_streams():
+        print("text", file=sys.stderr)
+        print(sys.stdin.read())
+
+    for name in ("stdin", "stdout", "stderr"):
+        executor.submit(lambda name: getattr(sys, name).close(), name).result(TIMEOUT_S)
+        assert executor.submit(use_streams).exception(TIMEOUT_S) is None
+    with pytest.raises(ZeroDivisionError):
+        executor.submit(lambda: sys.stderr.close() or 1 / 0).result(TIMEOUT_S)
+
+
+def test_success_waits_for_non_daemon_processes(executor, tmp_path):
+    def start_writer():
+        context = multiprocessing.get_context("fork")
+        context.Process(target=time.sleep, args=(1000,), daemon=True).start()
+        context.Process(target=lambda: time.sleep(0.5) or (tmp_path / "output").touch()).start()
+
+    executor.submit(start_writer).result(TIMEOUT_S)
+    assert (tmp_path / "output").exists()

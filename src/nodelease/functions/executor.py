@@ -51,6 +51,15 @@ class TaskFailedError(NodeleaseError):
     """A call ended without a value or an exception: its worker died, or it reached `time_limit_s`."""
 
 
+class _CallFuture(Future[Any]):
+    def result(self, timeout: float | None = None) -> Any:
+        """`Future.result` returns None for an exception that is false, such as one whose `len` is 0."""
+        value = super().result(timeout)
+        if value is None and (error := self.exception()) is not None:
+            raise error
+        return value
+
+
 @dataclass(eq=False, slots=True)
 class _Call:
     future: Future[Any]
@@ -139,7 +148,7 @@ class Executor(concurrent.futures.Executor):
         working_directory = self._working_directory or resolve_directory(None)
         request, payload_path = payloads.encode_call((fn, args, kwargs), self._payload_files.write_file)
         call = _Call(
-            Future(),
+            _CallFuture(),
             replace(spec, worker_request=request, name=spec.name or get_function_name(fn)),
             payload_path,
             inheritance,
@@ -360,9 +369,8 @@ class Executor(concurrent.futures.Executor):
         try:
             output = self._read_output(task.id, "stdout") if result.stdout is None else result.stdout
             if task.state != "succeeded" and not (task.exit_code == 1 and payloads.has_value(output)):
-                raise (task.exit_code == 1 and payloads.decode_exception(output)) or self._create_error(
-                    result
-                )
+                exception = payloads.decode_exception(output) if task.exit_code == 1 else None
+                raise self._create_error(result) if exception is None else exception
             if not output:  # The function called os._exit(0).
                 raise self._create_error(result)
             value = payloads.decode_value(output)

@@ -1,5 +1,6 @@
 """The encoding of calls and of their results. The first byte is the kind; a new format takes a new kind."""
 
+import contextlib
 import os
 import pickle
 import traceback
@@ -63,7 +64,8 @@ def run_call(request: bytes) -> tuple[bytes, int]:
 
 def encode_exception(error: BaseException) -> bytes:
     """Return the result of a call that has raised `error`, and print its traceback."""
-    traceback.print_exception(error)
+    with contextlib.suppress(ValueError):  # The call has closed `sys.stderr`.
+        traceback.print_exception(error)
     try:
         pickled_error = pickle_exception(error)
     except Exception:

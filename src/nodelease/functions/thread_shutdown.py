@@ -45,9 +45,9 @@ def finish_threads(timeout_s: float = THREAD_TIMEOUT_S) -> None:
                 signal.setitimer(signal.ITIMER_REAL, 0)
         if time.monotonic() > deadline_s:
             raise TimeoutError(
-                f"the function has returned, but its threads {[t.name for t in _list_threads()]} or its "
-                f"atexit handlers have not finished in {timeout_s:g} s; join a thread before the function "
-                "returns, or start it with daemon=True"
+                f"the function has returned, but its threads {[t.name for t in _list_threads()]}, its "
+                f"processes or its atexit handlers have not finished in {timeout_s:g} s; join a thread or "
+                "process before the function returns, or start it with daemon=True"
             )
 
 

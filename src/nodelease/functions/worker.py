@@ -18,6 +18,7 @@ import socket
 import sys
 import threading
 import traceback
+from multiprocessing import active_children
 from typing import Any
 
 from nodelease.functions.module_path import restore_python_path
@@ -54,7 +55,8 @@ def serve_requests() -> None:
         result, exit_code = run_call(request)
         stop_progress_monitors()
         has_threads = threading.active_count() > 1  # Only the exit of the process stops a daemon thread.
-        if has_threads and exit_code == 0:
+        needs_shutdown = has_threads or bool(active_children())  # An `atexit` handler joins those.
+        if needs_shutdown and exit_code == 0:
             try:
                 finish_threads()
             except TimeoutError as error:
@@ -63,7 +65,7 @@ def serve_requests() -> None:
         if os.getpid() != worker_pid:  # The function forked, and this is the child.
             os._exit(exit_code)
         # The result and the answer follow each other at once, so that they wake the init only once.
-        must_exit = has_threads or has_children()
+        must_exit = needs_shutdown or has_children() or _has_closed_stream()
         unwritten = memoryview(result)
         while unwritten:
             unwritten = unwritten[os.write(result_descriptor, unwritten) :]
@@ -111,6 +113,14 @@ def _set_environment(environment: dict[bytes, bytes]) -> None:
         del os.environb[name]
     for name, value in environment.items() - current.items():
         os.environb[name] = value
+
+
+def _has_closed_stream() -> bool:
+    streams = (sys.stdin, sys.stdout, sys.stderr)
+    try:
+        return any(getattr(stream, "closed", False) for stream in streams)
+    except ValueError:  # Its buffer is detached.
+        return True
 
 
 def has_children() -> bool:
