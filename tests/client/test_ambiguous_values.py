@@ -2,9 +2,11 @@ import datetime
 
 import pytest
 
-from nodelease import InvalidInputError
+from nodelease import InvalidInputError, TaskSpec
 from nodelease.cli.task_submit import _parse_dependencies
 from nodelease.client.specs import parse_ranges
+from nodelease.client.task_file import read_task_file
+from nodelease.client.task_template import expand_rows
 from nodelease.client.times import parse_time
 
 
@@ -45,3 +47,20 @@ def test_time_with_a_zone_is_read(text):
 @pytest.mark.parametrize("ids", [[1, 500], [99, 100]])
 def test_ids_that_a_script_joins_with_a_comma_are_a_list_of_dependencies(ids):
     assert _parse_dependencies([",".join(map(str, ids))]) == ids
+
+
+def test_line_adds_its_dependencies_to_those_of_the_submission(tmp_path):
+    (path := tmp_path / "tasks").write_text('{"command": ["true"], "after": ["a", 7]}')
+    assert read_task_file(path, after=[7, "b"])[0].after == ("a", 7, "b")
+
+
+def test_empty_array_is_refused(tmp_path):
+    (path := tmp_path / "tasks").write_text('{"command": ["true"], "array": []}')
+    with pytest.raises(InvalidInputError, match=r"line 1: array=\[\] has no index"):
+        read_task_file(path)
+
+
+def test_column_in_three_braces_is_refused(tmp_path):
+    (path := tmp_path / "rows.csv").write_text("a\n1\n")
+    with pytest.raises(InvalidInputError, match="is ambiguous"):
+        list(expand_rows(path, TaskSpec(command=("echo", "{a}", "{{{a}}}"))))

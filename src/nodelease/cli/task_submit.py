@@ -105,6 +105,7 @@ def submit_tasks(
     line_numbers, key = create_array("Q"), os.urandom(16).hex() if key is None else key
     with open_client(config) as client:
         _reject_ambiguous_ids(client, pilot, after or [])
+        _reject_ambiguous_lists(client, pilot, [text for text in after or [] if text != key])
         lines: Iterable[tuple[int, TaskSpec]]
         if file is not None:
             lines = iterate_task_lines(file, fields)
@@ -158,6 +159,15 @@ def _reject_ambiguous_ids(client: Client, pilot: str, texts: list[str]) -> None:
                     f"--after={item!r} reads as ids, but is also the key of tasks {first}-{last}; write that "
                     f"range for the key, or name the ids in the `after` of a task file"
                 )
+
+
+def _reject_ambiguous_lists(client: Client, pilot: str, texts: list[str]) -> None:
+    if lists := [text for text in texts if "," in text]:
+        for text, (first, last) in client.find_task_keys(pilot, lists).items():
+            raise InvalidInputError(
+                f"--after={text!r} reads as a list, but is also the key of tasks {first}-{last}; write that "
+                "range for the key, or repeat --after for each item"
+            )
 
 
 def _parse_dependencies(texts: list[str]) -> list[int | str]:

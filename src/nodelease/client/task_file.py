@@ -18,7 +18,10 @@ _UNDECODABLE_PATTERN = re.compile("[\0\udc80-\udcff]")  # UTF-16 has NUL bytes.
 
 
 def read_task_file(path: PathLike, **defaults: Any) -> list[TaskSpec]:
-    """Return the tasks of a file, or of standard input for `-`. A row overrides `defaults`."""
+    """Return the tasks of a file, or of standard input for `-`.
+
+    A row overrides `defaults`, but adds to their `environment` and `after`.
+    """
     return [task for _, task in iterate_task_lines(path, defaults)]
 
 
@@ -87,6 +90,10 @@ def _parse_row(row: str, defaults: Mapping[str, Any]) -> TaskSpec:
     validate_command(fields.get("command"))
     if isinstance(fields.get("array"), str):
         fields["array"] = parse_ranges("array", fields["array"])
+    if fields.get("array") == []:
+        raise InvalidInputError("array=[] has no index; omit the line, or omit the field for one task")
+    if isinstance(after := fields.get("after"), list):
+        fields["after"] = [*after, *(item for item in defaults.get("after") or () if item not in after)]
     if isinstance(fields.get("environment"), dict) and defaults.get("environment"):
         fields["environment"] = {**defaults["environment"], **fields["environment"]}
     return create_spec(TaskSpec, **{**defaults, **fields})

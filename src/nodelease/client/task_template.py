@@ -121,6 +121,11 @@ def _split_text(text: str, columns: list[str], *, is_script: bool) -> list[str]:
         position, name = match.end(), _normalize_name(match[1] or match[2])
         is_variable = parts[-1].endswith("$") and (is_script or name not in header)
         if match[1] is not None:
+            if name in header and parts[-1].endswith("{") and text.startswith("}", position):
+                raise ValueError(
+                    f"{{{match[0]}}} in {text!r} is ambiguous: it is literal text, or the value of the "
+                    f"column {name!r} in braces; write such a command in a JSON task file"
+                )
             parts[-1] += match[0][1:-1]
         elif is_variable or not _is_placeholder(name, header, is_script=is_script):
             parts[-1] += match[0]
