@@ -9,7 +9,7 @@
 **Fix.** A rank also gets the original values of the three variables. A step's client sends those that differ as
 explicit variables, which replace the run's.
 
-**Cost.** Three more variables. A program that passes all of `os.environ` as a step's `environment` now gives every rank
+**Cost.** Three more variables. A program that passes all of `os.environ` as a step's `environment` now limits the step to
 the caller's GPUs. The run's own command still gets the run's values.
 
 **Test.** `tests/reproductions/clients/step_ignores_callers_variables.py`.

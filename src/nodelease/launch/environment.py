@@ -126,11 +126,14 @@ def create_rank_variables(
         variables["CUDA_VISIBLE_DEVICES"] = ",".join(gpus)
     for name in variables.keys() & _REPLACEABLE_NAMES:
         variables[_DEFAULT_PREFIX + name] = variables[name]
-        variables[name] = (step_variables or {}).get(name, variables[name])
+        if (value := (step_variables or {}).get(name)) is not None:
+            # Only the GPUs are a list. Every rank's share of a single value is that value.
+            variables[name] = ",".join(select_share(value.split(","), local_rank, step.ranks_per_node))
     if not is_launcher:
         if step.node_count > 1 and "MASTER_ADDR" in variables:  # torchrun's options default to these.
             defaults["PET_NNODES"], defaults["PET_NODE_RANK"] = str(step.node_count), str(step.node_index)
-            defaults["PET_MASTER_ADDR"] = split_address(step.addresses[0])[0]
+            first_host = split_address(step.addresses[0])[0]
+            defaults["PET_MASTER_ADDR"] = (step_variables or {}).get("MASTER_ADDR", first_host)
             defaults["PET_MASTER_PORT"] = variables["MASTER_PORT"]
         if step.rank_count > 1 and environment.get(MPI_VARIABLE, "").lower() != "none":
             variables |= _create_mpi_variables(context, step, local_rank)

@@ -184,7 +184,7 @@ class StepProcesses:
             local_rank,
             environment,
             is_launcher=request.is_remote_shell,
-            step_variables=command.environment,
+            step_variables=request.command.environment,
         )
         environment |= {
             name: value for name, value in exported_variables.items() if not name.startswith("NODELEASE_")
