@@ -88,13 +88,19 @@ def test_stock_mpirun_uses_all_nodes(client, mpi, program):
     assert select_world_lines(output) == list_expected_lines(3, 2)
 
 
-def test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script(client):
+COPIED_ENVIRONMENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="-genvall, Intel MPI's default, copies the first node's values"
+)
+
+
+@pytest.mark.parametrize("option", ["", pytest.param("-genvall", marks=COPIED_ENVIRONMENT)])
+def test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script(client, option):
     script = """
         print_values() { echo $NODELEASE_NODE $NODELEASE_NODE_RANK $SCAN $HOME $EXTRA; }
         export -f print_values
-        SCAN=7 HOME=/ "$0" -genv EXTRA 8 bash -c print_values
+        SCAN=7 HOME=/ "$0" $1 -genv EXTRA 8 bash -c print_values
     """
-    request, output = run_request(client, ["bash", "-c", script, MPICH.launcher], 3, is_once=True)
+    request, output = run_request(client, ["bash", "-c", script, MPICH.launcher, option], 3, is_once=True)
     expected_lines = [f"{name} {index} 7 / 8" for index, name in enumerate(request.nodes)]
     assert sorted(output.splitlines()) == sorted(expected_lines)
 
