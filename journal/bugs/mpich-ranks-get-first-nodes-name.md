@@ -17,3 +17,6 @@ first node's values, as it asks.
 
 **Test.** `test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script` in `tests/launch/test_steps.py`,
 `tests/reproductions/scheduler/mpich_ranks_get_first_nodes_name.py`.
+
+**Open.** Intel MPI's `mpirun` has the same bug. It ignores `HYDRA_ENV=none` and `I_MPI_HYDRA_ENV=none`. Its option
+`-genvnone` with `I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS=--export-all` works, but only the user can pass an option.
