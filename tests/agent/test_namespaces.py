@@ -1,6 +1,7 @@
 """Names that programs take as theirs: pids, host names, temporary directories and IPC keys."""
 
 import asyncio
+import glob
 import os
 import sys
 import tempfile
@@ -29,7 +30,8 @@ async def run_script(pilot, task_id, script, **options):
 
 def find_stored_files(site, name):
     roots = [site.directory / "run", *map(Path, DIRECTORIES)]
-    return [path for root in roots for path in root.glob(f".nodelease-private-*/*/{name}")]
+    # `Path.glob` raises an error for a directory that the agent deletes meanwhile.
+    return [Path(path) for root in roots for path in glob.glob(f"{root}/.nodelease-private-*/*/{name}")]
 
 
 @with_agent

@@ -23,7 +23,7 @@ from nodelease.agent.effects import (
     WithdrawWarning,
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
-from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, Ownership
+from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, STALL_TOLERANCE_S, Ownership
 from nodelease.config import Timeouts
 from nodelease.protocol.attempts import (
     AgentToPilot,
@@ -202,6 +202,10 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None and attempt_id in ownership.running:
             ownership.running[attempt_id].saved_s = saved_s
 
+    def record_exit_check(self, time_s: float) -> None:
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.exits_checked_at_s = time_s
+
     def record_teardown_estimate(self, teardown_s: float) -> None:
         """The next step moves the kernel timer of a loan."""
         if (ownership := self._get_live_ownership()) is not None:
@@ -281,6 +285,9 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.detail = detail
             self._end_grant(ownership, "containment_lost", now_s)
+            if self._is_timeout_unproven(ownership):
+                ownership.end_reason = "containment_lost"
+                ownership.detail = "the agent and the init were stalled at the end of the walltime"
             ownership.is_empty = True
             outcomes = [
                 create_uncollected_outcome(
@@ -314,6 +321,15 @@ class Fence:
             self._end_grant(ownership, "containment_lost", now_s)
         self._request_report()
         return self._finish_step(now_s)
+
+    def _is_timeout_unproven(self, ownership: Ownership) -> bool:
+        return (
+            ownership.end_reason == "end_time"
+            and ownership.is_started
+            and RANK_ATTEMPT_ID in ownership.running
+            and ownership.exits_checked_at_s < self._kernel_kill_at_s - STALL_TOLERANCE_S
+            and ownership.kill_at_s > self._kernel_kill_at_s + STALL_TOLERANCE_S
+        )
 
     def _get_live_ownership(self) -> Ownership | None:
         """Return the ownership that may still have processes."""

@@ -15,6 +15,9 @@ from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_dir
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
+# If neither the init runs within this time before the kernel timer, nor the agent within this time after it,
+# nobody knows whether the command has exited in time.
+STALL_TOLERANCE_S = 1.0
 # A containment that was asked to close is destroyed after this long, unless its init is still busy.
 CLOSE_TIMEOUT_S = 2.0
 EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
@@ -47,6 +50,7 @@ class Ownership:
         self.is_started = False
         self.start_delay_s = 0.0
         self.exit_code: int | None = None
+        self.exits_checked_at_s = -math.inf  # Of the latest `CheckExits` that the init has answered.
         self.output_error = ""
         self.end_reason: EndReason | None = None
         self.detail = ""

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from nodelease.agent.containment.channel import (
     AgentToInit,
     AttemptEnded,
+    CheckExits,
     CheckpointReported,
     InitToAgent,
     OutputStaged,
@@ -50,7 +51,7 @@ from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
-from nodelease.agent.ownership import MAX_DEFERRAL_S
+from nodelease.agent.ownership import MAX_DEFERRAL_S, STALL_TOLERANCE_S
 from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.rank_spool import RankSpool
 from nodelease.agent.sentinel import Sentinel, is_killed_by_others
@@ -285,6 +286,8 @@ class AgentService:
                     endings.append(message)
             elif isinstance(message, CheckpointReported):
                 self._fence.record_checkpoint(message.attempt_id, message.saved_s)
+            elif isinstance(message, CheckExits):
+                self._fence.record_exit_check(message.time_s)
             elif isinstance(message, OutputStaged):
                 self._saver.follow_stream(message.job)
             elif isinstance(message, RankStarted):
@@ -468,6 +471,8 @@ class AgentService:
                     self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
                     self._containment.set_kill_timer(effect.kill_at_s)
+                    if (grant := self._fence.active_grant) is not None and grant.rank_command is not None:
+                        self._containment.send(CheckExits(effect.kill_at_s - STALL_TOLERANCE_S))
                 case _:
                     self._containment.send(effect)
         if (timer_at_s := self._fence.get_timer()) != self._timer_at_s:

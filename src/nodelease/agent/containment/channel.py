@@ -29,6 +29,12 @@ class LookUpAccount(Message):
     user: str
 
 
+class CheckExits(Message):
+    """At `time_s`, the init collects the exits so far, and sends it back. A later one replaces it."""
+
+    time_s: float
+
+
 class RankStarted(Message):
     is_started: bool  # False if `start_by_s` had passed.
     time_s: float = -math.inf
@@ -58,8 +64,16 @@ class StrictModeEntered(Message):
     """The last message of an init that does not exit by itself; see emptiness.py."""
 
 
-AgentToInit = ContainmentEffect | ReadAttemptOutput | LookUpAccount
-InitToAgent = RankStarted | RankOutputFailed | AttemptEnded | CheckpointReported | OutputStaged | OutputChunk
+AgentToInit = ContainmentEffect | ReadAttemptOutput | LookUpAccount | CheckExits
+InitToAgent = (
+    RankStarted
+    | RankOutputFailed
+    | AttemptEnded
+    | CheckpointReported
+    | OutputStaged
+    | OutputChunk
+    | CheckExits
+)
 INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
 AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)
 

@@ -20,6 +20,7 @@ from nodelease.agent.containment.channel import (
     INIT_DECODER,
     AgentToInit,
     Channel,
+    CheckExits,
     LookUpAccount,
     ReadAttemptOutput,
 )
@@ -121,6 +122,7 @@ class _Init:
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.
         self._batch_end_s: float | None = None  # Outcomes are held back until then.
         self._has_final_notice = False
+        self._exit_check_at_s = math.inf
 
     def run(self) -> None:
         self._threads.run_loop()
@@ -138,7 +140,12 @@ class _Init:
             timeout_ms = self._apply_deadlines()
         if (now_s := read_clock_s()) >= supervisor.time_out_at_s:
             supervisor.apply_time_limits(now_s)
-        limit_timeout_ms = 1000 * min(supervisor.time_out_at_s - now_s, _MAX_POLL_TIMEOUT_S)
+        if now_s >= self._exit_check_at_s:
+            supervisor.reap_children()
+            channel.enqueue(CheckExits(self._exit_check_at_s))
+            self._exit_check_at_s = math.inf
+        wake_at_s = min(supervisor.time_out_at_s, self._exit_check_at_s)
+        limit_timeout_ms = 1000 * min(wake_at_s - now_s, _MAX_POLL_TIMEOUT_S)
         is_batching = self._batch_end_s is not None
         if supervisor.ending:
             supervisor.finish_attempts(may_postpone=is_batching)
@@ -223,6 +230,8 @@ class _Init:
             case KillAttempt():
                 if (attempt := self._supervisor.attempts.get(command.attempt_id)) is not None:
                     self._supervisor.kill_attempt(attempt, command.kind)
+            case CheckExits():
+                self._exit_check_at_s = command.time_s
             case SetTimeLimits():
                 self._supervisor.set_time_limits(command.time_out_times_s)
             case WithdrawWarning():

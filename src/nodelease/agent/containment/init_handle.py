@@ -8,6 +8,7 @@ from nodelease.agent.containment.channel import (
     AGENT_DECODER,
     AgentToInit,
     Channel,
+    CheckExits,
     InitToAgent,
     StrictModeEntered,
 )
@@ -104,7 +105,7 @@ class Containment:
         self._channel.enqueue(command)
         if self._keeper is not None and isinstance(command, KillAttempt | SignalProcesses | CloseContainment):
             self._keeper.resume_init()  # Only the init can tell which attempts have already exited.
-        if isinstance(command, OpenContainment) or (
+        if isinstance(command, OpenContainment | CheckExits) or (
             isinstance(command, StartProcess) and command.start_by_s is None
         ):
             # A Grant with its command, or the launches of one frame, wake the init once.
