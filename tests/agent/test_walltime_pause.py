@@ -6,11 +6,13 @@ import signal
 
 import pytest
 
+from nodelease.agent.effects import SendReport
 from nodelease.linux import list_children
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand
 from tests.agent.test_containment import with_agent
+from tests.agent.test_fence import EMPTY, RANK_GRANT, Driver
 
 
 @pytest.mark.parametrize(
@@ -28,3 +30,9 @@ async def test_timeout_needs_an_init_that_has_seen_the_command_run(site, is_init
     await asyncio.sleep(end_by_s + 1.2 - read_clock_s())
     os.kill(site.process.pid, signal.SIGCONT)
     assert (await site.scheduler.receive(NodeReport, epoch=1, state="ended")).end_reason == expected_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall within STALL_TOLERANCE_S is ignored")
+def test_stall_that_ends_just_after_the_walltime_proves_no_timeout():
+    driver = Driver([RANK_GRANT, True, RANK_GRANT.end_by_s + 0.5, EMPTY])
+    assert driver.select_effects(SendReport)[-1].report.end_reason == "containment_lost"
