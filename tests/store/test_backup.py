@@ -6,14 +6,20 @@ import msgspec
 import pytest
 
 from nodelease.directory_markers import MARKED_SITE_KEY, create_marker
+from nodelease.pilot.log.queue_log import QueueLog, list_archived_files
+from nodelease.pilot.log.storage import SiteStorage
+from nodelease.pilot.queue.submissions import Conditions, submit_tasks
+from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.tasks import Submission
 from nodelease.scheduler.records import CHECKPOINT_KEY, EventRecord
 from nodelease.store.backup import create_site_backup, restore_backup
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
 from nodelease.store.peer_states import fetch_peer_states
 from nodelease.store.writer import FencedError, acquire_writer
+from tests.pilot.harness import create_task
 
 
 def restore_members(store, source):
@@ -155,9 +161,9 @@ def test_status_fails_while_a_member_is_unreachable(store):
     assert store.run_command("status", "--config", store.config_path).returncode == 1
 
 
-def restore_member(store, name, backup_path):
+def restore_member(store, name, backup_path, *options):
     store.erase_disk(name)
-    result = store.run_command("restore", backup_path, *store.get_member_options(name))
+    result = store.run_command("restore", backup_path, *options, *store.get_member_options(name))
     return json.loads(result.stdout)["generation"]
 
 
@@ -183,13 +189,26 @@ async def test_members_share_a_generation_after_an_incomplete_restore_has_starte
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the first member of a restore")
 async def test_member_joins_a_restore_whose_other_members_have_started_and_stopped(store, tmp_path):
     backup_path, (first, *others) = tmp_path / "store.db", store.names
+    generations = await restore_start_and_stop(store, others, backup_path)
+    assert [*generations, restore_member(store, first, backup_path)] == [1, 1, 1]
+
+
+async def test_member_with_an_explicit_generation_joins_stopped_members(store, tmp_path):
+    backup_path, (first, *others) = tmp_path / "store.db", store.names
+    assert await restore_start_and_stop(store, others, backup_path) == [1, 1]
+    assert restore_member(store, first, backup_path, "--generation=1") == 1
+    store.start_members(*store.names)
+    await store.wait_for_members()
+
+
+async def restore_start_and_stop(store, names, backup_path):
     store.run_command("backup", backup_path, "--config", store.config_path)
     store.kill_members(*store.names)
-    generations = [restore_member(store, name, backup_path) for name in others]
-    store.start_members(*others)
-    await wait_for_gate(store, others)
-    store.kill_members(*others)
-    assert [*generations, restore_member(store, first, backup_path)] == [1, 1, 1]
+    generations = [restore_member(store, name, backup_path) for name in names]
+    store.start_members(*names)
+    await wait_for_gate(store, names)
+    store.kill_members(*names)
+    return generations
 
 
 async def wait_for_gate(store, names):
@@ -248,12 +267,29 @@ async def test_backup_inside_the_archive_copies_no_backup(single_store, tmp_path
         assert [path.name for path in (tmp_path / name).rglob("*") if path.is_file()] == ["segment"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a backup of 0.4.0")
-async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_store, tmp_path):
-    config = await create_archived_backup(single_store, tmp_path, "store.db")
-    moved_path = (tmp_path / "store.db").rename(tmp_path / "moved.db")
-    with pytest.raises(InvalidInputError, match="archive"):
-        await restore_backup(config, "a", moved_path, tmp_path / "restored", 1)
+@pytest.mark.parametrize("remedy", ["file", "empty_copy"])
+async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_store, tmp_path, remedy):
+    config = await create_archived_backup(single_store, tmp_path)
+    async with single_store.create_client() as client:
+        log = QueueLog(await SiteStorage.open(client, "p-a", 1, config.archive_directory, ["unused"]), "p-a")
+        queue = await log.recover_queue()
+        submission = await validate_submission(Submission(key="key", tasks=[create_task(1)]), queue.source)
+        await submit_tasks(queue, submission, Conditions())
+        queue.is_cleanup_requested, records = True, queue.take_records()
+        log.capture_if_due(queue)
+        await log.write_batch(records)
+        await log.save_snapshot()
+        await create_site_backup(config, client, tmp_path / "store.db")
+    [segment_path] = (tmp_path / "archive").glob("p-a.*")
+    segment_path.unlink()
+    arguments = (config, "a", (tmp_path / "store.db").rename(tmp_path / "moved.db"), tmp_path / "restored", 1)
+    with pytest.raises(InvalidInputError, match=f"moved.db.archive does not exist.*{segment_path.name}"):
+        await restore_backup(*arguments, list_queue_files=list_archived_files)
+    if remedy == "file":
+        (tmp_path / "store.db.archive" / segment_path.name).rename(segment_path)
+    else:
+        (tmp_path / "moved.db.archive").mkdir()
+    assert await restore_backup(*arguments, list_queue_files=list_archived_files) == 1
 
 
 async def test_marked_site_takes_no_nonempty_mount_point_for_a_shared_directory(single_store, tmp_path):

@@ -77,8 +77,12 @@ def restore_store(
     ] = None,
 ) -> None:
     """Create a member's data from a backup, as a new generation. Run it for every member."""
+    from nodelease.pilot.log.queue_log import list_archived_files  # `store run` does not need it.
+
     config = load_site_config(config_path)
-    generation = asyncio.run(restore_backup(config, name, source, data_directory, generation))
+    generation = asyncio.run(
+        restore_backup(config, name, source, data_directory, generation, list_queue_files=list_archived_files)
+    )
     print_result(
         {"name": name, "generation": generation},
         f"Restored {name} as generation {generation}. Restore the same source on the other members.",

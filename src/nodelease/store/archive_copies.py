@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import tempfile
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from nodelease.files import sync_path
@@ -13,7 +14,10 @@ _COPY_SUFFIX = ".archive"
 _EVENT_PREFIX = "ledger/events/"
 _CHECKPOINT_KEY = b"history/checkpoint"
 _SEGMENT_KEY_PATTERN = re.compile(rb"queues/[^/]+/segments/")
-_LOG_KEY_PATTERN = re.compile(rb"queues/[^/]+/log/")  # The first byte of its value is the format version.
+_LOG_KEY_PATTERN = re.compile(rb"queues/([^/]+)/log/")  # The first byte of its value is the format version.
+
+# Takes a reader of key prefixes and a queue id, and returns the names of that queue's archived files.
+QueueFileLister = Callable[[Callable[[str], Awaitable[dict[str, bytes]]], str], Awaitable[list[str]]]
 
 
 async def is_archive_unused(client: StoreClient) -> bool:
@@ -31,6 +35,14 @@ async def is_archive_unused(client: StoreClient) -> bool:
             if is_version1 or _SEGMENT_KEY_PATTERN.match(entry.key):
                 return False
     return True
+
+
+async def list_referenced_files(client: StoreClient, list_queue_files: QueueFileLister) -> list[str]:
+    queue_ids: set[str] = set()
+    async for _, page in client.iterate_pages(*get_prefix_range("queues/")):
+        matches = (_LOG_KEY_PATTERN.match(entry.key) for entry in page.kvs)
+        queue_ids.update(match[1].decode() for match in matches if match)
+    return [name for each in sorted(queue_ids) for name in await list_queue_files(client.get_prefix, each)]
 
 
 def get_archive_copy_path(backup_path: Path) -> Path:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import os
 import shutil
 import socket
 import subprocess
@@ -21,7 +22,13 @@ from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
-from nodelease.store.archive_copies import copy_missing_files, get_archive_copy_path, is_archive_unused
+from nodelease.store.archive_copies import (
+    QueueFileLister,
+    copy_missing_files,
+    get_archive_copy_path,
+    is_archive_unused,
+    list_referenced_files,
+)
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
 from nodelease.store.election import LEADER_KEY
@@ -118,11 +125,18 @@ async def create_backup(
 
 
 async def restore_backup(
-    config: SiteConfig, name: str, source: Path, data_directory: Path, generation: int | None = None
+    config: SiteConfig,
+    name: str,
+    source: Path,
+    data_directory: Path,
+    generation: int | None = None,
+    *,
+    list_queue_files: QueueFileLister | None = None,
 ) -> int:
     """Create the data of member `name` from a backup file or a stopped member's data directory.
 
     Return the new generation. Members that restore the same source as the same generation form a cluster.
+    With `list_queue_files`, refuse a backup file whose queues would lack archived files.
     """
     member = find_member(config, name)
     version = read_etcd_version()
@@ -151,6 +165,10 @@ async def restore_backup(
                 if generation is None and await client.get_entry(LEADER_KEY) is not None:
                     _require_generation_records(config, is_marked=is_marked)
                 generation = _select_generation(config, name, digest, source_generation, generation)
+                if list_queue_files is not None and not source.is_dir():
+                    await _require_archived_files(
+                        config, client, source, list_queue_files, is_marked=is_marked
+                    )
                 await clear_space_alarms(client)
                 try:  # Exactly these writes, so that all members restore the same revisions.
                     for key, value in (*revocations, (GENERATION_KEY, str(generation).encode())):
@@ -162,7 +180,7 @@ async def restore_backup(
         restored_directory = Path(temporary, "restored")
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
-        for path in sorted({source.absolute(), source.resolve()}):  # `source` may be a symbolic link.
+        for path in _list_source_paths(source):
             _restore_archive(config, path, is_marked=is_marked)
         _record_generation(config, name, digest, generation)
         (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
@@ -200,6 +218,38 @@ def _require_generation_records(config: SiteConfig, *, is_marked: bool) -> None:
             f"output_directory records the generations and revoked tokens: {error}; mount it, or, if it is "
             "lost, pass every member the same --generation N, higher than any before"
         ) from None
+
+
+def _list_source_paths(source: Path) -> list[Path]:
+    return sorted({source.absolute(), source.resolve()})  # `source` may be a symbolic link.
+
+
+async def _require_archived_files(
+    config: SiteConfig,
+    client: StoreClient,
+    source: Path,
+    list_queue_files: QueueFileLister,
+    *,
+    is_marked: bool,
+) -> None:
+    """Raise if `source` has no copy of the archive, and refers to a file that the archive lacks."""
+    copy_paths = map(get_archive_copy_path, _list_source_paths(source))
+    if config.archive_directory is None or any(map(os.path.isdir, copy_paths)):
+        return
+    directory = Path(config.archive_directory)
+    if not is_marked:  # Release 0.4.0 wrote no copy, and its restore needed no mount.
+        try:
+            require_shared_directory(directory, [each.name for each in config.scheduler], is_marked=False)
+        except OSError:
+            return
+    names = await list_referenced_files(client, list_queue_files)
+    if missing_names := [name for name in names if not os.path.exists(directory / name)]:
+        raise InvalidInputError(
+            f"{get_archive_copy_path(source)} does not exist, and archive_directory={directory} lacks "
+            f"{len(missing_names)} of the backup's files, such as {missing_names[0]}; "
+            "put that copy beside the backup or mount the archive, or, "
+            "if the files are lost, create the copy as an empty directory"
+        )
 
 
 def _restore_archive(config: SiteConfig, source: Path, *, is_marked: bool) -> None:

@@ -10,13 +10,20 @@ to the segments, so a crash or a successor's fence at any step loses nothing.
 
 import struct
 import zlib
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from nodelease.pilot.log import version1
-from nodelease.pilot.log.segments import Locations, QueueStorage, SegmentStore
+from nodelease.pilot.log.segments import (
+    Locations,
+    QueueStorage,
+    SegmentStore,
+    format_file_name,
+    format_segment_prefix,
+)
 from nodelease.pilot.log.snapshots import Snapshot, SnapshotWriter, restore_queue
 from nodelease.pilot.queue.pages import ENCODER, PageAddress, decompress_page
 from nodelease.pilot.queue.records import LOG_FORMAT_VERSION, Accepted, Record
@@ -46,6 +53,28 @@ class _Capture(NamedTuple):
     last_sequence: int
 
 
+def _format_log_prefix(queue_id: str) -> str:
+    return f"queues/{queue_id}/log/"
+
+
+async def list_archived_files(
+    read_prefix: Callable[[str], Awaitable[dict[str, bytes]]], queue_id: str
+) -> list[str]:
+    """Return the names in `archive_directory` that the stored queue refers to."""
+    names = []
+    for part in (await read_prefix(_format_log_prefix(queue_id))).values():
+        kind, body = _HEADER.unpack_from(part)[-1], part[_HEADER.size :]
+        if kind == _ARCHIVED_RECORDS:
+            names.append(body.decode())
+        elif kind == _SNAPSHOT:
+            address = msgspec.msgpack.decode(body, type=PageAddress)
+            parts = await read_prefix(format_segment_prefix(queue_id, address.segment))
+            encoded = decompress_page(b"".join(parts.values())[: address.length])
+            locations = msgspec.msgpack.decode(encoded, type=_StoredSnapshot).locations
+            names += [format_file_name(queue_id, number, term) for number, term in locations.items() if term]
+    return names
+
+
 class QueueLog:
     """Call `recover_queue` first. Then one task writes the batches, and another one calls `save_snapshot`."""
 
@@ -54,7 +83,7 @@ class QueueLog:
     ) -> None:
         self._storage, self._segments = storage, SegmentStore(storage, queue_id)
         self._snapshot_log_bytes = snapshot_log_bytes
-        self._prefix = f"queues/{queue_id}/log/"
+        self._prefix = _format_log_prefix(queue_id)
         self._next_sequence = 0
         self._byte_count = self._key_count = 0  # Of the log since the latest capture.
         self._snapshot_byte_count = 0

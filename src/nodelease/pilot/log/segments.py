@@ -47,12 +47,19 @@ class QueueStorage(Protocol):
     async def yield_control(self) -> None: ...
 
 
+def format_segment_prefix(queue_id: str, number: int) -> str:
+    return f"queues/{queue_id}/segments/{number:012d}/"
+
+
+def format_file_name(queue_id: str, number: int, term: int) -> str:
+    return f"{queue_id}.segment{number}.{term}"
+
+
 class SegmentStore:
     """The `PageSource` of a stored queue."""
 
     def __init__(self, storage: QueueStorage, queue_id: str) -> None:
         self._storage, self._queue_id = storage, queue_id
-        self._prefix = f"queues/{queue_id}/segments/"
         self._locations: Locations = {}  # Those of the stored snapshot.
         self._next_number = 0
 
@@ -176,10 +183,10 @@ class SegmentStore:
         ]
 
     def _format_key(self, number: int, part_index: int) -> str:
-        return f"{self._prefix}{number:012d}/{part_index:06d}"
+        return f"{format_segment_prefix(self._queue_id, number)}{part_index:06d}"
 
     def _get_key_range(self, start_number: int, stop_number: int) -> KeyRange:
         return self._format_key(start_number, 0), self._format_key(stop_number, 0)
 
     def _format_file_name(self, number: int, term: int) -> str:
-        return f"{self._queue_id}.segment{number}.{term}"
+        return format_file_name(self._queue_id, number, term)
