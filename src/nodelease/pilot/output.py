@@ -1,6 +1,9 @@
 """Reading and deleting the recorded output of an attempt."""
 
+import asyncio
+import contextlib
 import logging
+import sys
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -8,11 +11,12 @@ from pathlib import Path
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import FileCallPool
 from nodelease.output_files import delete_output_file, format_loss_notice, read_output_file
-from nodelease.protocol.attempts import Output
+from nodelease.protocol.attempts import Outcome, Output
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 
 MAX_CHUNK_BYTES = 4 * 2**20
 THREAD_COUNT = 16
+CHECK_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
 _file_calls = FileCallPool(THREAD_COUNT)
@@ -39,6 +43,18 @@ async def read_output(
         is_deleted = isinstance(error, FileNotFoundError) and await _file_calls.run_call(path.parent.is_dir)
         error_type = NotFoundError if is_deleted else NodeleaseError
         raise error_type(f"cannot read the output file {output.path}: {error.strerror}") from None
+
+
+async def explain_unreadable_output(outcome: Outcome, output_directory: str) -> str | None:
+    """Return None if both streams can be opened, or if the file system has not answered in time."""
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CHECK_TIMEOUT_S):
+                for output in (outcome.stdout, outcome.stderr):
+                    await read_output(output, sys.maxsize, output_directory)
+    except NodeleaseError as error:
+        return str(error)
+    return None
 
 
 async def delete_outputs(paths: list[str], output_directory: str, scheduler_names: Sequence[str]) -> None:

@@ -181,8 +181,7 @@ class TaskRoutes:
         )
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:
-        async with self._tasks.read_queue() as dispatcher:
-            return await views.explain_task(dispatcher, id)
+        return await self._tasks.explain_task(id)
 
     async def _read_logs(
         self,

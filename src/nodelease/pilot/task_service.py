@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from nodelease.config import SiteConfig
 from nodelease.pilot import views
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
-from nodelease.pilot.output import delete_outputs, read_output
+from nodelease.pilot.output import delete_outputs, explain_unreadable_output, read_output
 from nodelease.pilot.queue import resubmissions, selections, submissions
 from nodelease.pilot.queue.entries import IdRange, Shape
 from nodelease.pilot.queue.node_sizes import find_oversized_task
@@ -22,7 +22,15 @@ from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
-from nodelease.protocol.tasks import Receipt, Resubmission, ResultPage, Submission, TaskSelection, TaskSummary
+from nodelease.protocol.tasks import (
+    Receipt,
+    Resubmission,
+    ResultPage,
+    Submission,
+    TaskDetail,
+    TaskSelection,
+    TaskSummary,
+)
 from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
 from nodelease.store.client import StoreClient
 
@@ -181,6 +189,20 @@ class TaskService:
         )
         async with self.read_queue() as dispatcher:
             return await views.list_results(dispatcher.queue, cursor)
+
+    async def explain_task(self, task_id: int) -> TaskDetail:
+        """A restore brings a purged task back, but not its output files."""
+        async with self.read_queue() as dispatcher:
+            task = await views.explain_task(dispatcher, task_id)
+            if task_id >= dispatcher.queue.restored_stop_id or task.state not in ("succeeded", "failed"):
+                return task
+            outcome = (await views.load_status(dispatcher.queue, task_id)).history[-1].outcome
+        if not outcome.output_error and (
+            error := await explain_unreadable_output(outcome, self._config.output_directory)
+        ):
+            task.reason = "; ".join(filter(None, (task.reason, error)))
+            task.explanation += f"; {error}"
+        return task
 
     async def read_logs(
         self, task_id: int, stream: Literal["stdout", "stderr"], attempt: int | None, offset: int
