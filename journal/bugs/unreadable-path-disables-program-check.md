@@ -4,8 +4,6 @@
 
 **Cause.** The lookup raised `PermissionError`, so the node sent no answer, and silence rejects nothing.
 
-**Fix.** The lookup skips such a directory, as the start does. A program that is named by a path into one is rejected. There is no cost.
+**Fix.** The lookup skips such a directory, as the start does. A program that is named by a path into one is rejected, as is a working directory below one. There is no cost.
 
-**Not covered.** A working directory below such a directory still gives no answer.
-
-**Test.** `tests/reproductions/scheduler/unreadable_path_disables_program_check.py`.
+**Test.** `tests/reproductions/scheduler/unreadable_path_disables_program_check.py`, `tests/agent/test_program_lookup.py`.

@@ -24,8 +24,11 @@ def explain_missing_program(
     program: str, working_directory: str, search_path: str, *, checks_interpreter: bool = True
 ) -> str | None:
     """Return why `program` cannot start, or None if it can. Raise `OSError` if that is unknown."""
-    if not stat.S_ISDIR(_read_mode(working_directory)):
-        return f"the working directory {working_directory!r} is not a directory"
+    try:
+        if not stat.S_ISDIR(_read_mode(working_directory)):
+            return f"the working directory {working_directory!r} is not a directory"
+    except PermissionError:
+        return f"the working directory {working_directory!r} is below a directory that the user cannot enter"
     directories = [""] if "/" in program else search_path.split(os.pathsep)
     cause = f"does not exist in {working_directory!r}" if "/" in program else "is not in PATH"
     if program.startswith("/"):

@@ -1,5 +1,6 @@
 import subprocess
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,3 +15,8 @@ def test_program_without_its_shared_library_is_reported(tmp_path):
     if b"libZ.so.6" not in subprocess.run([path], capture_output=True).stderr:
         pytest.fail(f"the loader has not missed the library of {path}")
     assert explain_missing_program(str(path), "/", "") is not None
+
+
+def test_working_directory_below_an_inaccessible_directory_is_reported(monkeypatch):
+    monkeypatch.setattr("nodelease.program_lookup._read_mode", Mock(side_effect=PermissionError))
+    assert "cannot enter" in explain_missing_program("/bin/true", "/private/work", "")
