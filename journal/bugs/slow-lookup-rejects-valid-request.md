@@ -10,4 +10,4 @@
 
 **Cost.** While a queried node is silent, a request with a missing program waits that long, is admitted, and can kill tasks.
 
-**Test.** `tests/reproductions/scheduler/slow_lookup_rejects_valid_request.py`.
+**Test.** `tests/reproductions/scheduler/slow_lookup_rejects_valid_request.py`. `tests/scheduler/test_program_check.py` has the cost as an expected failure.

@@ -13,8 +13,12 @@ being synced.
 **Cost.** A slow file system delays an urgent script. After that bound, the request's deadline takes precedence and the
 tasks run again, as after the loss of their node. One field in an agent's report.
 
-**Open.** A sync that outlasts that bound. Three alternatives were rejected without an implementation. A longer wait lets a hung
-file system refuse an urgent request. A success that is reported before the sync loses its output for good. A spool that
+**Open.** A sync that outlasts that bound. The output then exists only in a job that must end for the script to start.
+
+**Failed attempt.** A wait without the bound. On a real Slurm, the hung sync made a feasible urgent request end as `refused`
+at its deadline of 60 s.
+
+**Not built.** A success that is reported before the sync loses its output for good. A spool that
 outlives the holder needs another holder on that node, which Slurm may never start.
 
 **Tests.** `tests/reproductions/slurm/holder_end_discards_unsaved_output.py`, and an expected failure in

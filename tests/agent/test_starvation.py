@@ -1,12 +1,17 @@
 """A reclaim of a node on which the init, or a task that has called exit, waits for a core."""
 
 import asyncio
+import os
+import signal
 import sys
+from pathlib import Path
 
 import pytest
 
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
-from tests.agent.harness import open_patched_site
+from nodelease.protocol.clock import read_clock_s
+from tests.agent.harness import list_children, open_patched_site, wait_until
+from tests.agent.test_containment import WAIT_FOR, find_containment
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 
 # It exits with 0, but a busy child takes the core that its threads need to end. The child creates `exiting`.
@@ -106,3 +111,20 @@ def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
     prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=600, extension_count=0, delay_s=0)
     outcome = reclaim_task(prologue + STALLED_SPAWN_SCRIPT, f"sleep 0.5; exit {exit_code}", "reaped")
     assert (outcome.kind, outcome.exit_code) == ("exited", exit_code)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the init reads exit codes")
+def test_task_that_ends_under_a_paused_init_has_exited_after_the_lease():
+    async def run_task():
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + 600)
+            pilot.launch(1, "touch started; " + WAIT_FOR.format("finish"))
+            await site.wait_for_files("started")
+            os.kill(init_pid := find_containment(site)["init"], signal.SIGSTOP)
+            await wait_until(lambda: ") T " in Path(f"/proc/{init_pid}/stat").read_text())
+            (site.work_directory / "finish").touch()
+            await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
+            os.kill(find_containment(site)["keeper"], signal.SIGKILL)  # As its timer does at the lease's end.
+            return await pilot.receive_outcome(1)
+
+    assert asyncio.run(run_task()).kind == "exited"

@@ -309,14 +309,28 @@ def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch):
         asyncio.run(cluster.log.get_node_history("n00", backup_time_s + 1))
 
 
-@pytest.mark.parametrize(("exit_delay_s", "expected_s"), [(0, 0), (10, 10), (100, 20)])
-def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s):
+UNCHARGED_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no `emptied` event")
+
+
+@pytest.mark.parametrize(
+    ("exit_delay_s", "expected_s", "has_failover"),
+    [
+        (0, 0, False),
+        (10, 10, False),
+        (100, 20, False),
+        pytest.param(0.8, 0.8, False, marks=UNCHARGED_NOTICE),
+        pytest.param(10, 10, True, marks=UNCHARGED_NOTICE),
+    ],
+)
+def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s, has_failover):
     cluster = LoggedCluster(monkeypatch, None)
     pilot = cluster.start_pilot("tomo", 1, notice_s=20)
     [name], stop_time_s = pilot.nodes, cluster.now_s
     cluster.agents[name].has_unkillable_process = True
     stop_pilot(cluster.scheduler.ledger, pilot, "test")
     cluster.advance_time(exit_delay_s)
+    if has_failover:
+        cluster.start_term()
     cluster.agents[name].has_unkillable_process = False
     cluster.send_report(name)
     cluster.advance_time(5)
