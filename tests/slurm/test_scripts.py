@@ -102,24 +102,37 @@ print(os.getpid(), flush=True)
 while signal.sigwait(numbers) == signal.SIGTERM:
     print("SIGTERM", flush=True)
 """
-SECOND_SIGTERM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the wrapper cannot tell a job's signal from a group's"
-)
 
 
-@pytest.mark.parametrize("prefix", ["", pytest.param("import os; os.setpgid(0, 0)", marks=SECOND_SIGTERM)])
+def wait_for_recorders(wrapper_pid, script_pid):
+    def list_recorders():
+        children_path = Path(f"/proc/{wrapper_pid}/task/{wrapper_pid}/children")
+        return set(map(int, children_path.read_text().split())) - {script_pid}
+
+    wait_until(lambda: len(set(map(os.getpgid, list_recorders()))) == 2, 30, "the signal recorders")
+    return list_recorders()
+
+
+def test_signal_to_the_process_group_reaches_a_script_that_has_left_it(create_job):
+    path = create_job(f"#!{sys.executable}\nimport os; os.setpgid(0, 0){SIGNAL_PRINTER}".encode())
+    with subprocess.Popen([path], stdout=subprocess.PIPE, bufsize=0, process_group=0) as process:
+        wait_for_recorders(process.pid, int(process.stdout.readline()))
+        os.killpg(process.pid, signal.SIGTERM)
+        process.send_signal(signal.SIGWINCH)
+        assert process.stdout.read() == b"SIGTERM\n"
+
+
+@pytest.mark.parametrize("prefix", ["", "import os; os.setpgid(0, 0)"])
 def test_sigterm_to_every_process_of_the_job_reaches_the_script_once(create_job, prefix):
     path = create_job(f"#!{sys.executable}\n{prefix}{SIGNAL_PRINTER}".encode())
     with subprocess.Popen([path], stdout=subprocess.PIPE, bufsize=0) as process:
         script_pid = int(process.stdout.readline())
-        children_path = Path(f"/proc/{process.pid}/task/{process.pid}/children")
-        wait_until(lambda: len(children_path.read_text().split()) == 2, 30, "the signal recorder")
-        [recorder_pid] = set(map(int, children_path.read_text().split())) - {script_pid}
-        for pid in (script_pid, recorder_pid):
+        recorder_pids = wait_for_recorders(process.pid, script_pid)
+        for pid in (script_pid, *recorder_pids):
             os.kill(pid, signal.SIGTERM)
         first_line = process.stdout.readline()
-        status_path = Path(f"/proc/{recorder_pid}/status")
-        wait_until(lambda: f"ShdPnd:\t{0:016}" in status_path.read_text(), 30, "the recorder's signal")
+        paths = [Path(f"/proc/{pid}/status") for pid in recorder_pids]
+        wait_until(lambda: all(f"ShdPnd:\t{0:016}" in p.read_text() for p in paths), 30, "the signals")
         process.send_signal(signal.SIGTERM)
         process.send_signal(signal.SIGWINCH)  # It ends the script, after the signals with lower numbers.
         assert first_line + process.stdout.read() == b"SIGTERM\n"

@@ -85,19 +85,20 @@ def _bind_to_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
 
 
-def _start_signal_recorder() -> mmap.mmap:
+def _start_signal_recorder(group_id: int) -> mmap.mmap:
     """Return flags by signal number, which a child process sets when it gets that signal.
 
-    Only a signal to the process group or to the whole job reaches that child.
+    Only a signal to the process group `group_id` or to the whole job reaches that child. 0 is a new group.
     """
     flags, parent_pid = mmap.mmap(-1, signal.NSIG), os.getpid()
-    if os.fork() == 0:
+    if (pid := os.fork()) == 0:
         try:
             _bind_to_parent()
             while os.getppid() == parent_pid:
                 flags[signal.sigwait(_FORWARDED_SIGNALS)] = 1
         finally:
             os._exit(0)
+    os.setpgid(pid, group_id)
     return flags
 
 
@@ -113,14 +114,16 @@ def _supervise_script(argv: list[str], environment: dict[str, str]) -> tuple[int
     except OSError as error:
         print(f"nodelease: cannot run the script's interpreter: {error}", file=sys.stderr)
         return _NOT_EXECUTABLE_EXIT_CODE, False
-    is_terminated, job_signal_flags = False, _start_signal_recorder()
+    group_flags, job_flags = _start_signal_recorder(os.getpgrp()), _start_signal_recorder(0)
+    is_terminated = False
     while (exit_code := process.poll()) is None:
         if (signal_number := signal.sigwait({*_FORWARDED_SIGNALS, signal.SIGCHLD})) != signal.SIGCHLD:
             is_terminated |= signal_number == signal.SIGTERM
             time.sleep(_SIGNAL_DELAY_S)
             signal.sigtimedwait({signal_number}, 0)  # One flag stands for all copies so far.
-            is_delivered = job_signal_flags[signal_number] and os.getpgid(process.pid) == os.getpgrp()
-            job_signal_flags[signal_number] = 0
+            flags = group_flags if os.getpgid(process.pid) == os.getpgrp() else job_flags
+            is_delivered = flags[signal_number]
+            group_flags[signal_number] = job_flags[signal_number] = 0
             if not is_delivered:
                 process.send_signal(signal_number)
     is_terminated |= signal.SIGTERM in signal.sigpending()
