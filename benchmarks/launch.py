@@ -11,7 +11,7 @@ Build the program with `mpicc -O2 benchmarks/first_collective.c`. The methods al
   preempt  the same on busy nodes, with the tuning of slurm_preemption.py; it needs root
 
 With `preempt`, both `srun` methods use a private Slurm on this machine. Its network has only the loopback
-interface, so MPICH needs MPIR_CVAR_CH4_NETMOD=ofi.
+interface, so MPICH needs MPIR_CVAR_CH4_NETMOD=ofi and FI_PROVIDER=tcp.
 """
 
 import argparse

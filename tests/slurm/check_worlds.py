@@ -13,6 +13,8 @@ def test_world_on_the_pool(start_site, mpi, tmp_path):
     fill_pool(site, 3)
     # The private Slurm's machines have only the loopback interface, on which UCX finds no transport.
     environment = mpi.environment | {"OMPI_MCA_btl_tcp_if_include": "lo", "MPIR_CVAR_CH4_NETMOD": "ofi"}
+    if mpi is MPICH:  # Its default libfabric provider, `sockets`, can hang in MPI_Init under any launcher.
+        environment["FI_PROVIDER"] = "tcp"
     options = {"ranks_per_node": 2, "grace_s": 0, "environment": environment}
     request, output = run_request(site.client, [program], 3, **options)
     assert (request.state, select_world_lines(output)) == ("succeeded", list_expected_lines(3, 2)), output
