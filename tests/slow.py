@@ -22,7 +22,7 @@ SLOW_PREFIXES = (
     "tests/cluster/test_planted_bugs.py::test_checker_detects_a_finished_task_",
     "tests/cluster/test_refusal.py::test_request_that_cannot_fit_is_refused_with_its_count",
     "tests/cluster/test_refusal.py::test_stated_count_can_be_had",
-    "tests/cluster/test_store_quota.py::test_pilots_of_one_user_",
+    "tests/cluster/test_store_quota.py::test_many_pilots_of_one_user_",
     "tests/cluster/test_store_quota.py::test_results_without_an_archive_",
     "tests/cluster/test_wall_clock.py::test_wrong_wall_clock_changes_no_duration[-",
     "tests/dashboard/test_live_page.py::test_browser_that_trusts_",

@@ -31,7 +31,11 @@ async def run_script(pilot, task_id, script, **options):
 def find_stored_files(site, name):
     roots = [site.directory / "run", *map(Path, DIRECTORIES)]
     # `Path.glob` raises an error for a directory that the agent deletes meanwhile.
-    return [Path(path) for root in roots for path in glob.glob(f"{root}/.nodelease-private-*/*/{name}")]
+    return [
+        Path(path)
+        for root in roots
+        for path in glob.glob(f"{root}/.nodelease-private-*/*/{name}", include_hidden=True)
+    ]
 
 
 @with_agent

@@ -28,4 +28,4 @@ def test_run_after_a_restore_has_its_own_log_directory():
     cluster.submit_job(1, 600)
     [run] = ledger.runs.values()
     directory_number = int(get_output_path(ledger, run, 0).removesuffix("/0.log").rpartition("-")[2])
-    assert directory_number > 1 << GENERATION_SHIFT
+    assert directory_number >> GENERATION_SHIFT == 2  # The sequence number has the generation too.
