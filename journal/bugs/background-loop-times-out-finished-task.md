@@ -12,6 +12,6 @@ still counts as a filter, but only until it starts its third pipeline. One that 
 named pipe in a descendant, stays a filter.
 
 **Cost.** A loop that is examined at that instant counts as a filter for up to two more iterations, and at most 10 s. A
-subshell whose input was never seen is killed without a report in its third pipeline.
+subshell whose input was never seen can be taken for a loop; see filter-killed-at-third-pipeline.md.
 
 **Tests.** `tests/reproductions/usage/background_loop_times_out_finished_task.py`, `tests/agent/test_output_filters.py`.

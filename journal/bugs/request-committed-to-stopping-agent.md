@@ -6,8 +6,8 @@
 
 **Cause.** The stopping agent still answered the Revoke with `clean`, which is a proof, but it ignores every Grant.
 
-**Fix.** It reports `draining` instead, so the handoff takes another node. A holder's agent is unchanged: its report has its leave time.
+**Fix.** Its report has `is_stopping`, so the leader quarantines the node and the handoff takes another node. A holder's agent is unchanged: its report has its leave time.
 
-**Cost.** A cancelled rank whose agent stops before its proof can be `lost` instead of `killed`. A commit on a proof from before the SIGTERM still loses that rank, as with any node that fails then.
+**Cost.** A commit on a proof from before the SIGTERM still loses that rank, as with any node that fails then.
 
 **Tests.** `tests/reproductions/faults/request_committed_to_stopping_agent.py`, and `test_stopping_agent_gives_no_proof` in `tests/agent/test_rank_exits.py`.

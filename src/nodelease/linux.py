@@ -264,11 +264,11 @@ def read_file_identity(descriptor: int, name: bytes = b"") -> FileIdentity | Non
 
 
 class KillTimer:
-    """A kernel timer that sends SIGKILL to the calling process, even while that is stopped."""
+    """A kernel timer that sends `signal_number` to the calling process, even while that is stopped."""
 
-    def __init__(self) -> None:
+    def __init__(self, signal_number: int = signal.SIGKILL) -> None:
         self._timer_id = ctypes.c_void_p()
-        event = _SignalEvent(signal_number=signal.SIGKILL, notify=_SIGEV_SIGNAL)
+        event = _SignalEvent(signal_number=signal_number, notify=_SIGEV_SIGNAL)
         result = _librt.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(self._timer_id))
         _check_result("timer_create", result)
 

@@ -265,9 +265,9 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
         [GRANT, RenewLease(create_authority(1), 40.0)],
         [LeaseExtended(5, 0.0), SetKillTimer(40.0)],
     ),
-    "revoke_of_idle_node": ([GRANT, GRACEFUL_REVOKE], [CloseContainment("reclaimed")]),
-    "revoke_without_grace": ([GRANT, LAUNCH, REVOKE], [CloseContainment("reclaimed")]),
-    "revoke_with_grace": ([GRANT, LAUNCH, GRACEFUL_REVOKE], []),
+    "revoke_of_idle_node": ([GRANT, GRACEFUL_REVOKE], [CloseContainment("reclaimed"), SetKillTimer(2.0)]),
+    "revoke_without_grace": ([GRANT, LAUNCH, REVOKE], [CloseContainment("reclaimed"), SetKillTimer(2.0)]),
+    "revoke_with_grace": ([GRANT, LAUNCH, GRACEFUL_REVOKE], [SetKillTimer(12.0)]),
     "revoke_of_rank_without_grace": (
         [RANK_GRANT, REVOKE],
         [CloseContainment("reclaimed"), SetKillTimer(2.0)],
@@ -286,7 +286,8 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
     "signal": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER], [SignalProcesses(15)]),
     "signal_once": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER, GRACEFUL_REVOKE], []),
     "kill": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 10.0, TIMER], [CloseContainment("reclaimed")]),
-    "revoke_never_postpones": (
+    "revoke_never_postpones": ([GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(7, 20.0, 25.0)], []),
+    "revoke_never_postpones_close": (
         [GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(7, 20.0, 25.0), 10.0, TIMER],
         [CloseContainment("reclaimed")],
     ),
@@ -308,7 +309,7 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
     ),
     "revoke_advances": (
         [GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(6, 0.0, 1.0, 10)],
-        [SignalProcesses(10)],
+        [SignalProcesses(10), SetKillTimer(3.0)],
     ),
     "time_limit": ([GRANT, create_launch(time_limit_s=2.0), 2.0, TIMER], [KillAttempt(TASK, "timed_out")]),
     "cancel": ([GRANT, LAUNCH, CANCEL], [KillAttempt(TASK, "cancelled")]),

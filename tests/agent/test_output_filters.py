@@ -125,6 +125,46 @@ async def test_subshell_finishes_after_its_pipeline_and_a_loop_of_pipelines_is_k
         assert (await pilot.receive_outcome(task_id)).stdout == expected_output
 
 
+@pytest.mark.parametrize(
+    "later_reader",
+    ["tr a a", pytest.param("sh reader", marks=pytest.mark.xfail(reason="it looks like a loop"))],
+)
+def test_subshell_finishes_its_later_pipelines(later_reader):
+    script = f"""
+    echo "cat; touch ready; while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 0.5" >reader
+    (true | sh reader; for index in 1 2; do (sleep 0.5; echo $index) | {later_reader}; done) &
+    until [ -e ready ]; do sleep 0.05; done
+    """
+    assert run_script("", script).stdout == Output(b"1\n2\n")
+
+
+@pytest.mark.parametrize(
+    "monitor",
+    [
+        "\"$0\" - >log <<EOF &\nimport time; open('ready', 'w'); time.sleep(600)\nEOF",
+        "while read line; do touch ready; done < <(echo; exec sleep 600) >log &",
+        pytest.param(
+            "echo 'touch ready; sleep 600' | sh >log &",
+            marks=pytest.mark.xfail(strict=True, reason="it looks like a slow filter"),
+        ),
+    ],
+    ids=["python_program", "own_source", "shell_program"],
+)
+def test_monitor_that_reads_a_pipe_does_not_fail_its_task(monitor):
+    script = f"{monitor}\nuntil [ -e ready ]; do sleep 0.05; done"
+    assert run_script(SHORT_TIMEOUT_SCRIPT, script).exit_code == 0
+
+
+def run_script(prologue, script):
+    async def run_task():
+        async with open_patched_site(prologue) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("bash", "-c", script, sys.executable))
+            return await pilot.receive_outcome(1)
+
+    return asyncio.run(run_task())
+
+
 def test_revoke_does_not_repeat_a_task_whose_orphan_is_exiting():
     outcome = reclaim_task("", (sys.executable, "-c", EXITING_ORPHAN_PROGRAM), "reaped")
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)

@@ -187,7 +187,7 @@ def test_orphan_with_changed_limits_ends_with_its_own_task(limit_command, launch
     asyncio.run(run_test())
 
 
-def test_stopping_agent_gives_no_proof():
+def test_stopping_agent_marks_its_proof():
     prologue = """
 import asyncio, sys
 from nodelease.agent.output.saver import OutputSaver
@@ -204,6 +204,6 @@ OutputSaver.wait_until_saved = wait_until_saved
             site.scheduler.send(Revoke(1, read_clock_s(), read_clock_s()))
             report = await site.scheduler.receive(NodeReport, epoch=1)
             site.process.kill()
-            assert report.state == "draining"
+            assert (report.state, report.is_stopping) == ("clean", True)
 
     asyncio.run(run_test())

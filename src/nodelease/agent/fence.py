@@ -107,6 +107,12 @@ class Fence:
         return self._ownership.grant if self._ownership is not None and self._ownership.is_active else None
 
     @property
+    def init_extension_end_s(self) -> float:
+        """A pilot's starved init may outlive the time of a `SetKillTimer` until then."""
+        ownership = self._get_live_ownership()
+        return ownership.max_kill_at_s if ownership is not None and ownership.grant.queue_id else -math.inf
+
+    @property
     def is_starting_command(self) -> bool:
         return (ownership := self._get_live_ownership()) is not None and not ownership.is_started
 

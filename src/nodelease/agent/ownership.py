@@ -18,7 +18,7 @@ ORDERLY_END_LEAD_S = 0.1
 # If neither the init runs within this time before the kernel timer, nor the agent within this time after it,
 # nobody knows whether the command has exited in time.
 STALL_TOLERANCE_S = 1.0
-# A containment that was asked to close is destroyed after this long, unless its init is still busy.
+# A containment that was asked to close is destroyed after this long, unless its init is starved.
 CLOSE_TIMEOUT_S = 2.0
 EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
@@ -101,9 +101,12 @@ class Ownership:
 
     @property
     def kernel_kill_at_s(self) -> float:
-        """The agent alone times out the close of a pilot's containment, whose init holds results."""
-        close_timeout_at_s = math.inf if self.grant.queue_id else self.kill_at_s + CLOSE_TIMEOUT_S
-        return min(self.lease_until_s, self.end_by_s - self._end_margin_s, close_timeout_at_s)
+        return min(self.max_kill_at_s, self.kill_at_s + CLOSE_TIMEOUT_S)
+
+    @property
+    def max_kill_at_s(self) -> float:
+        """Even a pilot's starved init, which holds results, is killed then."""
+        return min(self.lease_until_s, self.end_by_s - self._end_margin_s)
 
     @property
     def faulty_at_s(self) -> float:

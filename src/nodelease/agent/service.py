@@ -470,7 +470,7 @@ class AgentService:
                     self._containment.send(replace(effect, is_final=True))
                     self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
-                    self._containment.set_kill_timer(effect.kill_at_s)
+                    self._containment.set_kill_timer(effect.kill_at_s, self._fence.init_extension_end_s)
                     if (grant := self._fence.active_grant) is not None and grant.rank_command is not None:
                         self._containment.send(CheckExits(effect.kill_at_s - STALL_TOLERANCE_S))
                 case _:
@@ -504,8 +504,8 @@ class AgentService:
         if self._holder_exit is not None:
             report.leave_at_s = self._holder_exit.leave_at_s
             report.has_unsaved_results = self._has_reported_unsaved_results = self._fence.has_unsaved_results
-        elif self._is_stopping and report.state == "clean":
-            report.state = "draining"  # A proof would get the node a Grant, which the fence now ignores.
+        else:
+            report.is_stopping = self._is_stopping
         # A present owner's processes need no new containment, so that error does not drain them.
         report.health_error = self._health.error or (self._pool.error if self._grant is None else "")
         if (

@@ -3,11 +3,12 @@
 A *filter* is an orphan that reads a named pipe, or whose standard input is a pipe, as in `exec > >(tee log)`.
 A shell does not wait for it, so it may still hold output that the command has already written. An orphan with
 such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself
-or keeps starting pipelines.
+or keeps repeating that pipeline.
 """
 
 import contextlib
 import os
+import re
 import signal
 import stat
 
@@ -37,7 +38,9 @@ _PF_EXITING = 0x4
 _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS, _STAT_PENDING_SIGNALS = 0, 11, 12, 28
 _MAX_STARTUP_TICK_COUNT = 2
 _DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
-_LOOP_PIPELINE_COUNT = 3  # An orphan that runs this many pipelines in sequence is a loop.
+_LOOP_PIPELINE_COUNT = 3  # An orphan that runs its first pipeline this often is a loop.
+# The command line of a Python interpreter whose standard input is its program, as in `python - <<EOF`.
+_PROGRAM_READER_PATTERN = re.compile(rb"([^\0]*/)?python[\d.]*\0(-u\0)?(-\0.*)?", re.DOTALL)
 
 
 class FilterWait:
@@ -55,7 +58,8 @@ class FilterWait:
         self._input_pipe = input_pipe
         self._filter_pids: set[int] = set()  # One that closes its input stays a filter.
         self._reader_pids: set[int] = set()  # Filters whose input is known to come from elsewhere.
-        self._pipelines: dict[int, list[set[str]]] = {}  # By orphan, the pipes of each of its pipelines.
+        # By orphan, the pipes and the readers' command lines of each of its pipelines.
+        self._pipelines: dict[int, list[tuple[set[str], set[bytes]]]] = {}
         self._has_pending_filter = False  # One that has yet to become an orphan or to redirect its input.
 
     @property
@@ -97,11 +101,24 @@ class FilterWait:
 
     def _examine_remaining_filters(self, orphans: list[tuple[int, int]]) -> None:
         for pid, proc_pid in orphans:
+            if pid not in self._filter_pids or self._has_only_own_input(proc_pid):
+                continue
             # A subshell without a pipeline may be a loop between two iterations.
-            if pid in self._filter_pids and (pid in self._reader_pids or self._read_inputs(proc_pid)[1]):
+            if pid in self._reader_pids or self._read_inputs(proc_pid)[1]:
                 self.has_timed_out = True
                 for each in (proc_pid, *iterate_descendants(proc_pid)):
                     self.has_unfinished_file |= any(map(_is_output_file, _list_descriptor_paths(each)))
+
+    def _has_only_own_input(self, proc_pid: int) -> bool:
+        """Return whether its input is its program or a descendant's output, and not the command's output."""
+        own_pipes = _find_input_pipes(_list_descriptor_paths(proc_pid)) - {self._input_pipe}
+        paths = _list_descendant_descriptor_paths(proc_pid)
+        pipes = own_pipes | (_find_input_pipes(paths) - {self._input_pipe})
+        if not own_pipes or _has_named_pipe(pipes):
+            return False
+        if _PROGRAM_READER_PATTERN.fullmatch(read_proc_file(f"{proc_pid}/cmdline")):
+            pipes -= own_pipes
+        return pipes <= _find_written_targets(paths)
 
     def _is_filter(self, pid: int, proc_pid: int) -> bool:
         if pid in self._reader_pids:
@@ -112,11 +129,15 @@ class FilterWait:
             return True
         # Once its first process has exited, `cat fifo | gzip` looks like one iteration of a loop.
         pipelines = self._pipelines.setdefault(pid, [])
-        if pipelines and pipes & pipelines[-1]:
-            pipelines[-1] |= pipes
-        elif pipes:
-            pipelines.append(pipes)
-        return len(pipelines) < _LOOP_PIPELINE_COUNT and (pid in self._filter_pids or not pipes <= fed_pipes)
+        if pipes:
+            if not pipelines or not pipes & pipelines[-1][0]:
+                pipelines.append((set(), set()))
+            pipelines[-1][0].update(pipes)
+            pipelines[-1][1].update(_read_reader_commands(proc_pid, pipes))
+        # The readers of the first pipeline may have exited before their command lines were read.
+        known_commands = [commands for _, commands in pipelines if commands]
+        repeat_count = sum(bool(commands & known_commands[0]) for commands in known_commands)
+        return repeat_count < _LOOP_PIPELINE_COUNT and (pid in self._filter_pids or not pipes <= fed_pipes)
 
     def _has_filter_child(self, proc_pid: int) -> bool:
         for child in list_children(proc_pid):
@@ -140,14 +161,34 @@ class FilterWait:
         own_paths = _list_descriptor_paths(proc_pid)
         if _find_input_pipes(own_paths) - {self._input_pipe}:
             return True, set(), set()
-        paths = [path for each in iterate_descendants(proc_pid) for path in _list_descriptor_paths(each)]
-        fed_pipes = set()
-        for path in (*own_paths, *paths):
-            with contextlib.suppress(OSError):
-                if _is_writable(path):
-                    fed_pipes.add(os.readlink(path))
+        paths = _list_descendant_descriptor_paths(proc_pid)
         pipes = _find_input_pipes(paths) - {self._input_pipe}
-        return any(not pipe.startswith("pipe:") for pipe in pipes), pipes, fed_pipes
+        return _has_named_pipe(pipes), pipes, _find_written_targets(own_paths + paths)
+
+
+def _has_named_pipe(pipes: set[str]) -> bool:
+    return any(not pipe.startswith("pipe:") for pipe in pipes)
+
+
+def _read_reader_commands(proc_pid: int, pipes: set[str]) -> set[bytes]:
+    """Return the command lines of the descendants whose standard input is one of `pipes`."""
+    pids = (
+        each for each in iterate_descendants(proc_pid) if _find_input_pipes([f"/proc/{each}/fd/0"]) & pipes
+    )
+    return {read_proc_file(f"{each}/cmdline") for each in pids} - {b""}
+
+
+def _find_written_targets(paths: list[str]) -> set[str]:
+    targets = set()
+    for path in paths:
+        with contextlib.suppress(OSError):
+            if _is_writable(path):
+                targets.add(os.readlink(path))
+    return targets
+
+
+def _list_descendant_descriptor_paths(proc_pid: int) -> list[str]:
+    return [path for each in iterate_descendants(proc_pid) for path in _list_descriptor_paths(each)]
 
 
 def _list_descriptor_paths(proc_pid: int) -> list[str]:

@@ -110,6 +110,7 @@ class NodeReport(Message):
     command_epoch: Epoch | None = None
     failed_at_s: FiniteFloat | None = None  # When that command first failed, or reached its walltime.
     has_unsaved_results: bool = False  # Of a holder: finished tasks wait for the sync of their output.
+    is_stopping: bool = False  # The agent is shutting down, and ignores every Grant.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:

@@ -157,6 +157,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     )
     if report.state == "faulty":
         _quarantine_node(ledger, node, Quarantine("faulty", report.detail or NOT_CLEAN))
+    elif report.is_stopping and report.state == "clean":  # The proof serves only the former owner.
+        _quarantine_node(ledger, node, DISCONNECTED)
     elif _is_running_lost_command(ledger, node):
         ledger.set_quarantine(node, LOST_COMMAND)
     elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.

@@ -1,8 +1,9 @@
 """The agent's handle of one init. A containment serves one grant; only its keeper is reused."""
 
 import asyncio
+import math
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from nodelease.agent.containment.channel import (
     AGENT_DECODER,
@@ -12,10 +13,14 @@ from nodelease.agent.containment.channel import (
     InitToAgent,
     StrictModeEntered,
 )
+from nodelease.agent.containment.close_timeout import (
+    MAX_CLOSE_EXTENSION_COUNT,
+    iterate_extensions,
+    read_cpu_time_s,
+)
 from nodelease.agent.containment.emptiness import is_namespace_empty
-from nodelease.agent.containment.init import CLOSE_BATCH_S
 from nodelease.agent.containment.keeper_handle import KeeperHandle
-from nodelease.agent.containment.process_table import is_stopped, read_thread_states
+from nodelease.agent.containment.process_table import is_stopped
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import (
     CloseContainment,
@@ -27,8 +32,6 @@ from nodelease.agent.effects import (
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 from nodelease.linux import list_children
-
-MAX_CLOSE_EXTENSION_COUNT = 14  # A slow init gets `CLOSE_TIMEOUT_S` again at most this often.
 
 
 class Containment:
@@ -56,7 +59,7 @@ class Containment:
         self._keeper = keeper
         self._channel: Channel | None = None  # Set while the init is ready.
         self._early_commands: list[AgentToInit] = []
-        self._kill_at_s: float | None = None
+        self._kill_times_s: tuple[float, float] | None = None
         self._settings = settings
         self._is_empty = asyncio.Event()
         self._is_closing = False
@@ -82,21 +85,22 @@ class Containment:
         return is_stopped(self.init_pid) and not list_children(self.init_pid)
 
     def send(self, command: AgentToInit) -> None:
+        self._teardown.submit_command(command)
         if isinstance(command, CloseContainment):
             self._is_closing = True
-            self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, MAX_CLOSE_EXTENSION_COUNT)
-        self._teardown.submit_command(command)
+            extensions = iterate_extensions(
+                self.init_pid,
+                self._settings.daemon_tag,
+                read_cpu_time_s(self.init_pid),
+                MAX_CLOSE_EXTENSION_COUNT,
+            )
+            self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, extensions)
 
-    def _time_out_close(self, extension_count: int, was_idle: bool = False) -> None:
-        """Only the init can tell which attempts have exited, so spare one that waits for a core or a disk."""
-        if not extension_count or self._channel is None:
+    def _time_out_close(self, extensions: Iterator[float]) -> None:
+        if self._channel is None or (delay_s := next(extensions, None)) is None:
             self.kill()
-        elif read_thread_states(self.init_pid) & {b"R", b"D"}:
-            self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, extension_count - 1)
-        elif was_idle:
-            self.kill()
-        else:  # It may only just have read the close, and writes the outcomes `CLOSE_BATCH_S` later.
-            self._loop.call_later(2 * CLOSE_BATCH_S, self._time_out_close, extension_count, True)
+        else:
+            self._loop.call_later(delay_s, self._time_out_close, extensions)
 
     def _send_now(self, command: AgentToInit) -> None:
         if self._channel is None:
@@ -113,10 +117,11 @@ class Containment:
         else:
             self._flush_commands()
 
-    def set_kill_timer(self, kill_at_s: float) -> None:
-        self._kill_at_s = kill_at_s
+    def set_kill_timer(self, kill_at_s: float, extension_end_s: float = -math.inf) -> None:
+        """A starved init is spared from `kill_at_s` until `extension_end_s`; see close_timeout.py."""
+        self._kill_times_s = (kill_at_s, max(kill_at_s, extension_end_s))
         if self._channel is not None and self._keeper is not None:
-            self._keeper.set_deadline(kill_at_s)
+            self._keeper.set_deadline(*self._kill_times_s)
 
     def kill(self) -> None:
         """Destroy the containment and its keeper without the init's cooperation."""
@@ -171,8 +176,8 @@ class Containment:
     async def _serve_init(self, init_socket: socket.socket, init_pidfd: int) -> None:
         self._channel = Channel(init_socket, AGENT_DECODER)
         self.is_settled.set()
-        if self._kill_at_s is not None:
-            self.set_kill_timer(self._kill_at_s)
+        if self._kill_times_s is not None:
+            self.set_kill_timer(*self._kill_times_s)
         for command in self._early_commands:
             self._channel.enqueue(command)
         self._flush_commands()

@@ -1,0 +1,17 @@
+# A monitor in the background fails a finished task
+
+**Found by.** An independent test of recent fixes.
+
+**Symptom.** A task that left `python - >log <<EOF &` or `while read ...; done < <(tail -f log) >file &` had exit code 74.
+
+**Cause.** Each reader of a pipe that outlasted the 10 s with a file open for writing counted as an unfinished filter.
+
+**Fix.** A process does not count if its own descendants feed its pipes, or if it is a Python interpreter whose standard
+input is its program. Neither holds the command's output.
+
+**Cost.** Such a task still ends 10 s late, with a note on its output.
+
+**Open.** Another daemon whose input is a pipe, such as `echo commands | sh >log &`, looks like a slow `sort`, and fails
+its task.
+
+**Tests.** `tests/reproductions/usage/background_monitor_fails_finished_task.py`, `tests/agent/test_output_filters.py`.

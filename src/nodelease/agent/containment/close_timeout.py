@@ -1,0 +1,53 @@
+"""Decides how long an init may outlast `CLOSE_TIMEOUT_S`.
+
+Only the init can tell which attempts have exited, so one that waits for a core or a disk is spared. Its
+commands are stopped meanwhile. After a SIGKILL from outside, it would record a killed task as failed, and a
+task whose filter was killed as a success.
+"""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterator
+
+from nodelease.agent.containment.init import CLOSE_BATCH_S
+from nodelease.agent.containment.process_table import read_thread_states
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.teardown.child import open_tagged_process
+from nodelease.launch.output_filters import is_exiting
+from nodelease.linux import iterate_descendants, read_process_stat, signal_pidfd
+
+MAX_CLOSE_EXTENSION_COUNT = 14  # A slow init gets `CLOSE_TIMEOUT_S` again at most this often.
+_MAX_KILL_CPU_TIME_S = 0.5  # An init that uses more before it kills its commands is busy, not starved.
+_STAT_CPU_TICKS = slice(11, 13)
+
+
+def read_cpu_time_s(proc_pid: int) -> float:
+    return sum(map(int, read_process_stat(str(proc_pid))[_STAT_CPU_TICKS])) / os.sysconf("SC_CLK_TCK")
+
+
+def iterate_extensions(
+    init_pid: int, daemon_tag: int, first_cpu_time_s: float, max_count: int = MAX_CLOSE_EXTENSION_COUNT
+) -> Iterator[float]:
+    """Yield the seconds to wait before the next check. At the end, the caller kills the init."""
+    for _ in range(max_count):
+        if _is_idle(init_pid):
+            yield (
+                2 * CLOSE_BATCH_S
+            )  # It may only just have read the close, and has yet to write the outcomes.
+            if _is_idle(init_pid):
+                return
+        pids = list(iterate_descendants(init_pid))
+        is_busy = read_cpu_time_s(init_pid) - first_cpu_time_s > _MAX_KILL_CPU_TIME_S
+        if is_busy and not all(map(is_exiting, pids)):
+            return
+        for pid in pids:  # A parent comes first, so that it does not see the stop of its child.
+            if (pidfd := open_tagged_process(pid, daemon_tag)) is not None:
+                with contextlib.suppress(OSError):
+                    signal_pidfd(pidfd, signal.SIGSTOP)
+                os.close(pidfd)
+        yield CLOSE_TIMEOUT_S
+
+
+def _is_idle(init_pid: int) -> bool:
+    return not read_thread_states(init_pid) & {b"R", b"D"}
