@@ -1,7 +1,9 @@
 """The init creates the result directory of an attempt."""
 
 import os
+import shutil
 import stat
+from unittest.mock import Mock
 
 import pytest
 
@@ -89,8 +91,25 @@ def test_restored_task_keeps_a_changed_result_whose_staging_directory_was_delete
     assert_result_is_kept(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a result does not name its queue")
-def test_restored_task_replaces_its_own_result_in_a_directory_that_another_pilot_has_used(tmp_path):
+NO_ATTRIBUTES = pytest.mark.xfail(strict=True, raises=ValueError, reason="a result does not name its queue")
+
+
+@pytest.fixture(params=[True, pytest.param(False, marks=NO_ATTRIBUTES)])
+def has_attributes(request, monkeypatch):
+    if not request.param:
+        monkeypatch.setattr(os, "setxattr", Mock(side_effect=OSError))
+
+
+def test_restored_task_replaces_its_own_result_without_its_staging_directory(tmp_path, has_attributes):
+    create_directory(tmp_path).rename(tmp_path / "4")
+    shutil.rmtree(tmp_path / ".attempts-p")
+    create_directory(tmp_path, is_restored=True)
+    assert (tmp_path / ".attempts-p/before-restore-4.7").exists()
+
+
+def test_restored_task_replaces_its_own_result_in_a_directory_that_another_pilot_has_used(
+    tmp_path, has_attributes
+):
     (tmp_path / ".attempts-other").mkdir()
     create_directory(tmp_path).rename(tmp_path / "4")
     create_directory(tmp_path, is_restored=True)

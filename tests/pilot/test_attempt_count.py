@@ -20,13 +20,7 @@ def test_loss_of_a_pilot_and_a_node_counts_only_attempts_that_started():
     assert counted_ids == set(harness.list_started_ids())
 
 
-UNKNOWN_END = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nobody records when an attempt died"
-)
-
-
-@pytest.mark.parametrize("is_leader_down", [True, pytest.param(False, marks=UNKNOWN_END)])
-def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch, is_leader_down):
+def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch):
     harness = Harness(node_count=1, slots=1)
     harness.submit(create_task(10_000))
     harness.grant()
@@ -34,10 +28,7 @@ def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch, 
     harness.restart_node("n0")
     period_s = (harness.now_s, harness.now_s + 600)
     harness.now_s += 600
-    if is_leader_down:
-        monkeypatch.setattr(
-            "tests.pilot.harness.Allocation", partial(Allocation, leaderless_period_s=period_s)
-        )
+    monkeypatch.setattr("tests.pilot.harness.Allocation", partial(Allocation, unobserved_period_s=period_s))
     harness.start_incarnation()
     harness.run_for(2)
     assert harness.queue.killed_slot_s == pytest.approx(20, abs=2)

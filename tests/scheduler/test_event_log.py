@@ -339,3 +339,23 @@ def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected
     assert ownership.end_time == pytest.approx(stop_time_s + expected_s, abs=0.1)
     [usage] = asyncio.run(cluster.log.get_usage(None, None, None)).users
     assert usage.node_s == pytest.approx(ownership.end_time - ownership.start_time, abs=0.01)
+
+
+LONG_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends beyond the lookahead")
+
+
+@pytest.mark.parametrize("notice_s", [200, pytest.param(1500, marks=LONG_NOTICE)])
+def test_usage_has_an_interval_inside_a_notice(monkeypatch, notice_s):
+    cluster = LoggedCluster(monkeypatch, None)
+    pilot = cluster.start_pilot("tomo", 1, notice_s=notice_s)
+    [name], stop_time_s = pilot.nodes, cluster.now_s
+    cluster.agents[name].has_unkillable_process = True
+    stop_pilot(cluster.scheduler.ledger, pilot, "test")
+    for _ in range(3):
+        cluster.advance_time(notice_s / 4)
+        cluster.finish_run(cluster.request_urgent(1))  # Events of another node.
+    cluster.agents[name].has_unkillable_process = False
+    cluster.send_report(name)
+    cluster.advance_time(5)
+    report = asyncio.run(cluster.log.get_usage(stop_time_s + 5, stop_time_s + 9, None))
+    assert sum(usage.node_s for usage in report.users) == pytest.approx(4, abs=0.01)

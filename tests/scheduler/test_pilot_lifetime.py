@@ -1,10 +1,13 @@
 """When a pilot has a process, what a retry of its start does, and when it is deleted."""
 
+from functools import partial
+
 import pytest
 
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from nodelease.protocol.resources import PilotSpec
+from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.owners import incarnations, pilot_deletion, pilots
 from tests.scheduler.harness import Cluster
 
@@ -183,3 +186,27 @@ def test_renewal_from_before_a_restart_does_not_end_the_pilot():
     assert pilot.record.state == "stopping"
     send_renewal(cluster, "a", {}, allocation_version=cluster.allocations["a"].version)
     assert pilot.record.state == "ended"
+
+
+SECOND_TERM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the time of a report is not stored"
+)
+
+
+@pytest.mark.parametrize("term_count", [0, 1, pytest.param(2, marks=SECOND_TERM)])
+def test_allocation_states_the_period_since_the_last_report_of_tasks(monkeypatch, term_count):
+    cluster = Cluster(1)
+    cluster.start_pilot("a", 1)
+    cluster.advance_time(5)
+    send_renewal(cluster, "a", {"running": 1})
+    report_time_s = cluster.now_s
+    for _ in range(term_count):
+        monkeypatch.setattr(
+            "tests.scheduler.harness.Scheduler", partial(Scheduler, previous_time_s=cluster.now_s)
+        )
+        cluster.elect_leader()
+        cluster.advance_time(5)
+    cluster.advance_time(5)
+    send_renewal(cluster, "a", {})  # As during a recovery.
+    allocation = pilots.build_allocation(cluster.scheduler.ledger, cluster.scheduler.get_pilot("a"), [])
+    assert allocation.unobserved_period_s == pytest.approx((report_time_s, cluster.now_s), abs=0.1)

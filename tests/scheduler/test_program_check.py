@@ -13,8 +13,10 @@ from tests.scheduler.harness import Cluster
 SILENT_NODE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a silent node may have it")
 
 
-@pytest.mark.parametrize("silent_name", [None, pytest.param("n00", marks=SILENT_NODE)])
-def test_program_that_no_node_has_is_rejected(silent_name):
+@pytest.mark.parametrize(
+    ("silent_name", "nodes"), [(None, 1), ("n00", 2), pytest.param("n00", 1, marks=SILENT_NODE)]
+)
+def test_program_that_no_node_has_is_rejected(silent_name, nodes):
     def answer_probe(name, _):
         [(query_id, handle_answer)] = peers.program_answer_handlers.items()
         if name != silent_name:
@@ -26,6 +28,6 @@ def test_program_that_no_node_has_is_rejected(silent_name):
         replica=SimpleNamespace(peers=peers),
         principal=SimpleNamespace(user="alice"),
     )
-    spec = UrgentSpec(id="scan", command=Command(("/absent",), "/"), nodes=1, deadline_s=5, walltime_s=60)
+    spec = UrgentSpec(id="scan", command=Command(("/absent",), "/"), nodes=nodes, deadline_s=5, walltime_s=60)
     with pytest.raises(InvalidInputError, match="no task was killed"):
         asyncio.run(require_program(call, spec))

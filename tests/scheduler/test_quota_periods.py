@@ -52,3 +52,9 @@ def test_extension_into_an_advance_notice_is_held_to_the_quota(cluster):
     cluster.scheduler.extend_run(run, 3000, cluster.now_s, principal=PRINCIPAL)
     with pytest.raises(ForbiddenError, match="the 8 nodes of open requests"):
         cluster.scheduler.extend_run(run, 4000, cluster.now_s, principal=PRINCIPAL)
+
+
+def test_advance_notices_count_together_whenever_they_start(cluster):
+    request_nodes(cluster, "u1", 4, 1000)
+    with pytest.raises(ForbiddenError, match="the 4 nodes of open requests"):
+        request_nodes(cluster, "u2", 1, 2000)

@@ -140,15 +140,14 @@ async def test_backup_reports_an_unmounted_archive(single_store, tmp_path):
     assert (tmp_path / "store.db").exists()
 
 
-@pytest.mark.parametrize(
-    "key", [EventRecord(2, 0.0, "queued").key, "queues/p-a/segments/1/0", "queues/p-a/log/1"]
-)
+@pytest.mark.parametrize("key", [CHECKPOINT_KEY, "queues/p-a/segments/1/0", "queues/p-a/log/1"])
 async def test_backup_needs_no_marker_until_the_store_may_refer_to_the_archive(single_store, tmp_path, key):
     (tmp_path / "archive").mkdir()
     config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
     async with single_store.create_client() as client:
         await Election(client, "first", 1.0).campaign()
         await client.put(CHECKPOINT_KEY, b"history")
+        await client.put(EventRecord(2, 0.0, "queued").key, b"event")  # Its job has sequence number 1.
         await create_site_backup(config, client, tmp_path / "first.db")
         await client.put(key, b"\x01")
         with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import os
 import signal
+import time
+from collections import deque
 from collections.abc import Callable
 
 from nodelease import linux
@@ -13,6 +15,7 @@ from nodelease.program_lookup import explain_missing_program
 from nodelease.protocol.node import ProgramAnswer, ProgramQuery
 
 MAX_CHILD_COUNT = 4
+MAX_QUEUED_COUNT = 256
 LOOKUP_TIMEOUT_S = 2
 MAX_ANSWER_BYTES = 1024  # One atomic write to a pipe.
 _FOUND = b"\0"
@@ -22,10 +25,12 @@ class ProgramQueries:
     def __init__(self, send_answer: Callable[[ProgramAnswer], None]) -> None:
         self._send_answer = send_answer
         self._child_count = 0
+        self._queue: deque[tuple[float, ProgramQuery]] = deque(maxlen=MAX_QUEUED_COUNT)  # With expiry times.
 
     def start_lookup(self, query: ProgramQuery) -> None:
         """Send no answer if the lookup is inconclusive. The leader does not depend on one."""
         if self._child_count >= MAX_CHILD_COUNT:
+            self._queue.append((time.monotonic() + LOOKUP_TIMEOUT_S, query))
             return
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             reader, writer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
@@ -53,6 +58,10 @@ class ProgramQueries:
         with contextlib.suppress(ChildProcessError):
             os.waitpid(pid, 0)
         os.close(pidfd)
+        while self._queue and self._child_count < MAX_CHILD_COUNT:
+            expiry_time_s, query = self._queue.popleft()
+            if time.monotonic() < expiry_time_s:
+                self.start_lookup(query)
 
 
 def _write_answer(query: ProgramQuery, writer: int) -> None:

@@ -152,7 +152,8 @@ class Allocation(Message):
     are_predecessors_dead: bool  # Every earlier incarnation is proven dead.
     lease_timeouts: LeaseTimeouts | None = None  # They replace the pilot's own. Release 0.3.0 sends None.
     seal_id: int = 0  # Unless it is 0, the queue is sealed: the pilot adds no task, and confirms that.
-    leaderless_period_s: tuple[float, float] = (0.0, 0.0)  # Before this term, in cluster time.
+    # In cluster time, since the pilot last reported its tasks, or else since the previous term's last commit.
+    unobserved_period_s: tuple[float, float] = (0.0, 0.0)
 
 
 class AllocationDelta(Message):

@@ -96,6 +96,7 @@ class Pilot:
     preferred_nodes: dict[Node, None] = field(default_factory=dict)  # Their `preferred_pilot` is this one.
     endpoint: str | None = None  # Set while its current incarnation is connected.
     renewed_time_s: float = -math.inf
+    reported_time_s: float = -math.inf  # Of the latest `Renew` with task counts, which follows a recovery.
     opened_time_s: float = -math.inf
     seal: Seal | None = None  # Until its process has confirmed it.
     has_unknown_costs: bool = False  # It has nodes of an earlier term, and has sent this leader no cost.

@@ -11,7 +11,6 @@ from nodelease.files import sync_path
 from nodelease.store.client import StoreClient, get_prefix_range
 
 _COPY_SUFFIX = ".archive"
-_EVENT_PREFIX = "ledger/events/"
 _CHECKPOINT_KEY = b"history/checkpoint"
 _SEGMENT_KEY_PATTERN = re.compile(rb"queues/[^/]+/segments/")
 _LOG_KEY_PATTERN = re.compile(rb"queues/([^/]+)/log/")  # The first byte of its value is the format version.
@@ -23,11 +22,10 @@ QueueFileLister = Callable[[Callable[[str], Awaitable[dict[str, bytes]]], str], 
 async def is_archive_unused(client: StoreClient) -> bool:
     """Return whether the ledger still has its first event, and no queue has a snapshot.
 
-    The ledger keeps at least its latest event. Only a snapshot, or a log of format 1, refers to files.
+    Each event segment rewrites the checkpoint. Only a snapshot, or a log of format 1, refers to files.
     """
-    _, page = await anext(client.iterate_pages(*get_prefix_range(_EVENT_PREFIX)))
-    first_sequence = int(page.kvs[0].key.removeprefix(_EVENT_PREFIX.encode())) if page.kvs else 1
-    if first_sequence != 1 or await client.get_entry(_CHECKPOINT_KEY) is None:
+    checkpoint = await client.get_entry(_CHECKPOINT_KEY)
+    if checkpoint is None or checkpoint.version != 1:
         return False
     async for _, page in client.iterate_pages(*get_prefix_range("queues/")):
         for entry in page.kvs:

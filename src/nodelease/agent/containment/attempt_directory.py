@@ -12,6 +12,7 @@ from nodelease.protocol.message import Command
 from nodelease.result_directories import get_attempt_directory, move_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
+_QUEUE_ATTRIBUTE = "user.nodelease.queue"
 
 
 def create_attempt_directory(
@@ -25,18 +26,23 @@ def create_attempt_directory(
     if result_path.exists():
         if not target.is_restored:
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
-        if _may_be_foreign(result_path, queue_path):
+        if _read_attribute(result_path, _QUEUE_ATTRIBUTE) != queue_id.encode() and _may_be_foreign(
+            result_path, queue_path
+        ):
             raise ValueError(
                 f"result_directory already has {target.result_id}, which may be another pilot's result or "
                 "one that the restore of a backup has undone; move it away and resubmit, or use another one"
             )
         if is_abandoned():  # A later attempt may have published it meanwhile.
             return
+        _create_directories(path.parent, umask)
         epoch = command.environment["NODELEASE_EPOCH"]
         move_directory(result_path, path.parent / f"before-restore-{target.result_id}.{epoch}")
     if not _create_directories(path, umask) and not is_abandoned():
         shutil.rmtree(path)
         _create_directories(path, umask)
+    with contextlib.suppress(OSError):  # NFSv3 has no extended attributes.
+        os.setxattr(path, _QUEUE_ATTRIBUTE, queue_id.encode())
     if not queue_path.exists():
         with contextlib.suppress(FileExistsError):  # Another node's earlier time must stay.
             queue_path.touch(exist_ok=False)
@@ -76,14 +82,13 @@ def _create_directories(path: Path, umask: int | None) -> bool:
         expected_mode = mode & ~0o777 | 0o777 & ~umask | stat.S_IRWXU
         if mode != expected_mode:
             with contextlib.suppress(OSError):  # Some file systems have no modes.
-                if not _has_default_acl(path):
+                if not _read_attribute(path, _DEFAULT_ACL_ATTRIBUTE):  # It applies instead of the umask.
                     path.chmod(expected_mode)
     return True
 
 
-def _has_default_acl(path: Path) -> bool:
-    """The kernel applies a default ACL instead of the umask."""
+def _read_attribute(path: Path, name: str) -> bytes:
     try:
-        return bool(os.getxattr(path, _DEFAULT_ACL_ATTRIBUTE))
+        return os.getxattr(path, name)
     except OSError:
-        return False
+        return b""

@@ -90,7 +90,7 @@ class Dispatcher:
         self._queue_id = allocation.queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
-        self._leaderless_period_s = allocation.leaderless_period_s
+        self._unobserved_period_s = allocation.unobserved_period_s
         self._reclaim_grace_s = policy.reclaim_grace_s
         self._allocation_start_time = policy.allocation_start_time
         self._holder_time_limit_s = holder_time_limit_s
@@ -532,7 +532,7 @@ class Dispatcher:
     def _convert_logged_start(self, start_time: float) -> float:
         """Return `start_time` on the local clock, later by any downtime of the site, which is no work."""
         started_at_s = start_time - self.unix_offset_s
-        down_at_s, up_at_s = (time_s - self.clock_offset_s for time_s in self._leaderless_period_s)
+        down_at_s, up_at_s = (time_s - self.clock_offset_s for time_s in self._unobserved_period_s)
         return started_at_s + max(0.0, up_at_s - max(down_at_s, started_at_s))
 
     def _close_if_unused(self, session: Session) -> None:

@@ -20,7 +20,7 @@ MAX_QUERY_LENGTH = 2**15  # In characters. A longer query is not sent.
 
 
 async def require_program(call: Call, spec: UrgentSpec) -> None:
-    """Raise if every queried node that suits `spec` lacks the program. A silent node may have it."""
+    """Raise if most queried nodes lack the program, and the others are silent and too few for `spec`."""
     command = spec.command
     if spec.is_batch_script or not command.argv or _is_retry(call, spec):
         return
@@ -59,8 +59,9 @@ async def require_program(call: Call, spec: UrgentSpec) -> None:
                     timeout.reschedule(start_time_s + min(MAX_CHECK_AFTER_ERROR_S, max_wait_s))
     finally:
         del peers.program_answer_handlers[query.id]
+    silent_count = len(names) - len(errors)
     # Another copy of the call may have passed meanwhile.
-    if names and len(errors) == len(names) and not _is_retry(call, spec):
+    if silent_count < min(len(errors), spec.min_nodes or spec.nodes) and not _is_retry(call, spec):
         name, error = min(errors.items())
         raise InvalidInputError(
             f"on {name}, {error}; no task was killed. If it will exist by the start, pass --no-program-check "

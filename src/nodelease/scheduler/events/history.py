@@ -133,7 +133,7 @@ class History:
             self.apply_expiries(event, self.time)
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
         elif event.kind == "emptied":
-            self._extend_ownerships(event)
+            self.extend_ownerships(event, event.nodes, self.time)
         elif event.kind == "reclaimed":
             self._record_reclaim(event.nodes, reason)
         elif event.kind == "reclaim_withdrawn":
@@ -183,10 +183,10 @@ class History:
         for ownership, group in self._group_open_nodes(names).items():
             self.ownerships |= dict.fromkeys(group, replace(ownership, end_reason=reason))
 
-    def _extend_ownerships(self, event: Event) -> None:
-        """Add the part of the notice period that the processes have used."""
-        for name in event.nodes:
-            end_time = round(self.time - event.overdue_s.get(name, 0.0), 3)
+    def extend_ownerships(self, event: Event, names: Iterable[str], time: float) -> None:
+        """Add the part of the notice period that the processes on the nodes `names` had used by `time`."""
+        for name in names:
+            end_time = min(time, round(max(self.time, event.time) - event.overdue_s.get(name, 0.0), 3))
             ownership = self.ownerships.get(name)
             if ownership is not None and ownership.end_time is not None and ownership.end_time < end_time:
                 _get_usage(self._usage, ownership.owner, ownership.user).node_s += (

@@ -18,7 +18,7 @@ from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageRepor
 from nodelease.protocol.resources import Event, Work
 from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.events.archive import EventArchive, KeyValueStore, Segment, SegmentName
-from nodelease.scheduler.events.history import History, UsageKey, build_usage_report
+from nodelease.scheduler.events.history import GRANT_KINDS, History, UsageKey, build_usage_report
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, Record
@@ -34,6 +34,7 @@ WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed 
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
 SEGMENT_NODE_NAME_COUNT = 200_000
 EXPIRY_LOOKAHEAD_S = 60.0  # After an outage, the next leader ends the expired grants within this time.
+NOTICE_LOOKAHEAD_S = 900.0  # How far after an interval's bound `usage` searches for the end of a notice.
 HISTORY_EVENT_COUNT = 100  # The newest events of a node, which its history covers at least.
 
 ValueDecoder = Callable[[Mapping[str, bytes]], list[Record]]
@@ -215,12 +216,18 @@ class EventLog:
     async def _replay_events(self, unix_time: float | None) -> History:
         history, events = await self._open_log_at(unix_time)
         stop_time = math.inf
+        regranted_names: set[str] = set()
         async for event in events:
             if unix_time is None or (event.time <= unix_time and stop_time == math.inf):
                 history.apply_event(event)
-            elif event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
+                continue
+            if event.kind in GRANT_KINDS:
+                regranted_names.update(event.nodes)
+            elif event.kind == "emptied":
+                history.extend_ownerships(event, set(event.nodes) - regranted_names, unix_time)
+            if event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
                 history.apply_expiries(event, unix_time)
-            else:
+            elif event.time > unix_time + NOTICE_LOOKAHEAD_S:
                 break
         return history
 

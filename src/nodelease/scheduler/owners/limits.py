@@ -137,6 +137,9 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
     end_time_s += spec.restarts * _compute_restart_duration(ledger, spec, spec.walltime_s)
     runs = _list_open_requests(ledger, principal.user)
     uses = [_compute_quota_use(ledger, run, run.record.spec.walltime_s) for run in runs]
+    if start_time_s > ledger.now_s:  # The planner sets separate nodes aside for each advance notice at once.
+        announced_count = sum(use.node_count for use in uses if use.start_time_s > ledger.now_s)
+        _check_urgent_quota(ledger, principal.user, quota, start_time_s, announced_count, spec.nodes)
     for time_s, held_count in _iterate_held_counts([*uses, _QuotaUse(start_time_s, end_time_s, 0)]):
         if start_time_s <= time_s <= max(start_time_s, end_time_s):
             _check_urgent_quota(ledger, principal.user, quota, time_s, held_count, spec.nodes)

@@ -278,6 +278,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         ledger.availability.refresh()  # Now, so that no urgent request waits for it.
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
+        pilot.reported_time_s = ledger.now_s
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
@@ -367,5 +368,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         not record.predecessors,
         record.lease_timeouts,
         seal_id=pilot.seal.id if pilot.seal else 0,
-        leaderless_period_s=ledger.leaderless_period_s,
+        unobserved_period_s=(max(pilot.reported_time_s, ledger.leaderless_period_s[0]), ledger.now_s),
     )
