@@ -1,6 +1,7 @@
 import concurrent.futures
 import contextlib
 import pickle
+from types import SimpleNamespace
 
 import dask.array
 import dask.dataframe
@@ -12,7 +13,7 @@ from dask.dataframe.io.sql import _to_sql_chunk
 
 from nodelease import InvalidInputError, NodeleaseError
 from nodelease.functions.payloads import encode_call
-from nodelease.integrations.dask_appends import find_write_mode
+from nodelease.integrations.dask_appends import find_write_mode, record_write_error, start_write
 
 
 class PicklingExecutor(concurrent.futures.Executor):
@@ -80,6 +81,26 @@ def test_repeated_append_to_table_fails(writer, monkeypatch):
     monkeypatch.setenv("NODELEASE_ATTEMPT", "2")
     with pytest.raises(NodeleaseError, match="attempt=2"):
         dask.delayed(writer)().compute(scheduler=PicklingExecutor())
+
+
+class SchedulerTask:
+    def __init__(self, state, *dependents):
+        self.state, self.dependents, self.metadata = state, set(dependents), None
+
+
+@pytest.mark.parametrize("state", ["memory", "processing", "waiting"])
+def test_truncation_repeats_only_if_its_appends_do(state):
+    append = SchedulerTask(state)
+    scheduler = SimpleNamespace(tasks={"truncate": SchedulerTask("processing", append), "append": append})
+    for expected in (None, None if state == "waiting" else "another attempt"):
+        assert [start_write(scheduler, mode, mode) for mode in scheduler.tasks] == [expected] * 2
+
+
+def test_refused_retry_names_the_first_error():
+    scheduler = SimpleNamespace(tasks={"key": SchedulerTask("processing")})
+    assert start_write(scheduler, "key", "append") is None
+    record_write_error(scheduler, "key", "OSError('locked')")
+    assert "locked" in start_write(scheduler, "key", "append")
 
 
 def test_write_modes_of_a_graph(tmp_path):

@@ -158,9 +158,48 @@ rule add_row:
     paths[1].parent.mkdir(parents=True)
     for path in paths[:2]:
         path.write_text("old\n")
-    with subprocess.Popen(COMMAND) as workflow:
+    with subprocess.Popen([*COMMAND, "--retries=1"]) as workflow:
         wait_until(lambda: paths[2].exists() and paths[2].read_text(), 120, "the first attempt")
         client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
-    assert workflow.returncode == 0
+    next_run = subprocess.run([*COMMAND, "--rerun-incomplete"], capture_output=True, text=True, timeout=60)
+    assert workflow.returncode == next_run.returncode == 1
+    assert "may have changed the update() outputs" in next_run.stderr + next_run.stdout
     assert [path.read_text() for path in paths] == ["old\nnew\n", "old\nnew\n", "new\n"]
-    assert not list(tmp_path.glob("data/.snakemake/nodelease-backups/*"))
+    assert (tmp_path / "data/.snakemake/backups/a b").read_text() == "old\n"
+    (tmp_path / "data/.snakemake/backups").rename(tmp_path / "backups")  # As the error advises.
+    snakefile = tmp_path / "Snakefile"
+    snakefile.write_text(snakefile.read_text().replace("sleep 1000", "true"))
+    subprocess.run([*COMMAND, "--rerun-incomplete"], check=True)
+    assert paths[0].read_text() == "old\nnew\nnew\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent output has no backup")
+def test_next_run_does_not_update_a_new_output_twice(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update("rows")
+    shell: "echo new >> rows; test -e tried || {{ touch tried; sleep 1000; }}"
+"""
+    )
+    with subprocess.Popen(COMMAND) as workflow:
+        wait_until((tmp_path / "tried").exists, 120, "the first attempt")
+        workflow.kill()
+    client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
+    client.wait_for_tasks("peers")
+    subprocess.run([*COMMAND, "--unlock"], check=True)
+    next_run = subprocess.run([*COMMAND, "--rerun-incomplete"])
+    assert next_run.returncode or (tmp_path / "rows").read_text() == "new\n"
+
+
+def test_failed_job_keeps_its_updated_output(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update("rows"), update("absent")
+    shell: "echo new | tee -a rows absent; test -e tried || {{ touch tried; exit 1; }}"
+"""
+    )
+    (tmp_path / "rows").write_text("old\n")
+    subprocess.run([*COMMAND, "--retries=1"], check=True)
+    assert [(tmp_path / name).read_text() for name in ("rows", "absent")] == ["old\nnew\n", "new\n"]

@@ -15,7 +15,7 @@ from nodelease.client.specs import PathLike
 from nodelease.functions.dask_shuffles import HASH_SEED
 from nodelease.functions.dask_writes import WriteMode
 from nodelease.functions.module_path import add_module_path
-from nodelease.integrations.dask_appends import start_write
+from nodelease.integrations.dask_appends import record_write_error, start_write
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
@@ -58,6 +58,7 @@ class NodeleaseCluster(distributed.LocalCluster):
                 scheduler_kwargs={"allowed_failures": ALLOWED_WORKER_LOSSES, "dashboard": False},
             )
         self.scheduler.handlers["nodelease_start_write"] = self._start_write
+        self.scheduler.handlers["nodelease_record_write_error"] = self._record_write_error
         module = "nodelease.integrations.dask_worker"
         keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
@@ -95,8 +96,11 @@ class NodeleaseCluster(distributed.LocalCluster):
             allocation.close()
         return super().close(timeout)
 
-    def _start_write(self, key: Any, mode: WriteMode) -> bool:
+    def _start_write(self, key: Any, mode: WriteMode) -> str | None:
         return start_write(self.scheduler, key, mode)
+
+    def _record_write_error(self, key: Any, error: str) -> None:
+        record_write_error(self.scheduler, key, error)
 
     def _start_coroutine(self, coroutine: Any) -> Any:
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)

@@ -10,7 +10,9 @@ from dask._task_spec import DataNode, GraphNode, Task
 
 from nodelease.functions.dask_writes import WriteMode, get_write_mode
 
-_STARTED_KEY = "nodelease_write_started"  # In a task's metadata, which the scheduler forgets with the task.
+# In a task's metadata, which the scheduler forgets with the task.
+_MODE_KEY = "nodelease_started_write_mode"
+_ERROR_KEY = "nodelease_write_error"
 
 
 def find_write_mode(task: Any) -> WriteMode | None:
@@ -31,17 +33,33 @@ def _iterate_parts(task: Any) -> Iterator[Any]:
             parts += (value for value in part.values() if isinstance(value, GraphNode))
 
 
-def start_write(scheduler: Any, key: Any, mode: WriteMode) -> bool:
-    """Return whether the task with `key` may run. It is a handler of `scheduler`."""
-    if (task := scheduler.tasks.get(key)) is None:  # The task was cancelled.
-        return False
+def start_write(scheduler: Any, key: Any, mode: WriteMode) -> str | None:
+    """Return None if the task with `key` may run, or else describe the attempt. `scheduler` calls it."""
+    if (task := scheduler.tasks.get(key)) is None:
+        return "a cancelled attempt"
     task.metadata = task.metadata or {}
-    is_repeated = _STARTED_KEY in task.metadata
-    task.metadata[_STARTED_KEY] = True
-    if is_repeated and mode == "truncate":  # It discards what its dependents have appended.
-        visited, dependents = set(), set(task.dependents)
-        while dependents:
-            visited.add(dependent := dependents.pop())
-            (dependent.metadata or {}).pop(_STARTED_KEY, None)
-            dependents |= dependent.dependents - visited
-    return mode == "truncate" or not is_repeated
+    if _MODE_KEY in task.metadata and not (mode == "truncate" and _reset_dependent_appends(task)):
+        error = task.metadata.get(_ERROR_KEY)
+        return f"another attempt after {error}" if error else "another attempt"
+    task.metadata[_MODE_KEY] = mode
+    return None
+
+
+def record_write_error(scheduler: Any, key: Any, error: str) -> None:
+    """Dask keeps only the exception of a task's last try, which would be the refusal."""
+    if (task := scheduler.tasks.get(key)) is not None and task.metadata:
+        task.metadata[_ERROR_KEY] = error
+
+
+def _reset_dependent_appends(task: Any) -> bool:
+    """Permit the appends after `task` again. Return False if Dask might not repeat all of them."""
+    visited, dependents = set(), set(task.dependents)
+    while dependents:
+        visited.add(dependent := dependents.pop())
+        dependents |= dependent.dependents - visited
+    appends = [each for each in visited if (each.metadata or {}).get(_MODE_KEY) == "append"]
+    if appends and any(each.state in ("memory", "processing") for each in visited):
+        return False
+    for append in appends:
+        del append.metadata[_MODE_KEY]
+    return True

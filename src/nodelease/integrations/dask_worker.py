@@ -41,13 +41,16 @@ class ReclaimableWorker(distributed.Worker):
                 return RescheduleEvent(key=key, stimulus_id=stimulus_id)
             run_id = self.state.tasks[key].run_id
             try:
-                if not await self.scheduler.nodelease_start_write(key=key, mode=mode):
-                    raise create_append_error("another attempt")
+                if description := await self.scheduler.nodelease_start_write(key=key, mode=mode):
+                    raise create_append_error(description)
             except Exception as error:  # An exception from `execute` would close the worker.
                 return ExecuteFailureEvent.from_exception(
                     error, key=key, run_id=run_id, stimulus_id=stimulus_id
                 )
         event = await super().execute(key, stimulus_id=stimulus_id)
+        if mode and isinstance(event, ExecuteFailureEvent):
+            with contextlib.suppress(OSError):  # The scheduler has closed.
+                await self.scheduler.nodelease_record_write_error(key=key, error=event.exception_text)
         if self.sentinel is not None and self.sentinel.is_signalled():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.must_retire.wait(), SIGNAL_TIMEOUT_S)

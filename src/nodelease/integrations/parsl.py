@@ -1,7 +1,6 @@
 """A Parsl executor on a pilot's task queue, and a provider for Parsl's own executor."""
 
 import contextlib
-import inspect
 import math
 import os
 import subprocess
@@ -11,11 +10,9 @@ import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import parsl
-from parsl.app.bash import remote_side_bash_executor
 from parsl.app.errors import RemoteExceptionWrapper
 from parsl.errors import NoDataFlowKernelError
 from parsl.executors.base import ParslExecutor
@@ -23,14 +20,12 @@ from parsl.executors.errors import InvalidResourceSpecification
 from parsl.executors.high_throughput.errors import ManagerLost, WorkerLost
 from parsl.jobs.states import JobState, JobStatus
 from parsl.providers.base import ExecutionProvider
-from parsl.utils import get_std_fname_mode
 
 from nodelease import Allocation, Client, Executor, NodeleaseError, NotFoundError, UnavailableError, Work
 from nodelease.client.specs import PathLike, resolve_directory
 from nodelease.functions.executor import TASK_OPTIONS, get_function_name
 from nodelease.functions.module_path import add_module_path, add_program_directories
 from nodelease.functions.payloads import FailureValue
-from nodelease.integrations.parsl_stdout import WriterRegistry, discard_earlier_output
 
 MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
 RECLAIM_REPORT_DELAY_S = 1.0  # Between the allocation's and Parsl's reports of one reclaim, in either order.
@@ -39,15 +34,8 @@ MAX_LOG_EXCERPT_BYTES = 2000
 RetryHandler = Callable[[Exception, Any], float]
 
 
-def _run_app(
-    function: Callable[..., Any],
-    args: tuple[Any, ...],
-    kwargs: dict[str, Any],
-    stdout_writer: tuple[str, Path] | None = None,
-) -> Any:
+def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     """Parsl's wrapper of an app returns its exception as a value, which would count as a success."""
-    if stdout_writer is not None:
-        discard_earlier_output(*stdout_writer)
     result = function(*args, **kwargs)
     if isinstance(result, RemoteExceptionWrapper):
         traceback.print_exception(result.get_exception())
@@ -55,23 +43,12 @@ def _run_app(
     return result
 
 
-def _get_append_path(kwargs: dict[str, Any], stream: str) -> str | None:
-    """Return the file to which a `bash_app` appends its `stream`. Parsl truncates a `File`."""
-    if kwargs.get(stream) is not None and not isinstance(kwargs[stream], parsl.File):
-        with contextlib.suppress(Exception):  # Parsl reports an invalid value when the app runs.
-            path, mode = get_std_fname_mode(stream, kwargs[stream])
-            return str(path) if "a" in mode else None
-    return None
-
-
 class _WatchedExecutor(Executor):
     """Its calls are cancelled when this process ends, like those of Parsl's own executors."""
 
     def __init__(self, pilot: str, config_path: PathLike | None, **options: Any) -> None:
         super().__init__(pilot, config_path, **options)
-        directory = resolve_directory(options.get("payload_directory") or self._working_directory)
-        self.writers = WriterRegistry(Path(directory, ".nodelease-writers"), os.urandom(8).hex())
-        arguments = [pilot, self.writers.directory, self.writers.owner_id, *filter(None, [config_path])]
+        arguments = [pilot, *filter(None, [config_path])]
         read_descriptor, write_descriptor = os.pipe()
         self._key_pipe = os.fdopen(write_descriptor, "wb", buffering=0)
         with os.fdopen(read_descriptor, "rb") as reader:
@@ -90,7 +67,6 @@ class _WatchedExecutor(Executor):
         self._watchdog.kill()
         self._watchdog.wait()
         self._key_pipe.close()
-        self.writers.close()
 
     def _create_submission_key(self) -> str:
         key = super()._create_submission_key()
@@ -114,8 +90,8 @@ class NodeleaseExecutor(ParslExecutor):
 
     def start(self) -> None:
         # Parsl submits an app some time after its call, so the directory at `submit` would be arbitrary.
-        self._working_directory = resolve_directory(self._options.get("working_directory"))
-        options = self._options | {"working_directory": self._working_directory}
+        working_directory = resolve_directory(self._options.get("working_directory"))
+        options = self._options | {"working_directory": working_directory}
         self._executor = _WatchedExecutor(self.pilot, self._config_path, **options)
 
     def submit(
@@ -129,20 +105,7 @@ class NodeleaseExecutor(ParslExecutor):
             "name": self._options.get("name") or get_function_name(func),
             **(resource_specification or {}),
         }
-        if getattr(inspect.unwrap(func), "func", None) is not remote_side_bash_executor:
-            return self._executor.submit_with_options(options, _run_app, func, args, kwargs)
-        writers, stdout_path, stdout_writer = self._executor.writers, _get_append_path(kwargs, "stdout"), None
-        with contextlib.ExitStack() as stack:
-            for path in filter(None, {stdout_path, _get_append_path(kwargs, "stderr")}):
-                with contextlib.suppress(OSError):  # The working directory may be read-only.
-                    entry_path = writers.register_writer(os.path.join(self._working_directory, path))
-                    stack.callback(writers.unregister_writer, entry_path)
-                    if path == stdout_path:
-                        stdout_writer = (path, entry_path)
-            future = self._executor.submit_with_options(options, _run_app, func, args, kwargs, stdout_writer)
-            registrations = stack.pop_all()
-        future.add_done_callback(lambda _: registrations.close())
-        return future
+        return self._executor.submit_with_options(options, _run_app, func, args, kwargs)
 
     def shutdown(self) -> None:
         if self._executor is not None:

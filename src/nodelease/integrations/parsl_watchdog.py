@@ -6,10 +6,8 @@ Its standard input has the key of each submission on one line, and reaches its e
 import contextlib
 import sys
 import time
-from pathlib import Path
 
 from nodelease.client.client import QueueClient
-from nodelease.integrations.parsl_stdout import WriterRegistry
 from nodelease.protocol.errors import NotFoundError, UnavailableError
 
 KEYS_PER_REQUEST = 1000
@@ -28,7 +26,7 @@ def cancel_submissions(client: QueueClient, pilot: str, keys: list[str]) -> list
     return [key for key in keys if key not in known_keys]
 
 
-def main(pilot: str, registry_directory: str, owner_id: str, config_path: str | None = None) -> None:
+def main(pilot: str, config_path: str | None = None) -> None:
     with QueueClient(config_path) as client, contextlib.suppress(NotFoundError):  # The pilot was deleted.
         keys = sys.stdin.read().split()
         ended_at_s = time.monotonic()
@@ -38,7 +36,6 @@ def main(pilot: str, registry_directory: str, owner_id: str, config_path: str | 
                 if not keys or elapsed_s > IN_FLIGHT_TIMEOUT_S:
                     break
             time.sleep(RETRY_INTERVAL_S)
-    WriterRegistry(Path(registry_directory), owner_id).close()
 
 
 if __name__ == "__main__":

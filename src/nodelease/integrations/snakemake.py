@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import shlex
-import shutil
 import sys
 import threading
 from collections.abc import AsyncIterator
@@ -21,14 +20,15 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 from nodelease.client.client import QueueClient
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
-from nodelease.integrations.snakemake_markers import TaskMarkers, hash_path
+from nodelease.integrations.snakemake_markers import TaskMarkers
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
 RESULT_WAIT_S = 0.5
-BACKUP_DIRECTORY = Path(".snakemake/nodelease-backups")
+BACKUP_DIRECTORY = Path(".snakemake/backups")  # Snakemake has a copy there while a job updates an output.
+REFUSED_UPDATE_EXIT_CODE = 78  # Snakemake does not use it.
 
 
 @dataclass
@@ -69,19 +69,25 @@ def _list_updated_outputs(job: Any) -> list[str]:
     )
 
 
-def _reset_updated_outputs(job: Any) -> str:
-    """Return a script's prefix that undoes an earlier attempt's changes to the `update()` outputs."""
+def _get_backup_path(output_path: Path) -> Path:
+    return BACKUP_DIRECTORY.absolute() / output_path.relative_to(output_path.anchor)
+
+
+def _describe_interrupted_update(job: Any) -> str:
+    return (
+        f"nodelease: an interrupted job may have changed the update() outputs {_list_updated_outputs(job)}; "
+        f"check or restore them, move their copies (which may be incomplete) out of {BACKUP_DIRECTORY}, "
+        "and run again with --rerun-incomplete"
+    )
+
+
+def _refuse_repeated_update(job: Any) -> str:
+    """Return a script's prefix that exits if an earlier attempt or run may have changed an output."""
     if not (paths := _list_updated_outputs(job)):
         return ""
-    directory = BACKUP_DIRECTORY / hash_path(paths[0]) / os.urandom(8).hex()
-    command = [sys.executable, "-P", "-m", "nodelease.integrations.snakemake_updates", str(directory), *paths]
-    return f"(cd {shlex.quote(os.getcwd())} && {shlex.join(command)}) || exit; "
-
-
-def _delete_backups(job: Any) -> None:
-    """This includes those that an interrupted run has left for the same job."""
-    if paths := _list_updated_outputs(job):
-        shutil.rmtree(BACKUP_DIRECTORY / hash_path(paths[0]), ignore_errors=True)
+    tests = "".join(f" && test ! -e {shlex.quote(str(_get_backup_path(Path(path))))}" for path in paths)
+    refusal = f"echo {shlex.quote(_describe_interrupted_update(job))} >&2; exit {REFUSED_UPDATE_EXIT_CODE}"
+    return f'test "$NODELEASE_ATTEMPT" = 1{tests} || {{ {refusal}; }}; '
 
 
 class Executor(RemoteExecutor):
@@ -104,6 +110,10 @@ class Executor(RemoteExecutor):
         self._unfinished_ids: set[int] = set()
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
         self._markers = TaskMarkers(Path(".snakemake/nodelease").absolute(), settings.config)
+        self._preexisting_outputs: set[Path] = set()  # The `update()` outputs that existed at submission.
+        if hasattr(persistence := self.workflow.persistence, "restore_output"):  # It is no public interface.
+            self._restore_backup = persistence.restore_output
+            persistence.restore_output = self._restore_output
         try:
             self._client = QueueClient(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
@@ -130,9 +140,9 @@ class Executor(RemoteExecutor):
                 continue
             self._markers.delete_markers(job_info.job)
             if (error := self._errors.pop(task_id)) is None:
-                _delete_backups(job_info.job)
                 self.report_job_success(job_info)
             else:
+                self._require_repeatable_job(job_info.job, error)
                 logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
                 self.report_job_error(job_info, msg=f"Task {task_id} {error}; see `{logs_command}`. ")
 
@@ -141,6 +151,19 @@ class Executor(RemoteExecutor):
         if task_ids := list(self._unfinished_ids):
             with contextlib.suppress(NotFoundError):  # The pilot was deleted with its tasks.
                 self._client.cancel_tasks(self._pilot, task_ids)
+
+    def _require_repeatable_job(self, job: Any, error: str) -> None:
+        """End the workflow, because after a job's error Snakemake would replace the outputs and retry."""
+        # A failed group may have a member whose update is complete.
+        is_changed = job.is_group() or error.endswith(f"exit code {REFUSED_UPDATE_EXIT_CODE}")
+        if is_changed and _list_updated_outputs(job):
+            raise WorkflowError(_describe_interrupted_update(job))
+
+    def _restore_output(self, path: Path) -> bool:
+        """Snakemake deletes an output without a backup, but a failed task has already restored from that."""
+        if path in self._preexisting_outputs and not _get_backup_path(path).exists():
+            return True
+        return bool(self._restore_backup(path))
 
     def _cancel_input_writers(self) -> None:
         """A killed run's task can be queued though its output is complete, if it finished within a notice."""
@@ -170,6 +193,8 @@ class Executor(RemoteExecutor):
         with self._lock:
             try:
                 self._markers.cancel_earlier_tasks(file for job in jobs for file in job.output)
+                paths = (Path(path) for job in jobs for path in _list_updated_outputs(job))
+                self._preexisting_outputs.update(filter(Path.exists, paths))
                 task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
             except NodeleaseError as error:
                 raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
@@ -181,7 +206,7 @@ class Executor(RemoteExecutor):
 
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
-        script = _unprotect_outputs(job) + _reset_updated_outputs(job) + self.format_job_exec(job)
+        script = _unprotect_outputs(job) + _refuse_repeated_update(job) + self.format_job_exec(job)
         try:
             return create_spec(
                 TaskSpec,

@@ -1,0 +1,9 @@
+# A refused retry hid a Dask task's exception
+
+- **Found by:** An independent test of the connectors' fixes.
+- **Symptom:** `to_sql` with `retries=3` raised only the refusal of a repeated append.
+- **Cause:** Dask keeps only the last exception.
+- **Fix:** The refusal names the first exception. Permitting the retry was rejected, because a task can raise after it
+  has appended rows.
+- **Cost:** Unlike in 0.4.0, `retries` does not repeat a task that appends.
+- **Tests:** `tests/reproductions/clients/dask_cluster_refuses_requested_retry.py`, `tests/peers/test_dask_writes.py`.
