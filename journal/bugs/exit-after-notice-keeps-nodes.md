@@ -4,11 +4,12 @@
 
 **Symptom.** A command had exited, but its request stayed `running` while a monitor with a signal handler lived.
 
-**Cause.** A notice makes an attempt await each process with a handler, and only a kill ended that wait.
+**Cause.** A notice makes an attempt await each process with a handler, and only a kill ends that wait.
 
-**Fix.** An extension ends it if the main process still runs. If that has exited, the wait continues, because the user
-may have extended the run for the helper's checkpoint.
+**Fix.** None; it is open. In `b5ae0c3`, an extension ended the wait. That [killed a helper during its
+checkpoint](extension-truncates-checkpoint.md), which is worse, so it was undone. Ending the wait at the former walltime
+would kill a checkpoint for which the user has extended the run. The init cannot tell such a helper from a monitor.
 
-**Cost.** In that case, a helper that never exits keeps the node until the walltime ends or the run is released.
+**Cost.** The nodes stay with the run until its walltime ends or it is released.
 
 **Test.** `tests/reproductions/scheduler/exit_after_notice_keeps_nodes.py`.

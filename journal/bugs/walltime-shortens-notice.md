@@ -12,4 +12,8 @@ from 12 to 18 s, because its task must now start before a notice of 8 s; it stil
 
 **Cost.** A pilot with a long notice starts tasks for less time.
 
+**The simulator.** Its workload adds the notice period to a pilot's drawn working time, and computed that period by the
+former rule. Seeds 140 and 148 then left 6 s for tasks of 10 s, and failed. It now adds the whole notice, so each pilot
+has the same working time as before.
+
 **Test.** `tests/reproductions/tasks/walltime_shortens_notice.py`.

@@ -103,10 +103,6 @@ class SignalProcesses(Message):
     is_warning: bool = False  # It announces a run's walltime, so the ranks that then exit stay `exited`.
 
 
-class WithdrawWarning(Message):
-    """After an extension, a rank that still runs no longer awaits the other processes that had the signal."""
-
-
 class CloseContainment(Message):
     """Kills every process. Attempts that have not ended or been signalled yet get `kind`."""
 
@@ -114,12 +110,6 @@ class CloseContainment(Message):
 
 
 ContainmentEffect = (
-    OpenContainment
-    | StartProcess
-    | KillAttempt
-    | SetTimeLimits
-    | SignalProcesses
-    | WithdrawWarning
-    | CloseContainment
+    OpenContainment | StartProcess | KillAttempt | SetTimeLimits | SignalProcesses | CloseContainment
 )
 Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | RunHooks | ContainmentEffect

@@ -20,7 +20,6 @@ from nodelease.agent.effects import (
     SetTimeLimits,
     SignalProcesses,
     SpoolOutcome,
-    WithdrawWarning,
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
 from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, STALL_TOLERANCE_S, Ownership
@@ -360,10 +359,7 @@ class Fence:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
                 ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
                 # An extension ends the notice period.
-                if ownership.is_signalled and now_s < ownership.signal_at_s:
-                    ownership.is_signalled = False
-                    if not grant.queue_id and ownership.is_active:
-                        self._effects.append(WithdrawWarning())
+                ownership.is_signalled &= now_s >= ownership.signal_at_s
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import os
 import re
 import shlex
 import sys
@@ -10,6 +9,7 @@ import sys
 from nodelease.launch.environment import EXPORT_OPTION
 from nodelease.launch.foreground import FORWARDED_SIGNALS, get_shell_exit_code, run_in_foreground
 from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
+from nodelease.linux import read_process_stat
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.inheritance import Inheritance, pack_variables
 from nodelease.protocol.message import Command
@@ -45,7 +45,8 @@ def run_remote_shell(arguments: list[str]) -> int:
 
 def _read_parent_variables() -> Inheritance:
     """The script `nodelease-rsh` and its shell have changed those of this process."""
-    with open(f"/proc/{os.getppid()}/environ", "rb") as file:
+    parent_pid = int(read_process_stat("self")[1])  # /proc may be that of an outer PID namespace.
+    with open(f"/proc/{parent_pid}/environ", "rb") as file:
         entries = (entry.partition(b"=") for entry in file.read().split(b"\0"))
     return Inheritance(variables=pack_variables({name: value for name, _, value in entries if name}))
 

@@ -96,7 +96,7 @@ class Containment:
                 execution.signal_kind = execution.signal_kind or "reclaimed"
                 if parse_argv(execution.command.argv).exits_on_signal:
                     self._loop.call_later(0.01, partial(self.exit_process, execution, 0))
-        elif isinstance(command, CloseContainment):
+        else:
             self._is_closing = True
             for execution in self._executions.values():
                 self._kill_process(execution, command.kind)

@@ -107,9 +107,9 @@ class Workload:
             walltime_s=random.choice((random.uniform(12, 40), 3600.0)),
             notice_s=random.choice((0.0, 0.3, 2.0, 12.0)),  # The last outlasts the node lease.
         )
-        # The drawn time precedes the notice period, which is up to a quarter of the walltime. Otherwise a
-        # task of 10 s could be signalled in every attempt, and no scheduler could finish it.
-        spec = replace(spec, walltime_s=spec.walltime_s + min(spec.notice_s, spec.walltime_s / 3))
+        # The drawn time precedes the notice period. Otherwise a task of 10 s could be signalled in every
+        # attempt, and no scheduler could finish it.
+        spec = replace(spec, walltime_s=spec.walltime_s + spec.notice_s)
         self._protected_node_count += spec.min_nodes
         user = PilotUser(self._client, spec, self._end_time_s)
         self._start_user(user, delay_s, user.run)

@@ -42,7 +42,6 @@ from nodelease.agent.effects import (
     SetTimeLimits,
     SignalProcesses,
     StartProcess,
-    WithdrawWarning,
 )
 from nodelease.agent.output.staging import StagingDirectory
 from nodelease.launch.output_filters import FILTER_POLL_INTERVAL_S
@@ -234,10 +233,6 @@ class _Init:
                 self._exit_check_at_s = command.time_s
             case SetTimeLimits():
                 self._supervisor.set_time_limits(command.time_out_times_s)
-            case WithdrawWarning():
-                self._finish_notice()
-                for attempt in self._supervisor.running.values():
-                    self._supervisor.stop_awaiting(attempt)
             case SignalProcesses():
                 self._finish_notice()
                 self._notice = Notice(command, self._supervisor, self._process_table)

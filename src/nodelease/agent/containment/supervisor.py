@@ -128,10 +128,6 @@ class Supervisor:
         self._poller.unregister(pidfd)
         os.close(pidfd)
 
-    def stop_awaiting(self, attempt: Attempt) -> None:
-        for pidfd in list(attempt.awaited_pidfds):
-            self.close_pidfd(pidfd)
-
     def kill_attempt(self, attempt: Attempt, kind: OutcomeKind, proc_pid: int = 0) -> None:
         """`proc_pid` is that of the main process, if the caller knows it."""
         if self.collect_answer(attempt):
@@ -139,7 +135,8 @@ class Supervisor:
         if attempt.start_by_s is not None and self.has_executed(attempt):
             self.report_start(attempt, is_started=True)
         attempt.start_by_s = None
-        self.stop_awaiting(attempt)
+        for pidfd in list(attempt.awaited_pidfds):
+            self.close_pidfd(pidfd)
         if attempt.is_awaiting_filters:
             self._end_filter_wait(attempt, kind)
         if attempt.pid in self.running:
