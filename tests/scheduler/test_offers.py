@@ -6,6 +6,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from nodelease.config import Policy
 from nodelease.protocol.allocation import Accept
 from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.resources import PilotSpec
 from nodelease.scheduler import planner
 from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.backfill import QueuePlanner
@@ -259,6 +260,8 @@ def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loa
 def test_notice_beyond_the_walltime_is_rejected():
     with pytest.raises(InvalidInputError, match="notice_s=5000 is not less than walltime_s=4000"):
         Cluster(1).start_pilot("p", 1, walltime_s=4000, notice_s=5000)
+    # Release 0.4.0 may have stored such a pilot.
+    assert PilotSpec(name="p", nodes=1, walltime_s=4000, notice_s=5000).get_end_notice_s() == 1000
 
 
 def test_loan_is_short_and_is_extended_while_the_job_waits():
