@@ -41,15 +41,15 @@ def configure_site(monkeypatch, mount_tmpfs, record):
     environment = ("env", f"NODELEASE_OWNER={HOOK_OWNER}", "NODELEASE_EPOCH=0")
     command = json.dumps([*environment, *record.create_command(HOOK_OWNER, "hook", 0.02, "flaky")])
     hook = f'\n[[hook]]\nname = "flaky"\ncommand = {command}\ntimeout_s = 2\nretry_interval_s = 0.1\n'
-    update_site_config = configuration.update_site_config
+    add_node_defaults = configuration.add_node_defaults
 
-    def extend_site(state, **sections):
-        update_site_config(state, **sections)
+    def extend_site(state):
+        add_node_defaults(state)
         mount_tmpfs(state.path / "output", OUTPUT_DISK_MB)
         with state.site_config_path.open("a") as file:
             file.write(hook if record.has_hook else "")
 
-    monkeypatch.setattr(configuration, "update_site_config", extend_site)
+    monkeypatch.setattr(configuration, "add_node_defaults", extend_site)
 
 
 def create_record(directory, has_hook):
