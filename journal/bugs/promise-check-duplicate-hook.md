@@ -20,5 +20,6 @@ This is every run. Two ran at a time, on a shared machine with 32 cores, at load
 | Command outages and overload | | `3fe6ed3` | 16 passed |
 | Large commits and the unverified replica | | `6440ebd` | 3 passed |
 | `promises_hold` | 3271396559 | `6440ebd` | **Failed** as above |
+| `promises_hold` | 786184525 | `6440ebd` | **Failed** as above |
 | `promises_hold` | 1798051523 | `6440ebd` with the fix | Passed |
 | `promises_hold` | 3271396559 | `6440ebd` with the fix | No verdict: interrupted for lack of time, after 123 faults |

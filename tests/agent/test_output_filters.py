@@ -141,7 +141,10 @@ def test_subshell_finishes_its_later_pipelines(later_reader):
 @pytest.mark.parametrize(
     "monitor",
     [
-        "\"$0\" - >log <<EOF &\nimport time; open('ready', 'w'); time.sleep(600)\nEOF",
+        pytest.param(
+            "\"$0\" - >log <<EOF &\nimport time; open('ready', 'w'); time.sleep(600)\nEOF",
+            marks=pytest.mark.xfail(strict=True, reason="it looks like a slow filter"),
+        ),
         "while read line; do touch ready; done < <(echo; exec sleep 600) >log &",
         pytest.param(
             "echo 'touch ready; sleep 600' | sh >log &",

@@ -8,7 +8,6 @@ or keeps repeating that pipeline.
 
 import contextlib
 import os
-import re
 import signal
 import stat
 
@@ -39,8 +38,6 @@ _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS, _STAT_PENDING_SIGNALS = 0, 11
 _MAX_STARTUP_TICK_COUNT = 2
 _DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
 _LOOP_PIPELINE_COUNT = 3  # An orphan that runs its first pipeline this often is a loop.
-# The command line of a Python interpreter whose standard input is its program, as in `python - <<EOF`.
-_PROGRAM_READER_PATTERN = re.compile(rb"([^\0]*/)?python[\d.]*\0(-u\0)?(-\0.*)?", re.DOTALL)
 
 
 class FilterWait:
@@ -110,14 +107,12 @@ class FilterWait:
                     self.has_unfinished_file |= any(map(_is_output_file, _list_descriptor_paths(each)))
 
     def _has_only_own_input(self, proc_pid: int) -> bool:
-        """Return whether its input is its program or a descendant's output, and not the command's output."""
+        """Return whether its input is a descendant's output, and not the command's output."""
         own_pipes = _find_input_pipes(_list_descriptor_paths(proc_pid)) - {self._input_pipe}
         paths = _list_descendant_descriptor_paths(proc_pid)
         pipes = own_pipes | (_find_input_pipes(paths) - {self._input_pipe})
         if not own_pipes or _has_named_pipe(pipes):
             return False
-        if _PROGRAM_READER_PATTERN.fullmatch(read_proc_file(f"{proc_pid}/cmdline")):
-            pipes -= own_pipes
         return pipes <= _find_written_targets(paths)
 
     def _is_filter(self, pid: int, proc_pid: int) -> bool:

@@ -138,11 +138,27 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
     runs = _list_open_requests(ledger, principal.user)
     uses = [_compute_quota_use(ledger, run, run.record.spec.walltime_s) for run in runs]
     if start_time_s > ledger.now_s:  # The planner sets separate nodes aside for each advance notice at once.
-        announced_count = sum(use.node_count for use in uses if use.start_time_s > ledger.now_s)
+        announced_count = _count_announced_nodes(ledger, principal.user, uses, start_time_s)
         _check_urgent_quota(ledger, principal.user, quota, start_time_s, announced_count, spec.nodes)
     for time_s, held_count in _iterate_held_counts([*uses, _QuotaUse(start_time_s, end_time_s, 0)]):
         if start_time_s <= time_s <= max(start_time_s, end_time_s):
             _check_urgent_quota(ledger, principal.user, quota, time_s, held_count, spec.nodes)
+
+
+def _count_announced_nodes(ledger: Ledger, user: str, uses: list[_QuotaUse], time_s: float) -> int:
+    """Return the nodes of advance notices, less those within reservations that do not cover `time_s`."""
+    notices = [use for use in uses if use.start_time_s > ledger.now_s]
+    counts = [use.node_count for use in notices]
+    for record in ledger.reservations.values():
+        if record.spec.user != user or record.start_time_s <= time_s < record.end_time_s:
+            continue
+        unused_count = record.spec.nodes
+        for index, use in enumerate(notices):
+            if record.start_time_s <= use.start_time_s < record.end_time_s:
+                covered_count = min(unused_count, counts[index])
+                counts[index] -= covered_count
+                unused_count -= covered_count
+    return sum(counts)
 
 
 def check_extension_quota(ledger: Ledger, principal: Principal, run: Run, walltime_s: float) -> None:
