@@ -26,7 +26,8 @@ test: install
 	$(BIN)/pytest -m 'large_cluster or exclusive' $(ARGS) || test $$? = 5
 	$(BIN)/pytest -m 'not (large_cluster or exclusive) and not slow' $(PARALLEL_OPTIONS) $(ARGS)
 
-# The longest fault scenarios, which tests/slow.py lists.
+# The longest fault scenarios, which tests/slow.py lists. Each has up to two nodes for each core, so few run at once.
+test-slow: TEST_WORKER_COUNT = $(shell echo $$(($$(nproc) < 8 ? 4 : 6)))
 test-slow: install
 	$(BIN)/pytest -m 'not (large_cluster or exclusive) and slow' $(PARALLEL_OPTIONS) $(ARGS)
 

@@ -14,7 +14,9 @@ def start_workload(start_cluster, tmp_path):
     """Return `start_workload(cluster, **options) -> Workload`. It is closed before the cluster stops."""
     with contextlib.ExitStack() as stack:
         # On a disk, thousands of probes queue for one file's lock, also between their end and their exit.
-        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=find_memory_directory() or tmp_path))
+        parent = find_memory_directory() or tmp_path
+        # After a failure, probes still write there until the cluster stops.
+        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True))
         yield lambda cluster, **options: stack.enter_context(
             Workload(cluster.client_config_path, Path(directory, "evidence"), **options)
         )
