@@ -36,6 +36,8 @@ def test_wrong_wall_clock_changes_no_duration(error_s, start_cluster, patch_daem
         answer = open_call.result(90)
         assert answer.status == "granted"
         assert time.monotonic() > sent_at_s + 15 - MAX_LAG_AFTER_TWO_CHANGES_S
+        # While the first request holds its node, the second one rightly takes the pilot's.
+        wait_until(lambda: client.get_status().node_counts.get("free") == 1, 60, "the first request's end")
         assert client.request_urgent(["true"], **REQUEST).status == "granted"
         assert client.get_pilot("tomo").state == "running"
         assert [(task.state, task.attempt_count) for task in client.list_tasks("tomo")] == [("running", 1)]
