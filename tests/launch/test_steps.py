@@ -88,6 +88,12 @@ def test_stock_mpirun_uses_all_nodes(client, mpi, program):
     assert select_world_lines(output) == list_expected_lines(3, 2)
 
 
+def test_ranks_of_mpirun_get_the_rank_count_of_the_run_on_every_node(client, mpi):
+    argv = [mpi.launcher, "sh", "-c", "echo count=$NODELEASE_RANK_COUNT"]
+    _, output = run_request(client, argv, 3, is_once=True, ranks_per_node=2, environment=mpi.environment)
+    assert [line for line in output.splitlines() if line.startswith("count=")] == ["count=6"] * 6
+
+
 COPIED_ENVIRONMENT = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="-genvall, Intel MPI's default, copies the first node's values"
 )

@@ -112,7 +112,8 @@ def create_rank_variables(
     variables = context.node_variables | {
         "NODELEASE_RANK": str(step.get_rank(local_rank)),
         "NODELEASE_LOCAL_RANK": str(local_rank),
-        "NODELEASE_RANK_COUNT": str(step.rank_count),
+        # The ranks of mpirun inherit it from the script on the first node, and from a remote shell elsewhere.
+        "NODELEASE_RANK_COUNT": str((context.command_step if is_launcher else step).rank_count),
     }
     defaults = {}
     if (
