@@ -208,6 +208,18 @@ def test_failed_up_names_cause_and_keeps_data(start_cluster):
     assert len(LocalCluster.create(cluster.state_directory).list_processes()) == 5
 
 
+def test_failed_cleanup_does_not_hide_the_cause_of_a_failed_first_start(state_directory, monkeypatch, caplog):
+    def fail_deletion(*_, **__):
+        raise OSError("the directory is busy")
+
+    with monkeypatch.context() as patch, pytest.raises(NodeleaseError, match="no_such_timeout_s"):
+        patch.setattr(shutil, "rmtree", fail_deletion)
+        LocalCluster.create(state_directory, 1, replicas=1, timeouts={"no_such_timeout_s": 1})
+    assert "the directory is busy" in caplog.text
+    with LocalCluster.create(state_directory, 1, replicas=1) as cluster:
+        assert len(cluster.list_processes()) == 5
+
+
 @pytest.mark.parametrize(
     "signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda s: s.name
 )

@@ -1,6 +1,7 @@
 """Starting, listing and stopping the processes of a local cluster."""
 
 import contextlib
+import logging
 import os
 import socket
 import subprocess
@@ -42,6 +43,8 @@ RESTART_TIMEOUT_S = 5.0
 
 _READINESS_INTERVAL_S = 0.1
 _LOG_LINE_COUNT = 5
+
+_logger = logging.getLogger(__name__)
 
 
 class LocalProcess(Struct):
@@ -110,11 +113,7 @@ class LocalCluster:
                     cluster._write_files(manifest, sections, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:
-                    cluster._kill_processes()
-                    if stored_manifest is None:
-                        delete_paths(cluster._list_entries_without_logs())
-                    else:
-                        state.write_manifest(stored_manifest)
+                    cluster._undo_start(stored_manifest)
                     raise
         except OSError as error:
             raise InvalidInputError(f"cannot start a local cluster in {state.path}: {error}") from None
@@ -188,6 +187,17 @@ class LocalCluster:
                 with contextlib.suppress(OSError):
                     self._state.path.rmdir()
         return process_count
+
+    def _undo_start(self, stored_manifest: Manifest | None) -> None:
+        """A failure is only logged, so that the caller raises the error of the start."""
+        try:
+            self._kill_processes()
+            if stored_manifest is None:
+                delete_paths(self._list_entries_without_logs())
+            else:
+                self._state.write_manifest(stored_manifest)
+        except (OSError, NodeleaseError) as error:
+            _logger.warning("cannot clean up %s after the failed start: %s", self._state.path, error)
 
     def _require_stopped_original(self) -> None:
         for path in filter(None, map(self._state.find_original_path, self._state.list_recorded_names())):
