@@ -257,6 +257,16 @@ def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loa
     assert {grant.signal_number for grant in grants} == {fields.get("signal_number", 15)}
 
 
+@pytest.mark.parametrize(
+    ("walltime_s", "fields", "expected_notice_s"),
+    [(6, {}, 2), (3, {"notice_s": 1.5}, 1.5), (2, {}, 0.5)],
+)
+def test_walltime_shortens_only_a_notice_that_would_fill_it(walltime_s, fields, expected_notice_s):
+    cluster = Cluster(1)
+    cluster.start_pilot("p", 1, walltime_s=walltime_s, **fields)
+    assert cluster.agents["n00"].grant.notice_s == expected_notice_s
+
+
 def test_notice_beyond_the_walltime_is_rejected():
     with pytest.raises(InvalidInputError, match="notice_s=5000 is not less than walltime_s=4000"):
         Cluster(1).start_pilot("p", 1, walltime_s=4000, notice_s=5000)

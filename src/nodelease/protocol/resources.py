@@ -64,11 +64,9 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     def get_end_notice_s(self) -> float:
         """Return the notice period before the end of the walltime, or of a loan.
 
-        A short walltime shortens only the default, and a stored notice that exceeds it.
+        A notice that would fill the whole walltime is shortened, so that tasks can start.
         """
-        if DEFAULT_NOTICE_S < self.notice_s < self.walltime_s:
-            return self.notice_s
-        return min(self.notice_s, self.walltime_s / 4)
+        return self.notice_s if self.notice_s < self.walltime_s else self.walltime_s / 4
 
 
 class PilotResize(Spec, frozen=True, kw_only=True):
