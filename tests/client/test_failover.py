@@ -7,7 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from aiohttp import web
 
-from nodelease import AsyncClient, Client, NotFoundError, UnavailableError, WaitTimeoutError
+from nodelease import (
+    AsyncClient,
+    Client,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+    WaitTimeoutError,
+)
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
 from nodelease.client.session import FAILOVER_TIME_S
@@ -201,6 +208,15 @@ def test_submission_is_repeated_unchanged_on_next_pilot_incarnation(
     assert submissions[0] == submissions[1]
     assert submissions[0].working_directory == str(tmp_path)
     assert unpack_variables(submissions[0].inheritance)["PATH"] == os.environ["PATH"]
+
+
+def test_call_that_an_older_cluster_lacks_names_the_upgrade(mock_api, create_client):
+    pilot = mock_api.start_server(create_route("GET", "/v1/pilots/tomo/tasks/{id}", lambda _: None))
+    scheduler = mock_api.start_server(
+        create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(pilot))
+    )
+    with pytest.raises(InvalidInputError, match=r"tasks/keys.*older than this client"):
+        create_client(scheduler).find_task_keys("tomo", ["1"])
 
 
 def test_pages_come_from_known_pilot_without_a_scheduler(mock_api, create_client):

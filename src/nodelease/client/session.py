@@ -25,7 +25,7 @@ from nodelease.client.specs import DurationLike, encode_json
 from nodelease.client.transport import Response, Transport, get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
-from nodelease.protocol.errors import ERROR_TYPES, NodeleaseError, UnavailableError
+from nodelease.protocol.errors import ERROR_TYPES, InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import ErrorBody, Pilot
 
@@ -289,4 +289,9 @@ def _decode_error(response: Response) -> NodeleaseError:
         body = msgspec.json.decode(response.body, type=ErrorBody)
     except msgspec.DecodeError:
         return NodeleaseError(f"HTTP status {response.status}: {response.body[:200]!r}")
+    if response.status == http.HTTPStatus.METHOD_NOT_ALLOWED:  # A new route matches an old one's pattern.
+        return InvalidInputError(
+            f"{body.message}; the cluster does not know this call, so it is older than this client. Upgrade "
+            "its daemons first, or use a client of their release"
+        )
     return ERROR_TYPES.get(body.error, NodeleaseError)(body.template or body.message, **body.parameters)
