@@ -126,6 +126,19 @@ def test_silent_rank_gets_an_empty_log():
     asyncio.run(run_rank())
 
 
+def test_slow_log_is_complete_when_the_exit_code_is_reported():
+    async def run_rank():
+        async with open_patched_site(HUNG_SYNC_SCRIPT) as site:
+            output_path = start_rank(site, "seq 10000; touch printed")
+            await site.wait_for_files("printed")
+            await asyncio.sleep(3)
+            (site.work_directory / "resumed").touch()
+            assert (await site.scheduler.receive(NodeReport, exit_code=0)).output_error == ""
+            assert output_path.read_bytes() == NUMBERS
+
+    asyncio.run(run_rank())
+
+
 def test_hung_log_delays_the_exit_code_of_a_rank_only_briefly_and_is_completed_later():
     async def run_rank():
         async with open_patched_site(HUNG_SYNC_SCRIPT) as site:

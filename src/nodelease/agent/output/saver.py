@@ -17,8 +17,9 @@ from nodelease.agent.output.copier_handle import CopierHandle
 from nodelease.agent.output.staging import CopyJob, StagingDirectory, UnsavedFiles
 from nodelease.protocol.attempts import Outcome, Output
 
-# The outcome of a killed attempt, and the exit code of a rank, wait at most this long for their output.
-COPY_TIMEOUT_S = 2.0
+COPY_TIMEOUT_S = 2.0  # The outcome of a killed attempt waits at most this long for its output.
+# The exit code of a rank waits at most this long for its log, which is then recorded as incomplete.
+RANK_LOG_TIMEOUT_S = 10.0
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -123,7 +124,7 @@ class OutputSaver:
             return (await stream.closer).error
 
         async def await_sync() -> None:
-            done, _ = await asyncio.wait([self._start_task(sync_stream())], timeout=COPY_TIMEOUT_S)
+            done, _ = await asyncio.wait([self._start_task(sync_stream())], timeout=RANK_LOG_TIMEOUT_S)
             on_synced(done.pop().result() if done else PENDING_COPY_ERROR if size_bytes else "")
 
         self._start_task(await_sync())
