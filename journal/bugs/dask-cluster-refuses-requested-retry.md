@@ -4,6 +4,7 @@
 - **Symptom:** `to_sql` with `retries=3` raised only the refusal of a repeated append.
 - **Cause:** Dask keeps only the last exception.
 - **Fix:** The refusal names the first exception. Permitting the retry was rejected, because a task can raise after it
-  has appended rows.
-- **Cost:** Unlike in 0.4.0, `retries` does not repeat a task that appends.
+  has appended rows: on Dask's `LocalCluster`, such a `to_csv` with `retries=1` succeeded with the rows 0, 1, 2, 2, 3.
+- **Cost:** Unlike in 0.4.0, `retries` does not repeat a task that appends, even if it has written nothing. That is
+  open, and `tests/peers/test_dask.py` shows it.
 - **Tests:** `tests/reproductions/clients/dask_cluster_refuses_requested_retry.py`, `tests/peers/test_dask_writes.py`.

@@ -236,3 +236,36 @@ def test_append_is_repeated_only_after_the_file_is_truncated(client, tmp_path):
         client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
         wait_until(lambda: path.exists() and path.read_text().split() == list("0123"), TIMEOUT_S, "all rows")
         future.result(TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    "has_appended",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=NodeleaseError, reason="no append is retried"),
+        ),
+    ],
+)
+def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
+    class FailingValue:
+        def __str__(self):
+            if "NODELEASE_NODE" in os.environ and not (tmp_path / "failed").exists():
+                (tmp_path / "failed").touch()
+                raise OSError("transient failure")
+            return "3"
+
+    path = tmp_path / "all.csv"
+    values = [0, 1, 2, FailingValue()] if has_appended else [0, 1, FailingValue(), 2]
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        with dask.config.set({"dataframe.convert-string": False}):
+            frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": values}), 2)
+            options = {"single_file": True, "index": False, "header": False, "chunksize": 1}
+            future = dask_client.compute(frame.to_csv(str(path), compute=False, **options), retries=1)[0]
+        if has_appended:
+            with pytest.raises(NodeleaseError, match="transient failure"):
+                future.result(TIMEOUT_S)
+        else:
+            future.result(TIMEOUT_S)
+    assert path.read_text().split() == list("012" if has_appended else "0132")
