@@ -7,9 +7,12 @@
 
 **Cause.** Since `6440ebd`, such a group is never repeated. That fix stays, because applying an update twice is worse.
 
-**Fix.** None was tried, for lack of time; it is open. A group could be repeated if none of those outputs exists or
-existed.
+**Fix.** A group is repeated if each such output is new, so that Snakemake deletes it, or has the checksum that the task
+recorded; see `snakemake-next-run-updates-partial-new-output.md`. Those outputs are marked incomplete again, because
+Snakemake records a failed group's as complete, and the next run would skip the update.
 
-**Cost.** None.
+**Cost.** It stays open for a group that fails after one of its jobs has updated an existing output. Snakemake has deleted
+that backup, and repeats only whole groups.
 
-**Test.** `tests/reproductions/clients/snakemake_group_failure_ends_workflow.py`.
+**Test.** `tests/reproductions/clients/snakemake_group_failure_ends_workflow.py`,
+`tests/peers/test_snakemake.py`.

@@ -6,8 +6,9 @@
 
 **Cause.** A missing backup counts as a completed restore. Release 0.4.0 loses the old rows instead.
 
-**Fix.** None was tried, for lack of time; it is open. `_require_repeatable_job` should also fail for a purged task.
+**Fix.** After any error of a task, the submitter compares each output that existed with the checksum that the task
+recorded, and ends the workflow if it differs; see `snakemake-next-run-updates-partial-new-output.md`.
 
-**Cost.** None.
+**Cost.** The workflow fails although the purged task succeeded.
 
 **Test.** `tests/reproductions/clients/snakemake_purge_applies_update_twice.py`.

@@ -8,9 +8,11 @@ notice.
 **Cause.** Since `6440ebd`, every attempt after the first is refused. That fix stays, because applying an update twice
 is worse.
 
-**Fix.** None was tried, for lack of time; it is open. A missing backup means either a restore or a completed job, so it
-needs a durable marker.
+**Fix.** A later attempt runs if no backup is left and the outputs have the checksums that the first recorded; see
+`snakemake-next-run-updates-partial-new-output.md`. A link's checksum includes its target's name, because Snakemake
+restores through the link.
 
-**Cost.** None.
+**Cost.** None beyond the checksums. A job that finishes within the notice still ends the workflow.
 
-**Test.** `tests/reproductions/clients/snakemake_reclaim_fails_restored_update.py`.
+**Test.** `tests/reproductions/clients/snakemake_reclaim_fails_restored_update.py`,
+`tests/peers/test_snakemake.py`.

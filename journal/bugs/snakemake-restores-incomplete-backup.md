@@ -6,9 +6,12 @@
 
 **Cause.** `_restore_output` restores any backup that it finds. Release 0.4.0 has the bug too.
 
-**Fix.** None was tried, for lack of time; it is open. The submitter should never copy from a backup, and should fail if
-a task has left one.
+**Fix.** Snakemake restores a backup that a failed task has left only if it has the checksum that the task recorded, and
+did not exist at submission. Otherwise the workflow ends and the output stays as it is, as with the local executor. A
+first version never restored in the submitter, which broke failed local rules and `--retries` after a kill for lack of
+memory.
 
-**Cost.** None.
+**Cost.** The submitter reads the backup once more. The user must restore an output that is a link.
 
-**Test.** `tests/reproductions/clients/snakemake_restores_incomplete_backup.py`.
+**Test.** `tests/reproductions/clients/snakemake_restores_incomplete_backup.py`,
+`tests/peers/test_snakemake.py`.

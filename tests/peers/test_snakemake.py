@@ -173,7 +173,6 @@ rule add_row:
     assert paths[0].read_text() == "old\nnew\nnew\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent output has no backup")
 def test_next_run_does_not_update_a_new_output_twice(client, tmp_path):
     (tmp_path / "Snakefile").write_text(
         """
@@ -203,3 +202,145 @@ rule add_row:
     (tmp_path / "rows").write_text("old\n")
     subprocess.run([*COMMAND, "--retries=1"], check=True)
     assert [(tmp_path / name).read_text() for name in ("rows", "absent")] == ["old\nnew\n", "new\n"]
+
+
+def test_restored_outputs_are_updated_after_a_reclaim_and_by_later_runs(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update(directory("tables")), update("absent")
+    shell: "echo new | tee -a tables/rows absent; test -e tried || {{ touch tried; sleep 1000; }}"
+"""
+    )
+    (tmp_path / "tables").mkdir()
+    (tmp_path / "tables/rows").write_text("old\n")
+    with subprocess.Popen(COMMAND) as workflow:
+        wait_until((tmp_path / "tried").exists, 120, "the first attempt")
+        client.request_urgent(["true"], nodes=4, deadline_s=60, walltime_s=5, grace_s=30)
+    assert workflow.returncode == 0
+    subprocess.run([*COMMAND, "--force"], check=True)
+    assert (tmp_path / "tables/rows").read_text() == "old\nnew\nnew\n"
+    assert (tmp_path / "absent").read_text() == "new\nnew\n"
+
+
+def test_incomplete_backup_does_not_replace_the_output(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+import os, resource
+if "NODELEASE_ATTEMPT" in os.environ:
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1_000_000, 1_000_000))
+
+rule add_row:
+    output: update("rows")
+    shell: "echo new >> rows"
+"""
+    )
+    (tmp_path / "rows").write_bytes(bytes(2_000_000))
+    assert subprocess.run([*COMMAND, "--force"]).returncode == 1
+    assert (tmp_path / "rows").stat().st_size == 2_000_000
+    assert (tmp_path / ".snakemake/backups/rows").stat().st_size == 1_000_000
+
+
+def write_failing_group(directory, failing_rule):
+    """The job of `failing_rule` fails once."""
+    (directory / f"fail_{failing_rule}").touch()
+    (directory / "Snakefile").write_text(
+        """
+rule publish:
+    input: "rows"
+    output: "report"
+    group: "ingest"
+    shell: "if rm fail_publish; then exit 1; fi; cp rows report"
+
+rule add_row:
+    input: "row"
+    output: update("rows")
+    group: "ingest"
+    shell: "cat row >> rows"
+
+rule fetch:
+    output: "row"
+    group: "ingest"
+    shell: "if rm fail_fetch; then exit 1; fi; echo new > row"
+"""
+    )
+
+
+@pytest.mark.parametrize(
+    ("failing_rule", "old_rows"),
+    [
+        ("fetch", "old\n"),
+        ("publish", ""),
+        pytest.param(
+            "publish",
+            "old\n",
+            marks=pytest.mark.xfail(
+                strict=True, raises=subprocess.CalledProcessError, reason="a complete update has no backup"
+            ),
+        ),
+    ],
+)
+def test_failed_group_is_retried(client, tmp_path, failing_rule, old_rows):
+    write_failing_group(tmp_path, failing_rule)
+    if old_rows:
+        (tmp_path / "rows").write_text(old_rows)
+    workflow = subprocess.run([*COMMAND, "--forceall", "--retries=1"])
+    assert (tmp_path / "rows").read_text() == old_rows + "new\n"
+    workflow.check_returncode()
+
+
+def test_next_run_applies_the_update_that_a_failed_group_did_not_start(client, tmp_path):
+    write_failing_group(tmp_path, "fetch")
+    (tmp_path / "rows").write_text("old\n")
+    assert subprocess.run([*COMMAND, "--forceall"]).returncode == 1
+    subprocess.run([*COMMAND, "--rerun-incomplete"], check=True)
+    assert (tmp_path / "report").read_text() == "old\nnew\n"
+
+
+def test_update_that_finished_within_the_notice_is_not_repeated(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update("rows")
+    shell:
+        "echo new >> rows; trap 'exit 0' TERM; "
+        "test -e tried || {{ touch tried; while :; do sleep 0.1 || :; done; }}"
+"""
+    )
+    (tmp_path / "rows").write_text("old\n")
+    with subprocess.Popen([*COMMAND, "--force"]):
+        wait_until((tmp_path / "tried").exists, 120, "the first attempt")
+        client.request_urgent(["true"], nodes=4, deadline_s=60, walltime_s=5, grace_s=30)
+    assert not (tmp_path / ".snakemake/backups/rows").exists()
+    next_run = subprocess.run([*COMMAND, "--force", "--rerun-incomplete"], capture_output=True, text=True)
+    assert (tmp_path / "rows").read_text() == "old\nnew\n"
+    assert "may have changed the update() outputs" in next_run.stderr + next_run.stdout
+
+
+def test_failed_local_job_has_its_updated_output_restored(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        SNAKEFILE
+        + """
+rule add_row:
+    output: update("rows")
+    localrule: True
+    shell: "echo new >> rows; exit 1"
+"""
+    )
+    (tmp_path / "rows").write_text("old\n")
+    assert subprocess.run([*COMMAND, "--force", "rows", "never.txt"]).returncode == 1
+    assert (tmp_path / "rows").read_text() == "old\n"
+
+
+def test_task_that_is_killed_as_for_lack_of_memory_is_retried_from_the_backup(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update("rows")
+    shell: "echo new >> rows; test -e tried || {{ touch tried; kill -KILL $PPID; }}"
+"""
+    )
+    (tmp_path / "rows").write_text("old\n")
+    subprocess.run([*COMMAND, "--force", "--retries=1"], check=True)
+    assert (tmp_path / "rows").read_text() == "old\nnew\n"
+    assert [task.exit_code for task in client.list_tasks("peers")] == [128 + signal.SIGKILL, 0]

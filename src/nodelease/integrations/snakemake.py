@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Optional
 
+import msgspec
 from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
@@ -21,14 +22,17 @@ from nodelease.client.client import QueueClient
 from nodelease.client.specs import create_spec
 from nodelease.functions.executor import retry_while_unavailable
 from nodelease.integrations.snakemake_markers import TaskMarkers
+from nodelease.integrations.snakemake_updates import (
+    REFUSED_UPDATE_EXIT_CODE,
+    UpdatedOutput,
+    describe_interrupted_update,
+)
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
 STATUS_INTERVAL_S = 0.05
 RESULT_WAIT_S = 0.5
-BACKUP_DIRECTORY = Path(".snakemake/backups")  # Snakemake has a copy there while a job updates an output.
-REFUSED_UPDATE_EXIT_CODE = 78  # Snakemake does not use it.
 
 
 @dataclass
@@ -63,31 +67,17 @@ def _unprotect_outputs(job: Any) -> str:
     return paths and f'test "$NODELEASE_ATTEMPT" = 1 || chmod -fR u+w -- {paths}; '
 
 
-def _list_updated_outputs(job: Any) -> list[str]:
-    return sorted(
-        str(path) for each in _list_members(job) for path in each.output if path.flags.get("update")
-    )
+def _list_updated_outputs(job: Any) -> list[UpdatedOutput]:
+    files = (file for each in _list_members(job) for file in each.output if file.flags.get("update"))
+    return [UpdatedOutput(os.getcwd(), str(Path(file)), bool(file.is_storage)) for file in sorted(files)]
 
 
-def _get_backup_path(output_path: Path) -> Path:
-    return BACKUP_DIRECTORY.absolute() / output_path.relative_to(output_path.anchor)
-
-
-def _describe_interrupted_update(job: Any) -> str:
-    return (
-        f"nodelease: an interrupted job may have changed the update() outputs {_list_updated_outputs(job)}; "
-        f"check or restore them, move their copies (which may be incomplete) out of {BACKUP_DIRECTORY}, "
-        "and run again with --rerun-incomplete"
-    )
-
-
-def _refuse_repeated_update(job: Any) -> str:
+def _refuse_repeated_update(job: Any, python_executable: str) -> str:
     """Return a script's prefix that exits if an earlier attempt or run may have changed an output."""
-    if not (paths := _list_updated_outputs(job)):
+    if not (outputs := _list_updated_outputs(job)):
         return ""
-    tests = "".join(f" && test ! -e {shlex.quote(str(_get_backup_path(Path(path))))}" for path in paths)
-    refusal = f"echo {shlex.quote(_describe_interrupted_update(job))} >&2; exit {REFUSED_UPDATE_EXIT_CODE}"
-    return f'test "$NODELEASE_ATTEMPT" = 1{tests} || {{ {refusal}; }}; '
+    arguments = ("-m", UpdatedOutput.__module__, msgspec.json.encode(outputs).decode())
+    return f"{shlex.join((python_executable, *arguments))} || exit; "
 
 
 class Executor(RemoteExecutor):
@@ -111,6 +101,7 @@ class Executor(RemoteExecutor):
         self._errors: dict[int, str | None] = {}  # Of each finished task by id. None is success.
         self._markers = TaskMarkers(Path(".snakemake/nodelease").absolute(), settings.config)
         self._preexisting_outputs: set[Path] = set()  # The `update()` outputs that existed at submission.
+        self._outputs_with_stale_backup: set[UpdatedOutput] = set()  # An earlier run has left it.
         if hasattr(persistence := self.workflow.persistence, "restore_output"):  # It is no public interface.
             self._restore_backup = persistence.restore_output
             persistence.restore_output = self._restore_output
@@ -142,9 +133,25 @@ class Executor(RemoteExecutor):
             if (error := self._errors.pop(task_id)) is None:
                 self.report_job_success(job_info)
             else:
-                self._require_repeatable_job(job_info.job, error)
                 logs_command = f"nodelease task logs {task_id} --pilot {self._pilot} --stderr"
-                self.report_job_error(job_info, msg=f"Task {task_id} {error}; see `{logs_command}`. ")
+                message = f"Task {task_id} {error}; see `{logs_command}`. "
+                is_refused = error.endswith(f"exit code {REFUSED_UPDATE_EXIT_CODE}")
+                self._require_repeatable_job(job_info.job, message, is_refused=is_refused)
+                self.report_job_error(job_info, msg=message)
+
+    def handle_job_success(self, job: Any) -> None:
+        super().handle_job_success(job)
+        for output in _list_updated_outputs(job):
+            output.delete_checksum()
+
+    def handle_job_error(self, job: Any) -> None:
+        super().handle_job_error(job)
+        for output in _list_updated_outputs(job):
+            if not output.may_have_changed():
+                output.delete_checksum()
+        if job.is_group():  # Snakemake has recorded the outputs as complete, even if their job never started.
+            for member in filter(_list_updated_outputs, job.jobs):
+                member.register()
 
     def cancel_jobs(self, active_jobs: list[Any]) -> None:
         """`active_jobs` is not used, because Snakemake empties that list during each status check."""
@@ -152,16 +159,24 @@ class Executor(RemoteExecutor):
             with contextlib.suppress(NotFoundError):  # The pilot was deleted with its tasks.
                 self._client.cancel_tasks(self._pilot, task_ids)
 
-    def _require_repeatable_job(self, job: Any, error: str) -> None:
-        """End the workflow, because after a job's error Snakemake would replace the outputs and retry."""
-        # A failed group may have a member whose update is complete.
-        is_changed = job.is_group() or error.endswith(f"exit code {REFUSED_UPDATE_EXIT_CODE}")
-        if is_changed and _list_updated_outputs(job):
-            raise WorkflowError(_describe_interrupted_update(job))
+    def _require_repeatable_job(self, job: Any, message: str, *, is_refused: bool) -> None:
+        """End the workflow if an output has changed, because a job's error would record it as complete."""
+        outputs = _list_updated_outputs(job)
+        if outputs and (is_refused or not all(map(self._is_recoverable, outputs))):
+            raise WorkflowError(message + describe_interrupted_update(outputs))
+
+    def _is_recoverable(self, output: UpdatedOutput) -> bool:
+        """Return whether `output` will be as at submission once Snakemake has handled the job's error."""
+        if output.backup_path.exists():  # A kill for lack of memory also ends the task's Snakemake.
+            return output not in self._outputs_with_stale_backup and output.has_complete_backup()
+        return Path(output.name) not in self._preexisting_outputs or not output.may_have_changed()
 
     def _restore_output(self, path: Path) -> bool:
         """Snakemake deletes an output without a backup, but a failed task has already restored from that."""
-        if path in self._preexisting_outputs and not _get_backup_path(path).exists():
+        if (
+            path in self._preexisting_outputs
+            and not UpdatedOutput(os.getcwd(), str(path)).backup_path.exists()
+        ):
             return True
         return bool(self._restore_backup(path))
 
@@ -193,8 +208,11 @@ class Executor(RemoteExecutor):
         with self._lock:
             try:
                 self._markers.cancel_earlier_tasks(file for job in jobs for file in job.output)
-                paths = (Path(path) for job in jobs for path in _list_updated_outputs(job))
-                self._preexisting_outputs.update(filter(Path.exists, paths))
+                for output in (output for job in jobs for output in _list_updated_outputs(job)):
+                    if output.is_storage or output.path.exists():
+                        self._preexisting_outputs.add(Path(output.name))
+                    if output.backup_path.exists():
+                        self._outputs_with_stale_backup.add(output)
                 task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
             except NodeleaseError as error:
                 raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
@@ -206,7 +224,8 @@ class Executor(RemoteExecutor):
 
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
-        script = _unprotect_outputs(job) + _refuse_repeated_update(job) + self.format_job_exec(job)
+        prefix = _unprotect_outputs(job) + _refuse_repeated_update(job, self.get_python_executable())
+        script = prefix + self.format_job_exec(job)
         try:
             return create_spec(
                 TaskSpec,

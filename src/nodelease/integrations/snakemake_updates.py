@@ -1,0 +1,102 @@
+"""Keeps a Snakemake job from applying its change to an `update()` output twice. It only reads the outputs.
+
+A task runs this module before its job, to record a checksum of each such output. The checksum stays until
+the submitter has recorded the job's outcome, and any attempt in that time must start from the same content.
+"""
+
+import hashlib
+import os
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from nodelease.files import sync_path
+from nodelease.integrations.snakemake_markers import hash_path
+
+BACKUP_DIRECTORY = ".snakemake/backups"  # Snakemake has a copy there while a job updates an existing output.
+REFUSED_UPDATE_EXIT_CODE = 78  # Snakemake does not use it.
+
+
+class UpdatedOutput(msgspec.Struct, frozen=True):
+    workflow_directory: str
+    name: str
+    is_storage: bool = False  # `path` is then a local copy, which shows no change of the stored object.
+
+    @property
+    def path(self) -> Path:
+        return Path(self.workflow_directory, self.name)
+
+    @property
+    def backup_path(self) -> Path:
+        return Path(self.workflow_directory, BACKUP_DIRECTORY, self.name.lstrip("/"))
+
+    @property
+    def checksum_path(self) -> Path:
+        return Path(self.workflow_directory, BACKUP_DIRECTORY, ".nodelease", hash_path(self.name))
+
+    def may_have_changed(self) -> bool:
+        """Return whether an attempt without a recorded outcome may have changed the output."""
+        if self.backup_path.exists():
+            return True
+        checksum = self._read_checksum()
+        return bool(checksum) and (self.is_storage or checksum != _compute_checksum(self.path))
+
+    def has_complete_backup(self) -> bool:
+        """A link has none, because Snakemake would restore into whatever it now points to."""
+        return not self.path.is_symlink() and self._read_checksum() == _compute_checksum(self.backup_path)
+
+    def record_checksum(self) -> None:
+        if not self._read_checksum():
+            self.checksum_path.write_bytes(_compute_checksum(self.path))
+        for path in (self.checksum_path, *self.checksum_path.parents[:3]):
+            sync_path(path)
+
+    def delete_checksum(self) -> None:
+        self.checksum_path.unlink(missing_ok=True)
+
+    def _read_checksum(self) -> bytes:
+        self.checksum_path.parent.mkdir(parents=True, exist_ok=True)
+        with self.checksum_path.open("a+b") as file:  # O_CREAT bypasses NFS's cache of absent names.
+            file.seek(0)
+            return file.read()
+
+
+def _compute_checksum(path: Path) -> bytes:
+    link_target = os.readlink(path) if path.is_symlink() else ""
+    return os.fsencode(f"{_hash_content(path)} {link_target}")
+
+
+def _hash_content(path: Path) -> str:
+    """Follow links and ignore timestamps, as Snakemake's backup and restore do."""
+    if path.is_dir():
+        entries = [(entry.name, _hash_content(entry)) for entry in sorted(path.iterdir())]
+        return "directory:" + hashlib.sha256(ascii(entries).encode()).hexdigest()
+    if not path.is_file():
+        return "none"
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def describe_interrupted_update(outputs: Sequence[UpdatedOutput]) -> str:
+    paths = [path for output in outputs for path in (output.backup_path, output.checksum_path)]
+    return (
+        "nodelease: an interrupted job may have changed the update() outputs "
+        f"{[output.name for output in outputs]}; check or restore them, move their checksums and copies "
+        f"(which may be incomplete) {[str(path) for path in paths if path.exists()]} out of "
+        f"{BACKUP_DIRECTORY}, and run again with --rerun-incomplete"
+    )
+
+
+def main() -> None:
+    outputs = msgspec.json.decode(sys.argv[1], type=list[UpdatedOutput])
+    if any(output.may_have_changed() for output in outputs):
+        print(describe_interrupted_update(outputs), file=sys.stderr)
+        sys.exit(REFUSED_UPDATE_EXIT_CODE)
+    for output in outputs:
+        output.record_checksum()
+
+
+if __name__ == "__main__":
+    main()
