@@ -10,6 +10,10 @@
 was extended with `scontrol`, which the manual allows, and would precede Slurm's `--signal`. Rejecting a walltime that
 is no whole minute would break requests that work with release 0.4.0.
 
+**Tried.** `scontrol update EndTime=now+5` in a job of one minute. Slurm accepted it, but sent SIGTERM after 27 s, and
+`squeue` still showed a minute as the time left. So only a timer of the wrapper is exact, and it would kill a program that
+plans its checkpoint by that value, as `slurm exec` does, or that saves its state at Slurm's SIGTERM.
+
 **Cost.** None.
 
 **Test.** `tests/reproductions/slurm/script_exceeds_walltime.py`.

@@ -10,6 +10,10 @@ ValueT = TypeVar("ValueT")
 
 
 def start_file_call(function: Callable[[], ValueT]) -> asyncio.Future[ValueT]:
+    return asyncio.wrap_future(start_file_thread(function))
+
+
+def start_file_thread(function: Callable[[], ValueT]) -> Future[ValueT]:
     """Call `function` in a daemon thread of its own. The caller bounds the number of open calls."""
     result: Future[ValueT] = Future()
     result.set_running_or_notify_cancel()
@@ -21,7 +25,7 @@ def start_file_call(function: Callable[[], ValueT]) -> asyncio.Future[ValueT]:
             result.set_exception(error)
 
     threading.Thread(target=run_function, name="nodelease-file-call", daemon=True).start()
-    return asyncio.wrap_future(result)
+    return result
 
 
 class FileCallPool:

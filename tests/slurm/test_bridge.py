@@ -1,5 +1,6 @@
 """The bridge's decisions on virtual time. `make test-slurm` runs them against a real Slurm."""
 
+import copy
 import itertools
 import math
 from dataclasses import replace
@@ -92,7 +93,7 @@ class Driver:
                 continue
             self.call_times_s.append(self.now_s)
             if isinstance(call, ListJobs):
-                self.bridge.handle_jobs(self.jobs, self.now_s, dict(self.script_states))
+                self.bridge.handle_jobs(self.jobs, self.now_s, copy.copy(self.script_states))
             elif isinstance(call, ReadRequirements):
                 self.bridge.handle_requirements(self.requirements, self.now_s)
             elif isinstance(call, ListWindows):
@@ -389,3 +390,28 @@ def test_holder_that_a_crashed_controller_has_revived_is_cancelled():
     driver.nodes = []
     assert driver.run_until_change(29) is None
     assert driver.run_until_change(3) == CancelJobs(["1_1"], False)
+
+
+def test_unreadable_script_states_delay_only_the_reports_of_scripts():
+    driver = Driver()
+    driver.jobs, driver.script_states = [replace(HELD_JOB, state="running")], None
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"], remaining_s=2)
+    driver.missing_count = 1
+    assert driver.run_until_change() == SubmitHolders(1)
+    assert driver.report.transfers == [] and "output_directory" in driver.report.warnings[0]
+    driver.missing_count, driver.script_states = 0, {"scan.5": "started"}
+    assert driver.run_until_change() is None
+    assert [report.state for report in driver.report.transfers] == ["running"]
+    assert driver.report.warnings == []
+
+
+def test_new_holder_on_the_node_of_an_unreported_script_is_not_released():
+    driver = Driver()
+    driver.jobs = [HELD_JOB]
+    driver.set_transfer(job_id="9", nodes=["n2"])
+    assert isinstance(driver.run_until_change(), ReleaseJob)
+    driver.jobs, driver.script_states = [replace(HELD_JOB, state="succeeded")], None
+    assert driver.run_until_change(1) is None
+    driver.add_holders("used")
+    assert driver.run_until_change(5) is None
+    assert driver.report.released_holder_ids == []

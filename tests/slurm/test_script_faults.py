@@ -11,6 +11,7 @@ import pytest
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm import commands, scripts
+from nodelease.protocol.errors import UnavailableError
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapper compares two wall clocks")
@@ -24,7 +25,6 @@ def test_script_does_not_start_late_if_the_clock_of_a_failed_bridge_was_ahead(tm
     assert subprocess.run([path], capture_output=True).stdout == b""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bridge reads files in its only thread")
 def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monkeypatch):
     pool = Pool(partition="pool", max_nodes=1, urgent_partition="urgent")
     system = commands.SlurmSystem(pool, tmp_path / "site.toml", tmp_path)
@@ -37,3 +37,14 @@ def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monk
         has_recovered.set()
     listing.result()
     assert has_returned
+
+
+def test_file_system_that_is_only_slow_is_read_after_one_timeout(tmp_path, monkeypatch):
+    directories = scripts.ScriptDirectories(tmp_path)
+    has_recovered = threading.Event()
+    monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and (time.sleep(1.1) or []))
+    with pytest.raises(UnavailableError, match="does not answer"):
+        directories.read_states()
+    has_recovered.set()
+    directories.refuse_start("scan.5")  # It waits for that read.
+    assert directories.read_states() == {}

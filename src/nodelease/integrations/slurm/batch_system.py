@@ -51,8 +51,11 @@ class Window:
 class BatchSystem(Protocol):
     """A failure raises `NodeleaseError`. After a failed call that changes jobs, its outcome is unknown."""
 
-    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState]]:
-        """Return the bridge's jobs, with those that have recently ended, and the scripts' states by key."""
+    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState] | None]:
+        """Return the bridge's jobs, with those that have recently ended, and the scripts' states by key.
+
+        The states are None if they cannot be read.
+        """
 
     def list_windows(self) -> list[Window]: ...
 

@@ -45,7 +45,7 @@ class Bridge:
             bridge_id=self._bridge_id,
             version=self._state.version if self._state else None,
             released_holder_ids=[
-                *self._transfers.list_released_ids(),
+                *self._transfers.list_released_ids(self._jobs),
                 *self._holders.list_released_ids(now_s),
             ],
             ended_holder_ids=self._ended_holder_ids,
@@ -77,19 +77,23 @@ class Bridge:
             return call
         listing_time_s = self._get_next_listing_time()
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
-        if is_recent and not self._transfers.is_active and (call := self._holders.plan_call(now_s)):
+        # Without its script's state, a request stays active for as long as the file system hangs.
+        is_urgent = self._transfers.is_active and self._transfers.are_scripts_readable
+        if is_recent and not is_urgent and (call := self._holders.plan_call(now_s)):
             return call
-        if now_s >= self._node_types_due_s and self._is_listing_valid and not self._transfers.is_active:
+        if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:
             return ListNodeTypes()
         return ListJobs() if now_s >= listing_time_s else None
 
     def handle_jobs(
-        self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] = {}
+        self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] | None = {}
     ) -> None:
         self._transfers.update_scripts(script_states)
         self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True
         self._listed_at_s = self._called_at_s = now_s
         self._listing_errors.pop(ListJobs, None)
+        if script_states is None:
+            self._listing_errors[ListJobs] = "the bridge cannot read output_directory/scripts; see its log"
         # The state is older than the listing, so each of its holders had started before the listing began.
         live = {(job.node, job.id) for job in jobs if not job.has_ended}
         nodes = self._state.nodes if self._state else []

@@ -78,6 +78,7 @@ class SlurmSystem:
         self._site_config_path = site_config_path.absolute()
         self._log_directory = output_directory / "holders"
         self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
+        self._script_error = ""  # Of the latest read, so that it is logged once.
         self._names = {kind: f"{pool.job_name}-{kind}" for kind in JOB_KINDS}
         self._is_root = os.geteuid() == 0
 
@@ -109,14 +110,23 @@ class SlurmSystem:
                         f"above that of {name!r}; raise it, or waiting holders take the released nodes"
                     )
 
-    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState]]:
+    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState] | None]:
         if self._pool.urgent_partition is None:
             return self._read_jobs(), {}
         for _ in range(MAX_LISTING_COUNT):  # Until both parts are of one moment.
-            script_states, jobs = self._scripts.read_states(), self._read_jobs()
-            if script_states == self._scripts.read_states():
+            script_states, jobs = self._read_script_states(), self._read_jobs()
+            if script_states == self._read_script_states():
                 break
         return jobs, script_states
+
+    def _read_script_states(self) -> dict[str, ScriptState] | None:
+        try:
+            states, self._script_error = self._scripts.read_states(), ""
+        except UnavailableError as error:
+            if self._script_error != str(error):
+                _logger.warning("%s", error)
+            states, self._script_error = None, str(error)
+        return states
 
     def _read_jobs(self) -> list[Job]:
         options = ["--array", "--states=all", f"--name={','.join(self._names.values())}"]

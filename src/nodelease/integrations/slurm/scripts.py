@@ -7,15 +7,21 @@ import pwd
 import shlex
 import shutil
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection
+from concurrent.futures import Future, wait
+from functools import partial
 from pathlib import Path
-from typing import get_args
+from typing import Any, TypeVar, get_args
 
+from nodelease.file_calls import start_file_thread
 from nodelease.integrations.slurm.batch_system import ScriptState
-from nodelease.integrations.slurm.command_line import run_binary_command, run_command
+from nodelease.integrations.slurm.command_line import COMMAND_TIMEOUT_S, run_binary_command, run_command
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 
 MAX_SCRIPT_BYTES = 2**26  # Slurm's own limit is 4 MiB by default.
+MIN_READ_TIMEOUT_S = 1.0
+_ValueT = TypeVar("_ValueT")
 _PYTHON_PATH = os.path.realpath(sys.executable)
 # With these, Slurm may not start the job on the nodes, or at the time, that the scheduler has chosen.
 _SCHEDULING_OPTIONS = {"--nodelist": "-w", "--nodefile": "-F", "--contiguous": None, "--dependency": "-d"}
@@ -106,15 +112,19 @@ def read_script(path: str, account: pwd.struct_passwd) -> BatchScript:
 
 
 class ScriptDirectories:
-    """One directory for each request, which belongs to the account of its job."""
+    """One directory for each request, which belongs to the account of its job. Its file system may hang."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._call: Future[Any] | None = None  # The latest.
+        self._called_at_s = 0.0
+        self._read_duration_s = 0.0  # Of the latest read, even if it has ended after its timeout.
 
     def create_directory(self, key: str, account: pwd.struct_passwd) -> Path:
         """A repeated call changes no state."""
         directory, partial_directory = self._path / key, self._path / f".{key}"
-        with self._convert_errors():
+
+        def create_files() -> None:
             with contextlib.suppress(FileExistsError):
                 self._path.mkdir()
                 self._path.chmod(0o755)
@@ -124,6 +134,8 @@ class ScriptDirectories:
                 (partial_directory / "pending").touch()
                 os.chown(partial_directory, account.pw_uid, -1)
                 partial_directory.rename(directory)
+
+        self._run_call(create_files)
         try:
             run_command(["test", "-w", str(directory), "-a", "-x", _PYTHON_PATH], account=account, cwd="/")
         except UnavailableError:
@@ -133,27 +145,42 @@ class ScriptDirectories:
         return directory
 
     def read_states(self) -> dict[str, ScriptState]:
-        """Return them by key. Unlike a lookup, a listing makes a network file system check its cache."""
-        states: dict[str, ScriptState] = {}
-        with self._convert_errors():
-            for key in _list_names(self._path):
-                names = _list_names(self._path / key)
-                states[key] = next((state for state in get_args(ScriptState) if state in names), "started")
-        return states
+        """Return them by key. A file system that is only slow gets a longer timeout in the next call."""
+        timeout_s = min(MIN_READ_TIMEOUT_S + 2 * self._read_duration_s, COMMAND_TIMEOUT_S)
+        return self._run_call(self._list_states, timeout_s)
 
     def refuse_start(self, key: str) -> None:
         """It has no effect on a script that has started."""
-        with self._convert_errors(), contextlib.suppress(FileNotFoundError):
-            (self._path / key / "pending").rename(self._path / key / "refused")
+
+        def rename_file() -> None:
+            with contextlib.suppress(FileNotFoundError):
+                (self._path / key / "pending").rename(self._path / key / "refused")
+
+        self._run_call(rename_file)
 
     def delete_directories(self, keys: Collection[str]) -> None:
         for key in keys:
-            shutil.rmtree(self._path / key, ignore_errors=True)
+            self._run_call(partial(shutil.rmtree, self._path / key, ignore_errors=True))
 
-    @contextlib.contextmanager
-    def _convert_errors(self) -> Iterator[None]:
+    def _list_states(self) -> dict[str, ScriptState]:
+        """Unlike a lookup, a listing makes a network file system check its cache."""
+        states: dict[str, ScriptState] = {}
+        for key in _list_names(self._path):
+            names = _list_names(self._path / key)
+            states[key] = next((state for state in get_args(ScriptState) if state in names), "started")
+        self._read_duration_s = read_clock_s() - self._called_at_s
+        return states
+
+    def _run_call(self, function: Callable[[], _ValueT], timeout_s: float = COMMAND_TIMEOUT_S) -> _ValueT:
+        """Calls never overlap. One fails at once if its predecessor has already hung for `timeout_s`."""
         try:
-            yield
+            if self._call is None or wait([self._call], self._called_at_s + timeout_s - read_clock_s()).done:
+                self._called_at_s = read_clock_s()
+                call = start_file_thread(function)
+                self._call = call
+                if wait([call], timeout_s).done:
+                    return call.result()
+            raise TimeoutError("the file system does not answer")
         except OSError as error:
             raise UnavailableError(f"cannot use the scripts' directory {self._path}: {error}") from None
 

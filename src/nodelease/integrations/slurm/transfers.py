@@ -39,6 +39,7 @@ class TransferPlanner:
         self._poll_interval_s = poll_interval_s
         # By key. A job that release 0.4.0 has submitted has no entry, and starts its script directly.
         self._script_states: Mapping[str, ScriptState] = {}
+        self.are_scripts_readable = True
         self._deleted_keys: set[str] = set()  # A failed deletion is not repeated.
         self._transfers: list[Transfer] = []
         self._holder_ids: dict[str, str] = {}  # By node.
@@ -61,9 +62,9 @@ class TransferPlanner:
         self._received_at_s = now_s
         self._progress = {t.key: self._progress.get(t.key, _Progress()) for t in self._transfers}
 
-    def update_scripts(self, script_states: Mapping[str, ScriptState]) -> None:
-        self._script_states = script_states
-        self._deleted_keys &= script_states.keys()
+    def update_scripts(self, script_states: Mapping[str, ScriptState] | None) -> None:
+        self._script_states, self.are_scripts_readable = script_states or {}, script_states is not None
+        self._deleted_keys &= self._script_states.keys()
 
     def update_requirements(self, requirements: ScriptRequirements) -> None:
         progress, self._called = self._called, None
@@ -79,7 +80,7 @@ class TransferPlanner:
         elif progress is not None and isinstance(call, ReleaseJob):
             progress.released_at_s, progress.cancelled_holder_ids = now_s, frozenset(call.holder_ids)
 
-    def list_released_ids(self) -> list[str]:
+    def list_released_ids(self, jobs: Mapping[str, Job]) -> list[str]:
         """Return the holders on the nodes of released jobs. Any earlier, other jobs could get the nodes.
 
         A cancelled holder is left to the batch system: Slurm schedules at once after a job that it has
@@ -89,6 +90,7 @@ class TransferPlanner:
             self._holder_ids[name]
             for transfer in self._transfers
             if not transfer.is_started and self._progress[transfer.key].released_at_s < math.inf
+            if (job := _find_job(transfer, jobs)) and not job.has_ended  # New holders may follow its end.
             for name in transfer.nodes
             if name in self._holder_ids
             and self._holder_ids[name] not in self._progress[transfer.key].cancelled_holder_ids
@@ -100,6 +102,8 @@ class TransferPlanner:
 
     def _create_report(self, transfer: Transfer, jobs: Mapping[str, Job]) -> TransferReport | None:
         key, progress, job = transfer.key, self._progress[transfer.key], _find_job(transfer, jobs)
+        if not self.are_scripts_readable and (transfer.job_id or job):
+            return None  # Only the script's state shows whether it has started, and how it has ended.
         if transfer.job_id is not None and (job is None or job.state != "held" or self._is_decided(transfer)):
             state, reason = self._explain_job(transfer, job)
             return state and TransferReport(key=key, state=state, job_id=transfer.job_id, reason=reason)
