@@ -6,6 +6,8 @@ from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInpu
 from nodelease.protocol.resources import PilotResize, Principal, ReservationSpec, UrgentSpec
 from tests.scheduler.harness import COMMAND, Cluster
 
+UNIX_OFFSET_S = 1.8e9
+
 
 def create_reservation(
     cluster, nodes, start_after_s=0.0, duration_s=1000.0, name="beamtime", user="beamline"
@@ -112,3 +114,32 @@ def test_job_that_is_exempt_from_the_headroom_does_not_delay_the_head():
     assert cluster.get_run(exempt_id).state == "queued"
     cluster.advance_time(55)
     assert cluster.get_run(head_id).state == "running"
+
+
+def reserve_shift(cluster, name, start_time, duration_s, offset_error_s):
+    spec = ReservationSpec(name=name, user=name, nodes=3, start_time=start_time, duration_s=duration_s)
+    return cluster.scheduler.create_reservation(spec, UNIX_OFFSET_S + offset_error_s, cluster.now_s)
+
+
+@pytest.mark.parametrize("offset_step_s", [-0.05, -1e-6, 1e-6, 0.05])
+@pytest.mark.parametrize("indexes", [(1, 2, 3), (3, 2, 1), (1, 3, 2)])
+def test_consecutive_reservations_do_not_overlap_when_the_unix_offset_varies(indexes, offset_step_s):
+    cluster = Cluster(4)
+    for step_count, index in enumerate(indexes):
+        reserve_shift(cluster, f"s{index}", UNIX_OFFSET_S + 2000 * index, 2000, step_count * offset_step_s)
+    assert [reservation.name for reservation in cluster.view.list_reservations()] == ["s1", "s2", "s3"]
+    with pytest.raises(RefusedError):
+        reserve_shift(cluster, "overlap", UNIX_OFFSET_S + 7999.5, 1000, 0.0)
+
+
+def test_reservation_can_start_at_the_rounded_end_time_of_another():
+    cluster, start_time = Cluster(4), UNIX_OFFSET_S + 2000
+    for index in range(5):
+        start_time = reserve_shift(cluster, f"s{index}", start_time, 100.0004, 1e-6 * index).end_time
+    assert len(cluster.view.list_reservations()) == 5
+
+
+def test_reservation_from_now_is_active_when_the_unix_offset_has_changed():
+    cluster = Cluster(4)
+    reserve_shift(cluster, "later", UNIX_OFFSET_S + 2000, 100, 0.0)
+    assert reserve_shift(cluster, "now", UNIX_OFFSET_S + cluster.now_s + 0.49, 100, 0.5).state == "active"

@@ -22,9 +22,9 @@ def create_cluster(plain_count, gpu_count):
     return cluster
 
 
-def create_reservation(cluster, name, nodes, gpus, start_after_s=0):
-    period = {"start_time": cluster.now_s + start_after_s, "duration_s": 1000}
-    spec = ReservationSpec(name=name, user="user", nodes=nodes, gpus=gpus, **period)
+def create_reservation(cluster, name, nodes, gpus, start_after_s=0, duration_s=1000, user="user"):
+    period = {"start_time": cluster.now_s + start_after_s, "duration_s": duration_s}
+    spec = ReservationSpec(name=name, user=user, nodes=nodes, gpus=gpus, **period)
     cluster.scheduler.create_reservation(spec, 0.0, cluster.now_s)
     cluster.advance_time(0.1)
 
@@ -49,6 +49,30 @@ def test_request_beyond_the_plain_reservation_can_use_the_gpu_reservation():
     create_reservation(cluster, "plain", 3, gpus=0)
     create_reservation(cluster, "gpu", 3, gpus=1)
     assert [get_status(cluster, 3, gpus=0) for _ in range(3)] == ["granted", "granted", "refused"]
+
+
+@pytest.mark.parametrize("gpu_count", [3, 5])
+@pytest.mark.parametrize("next_user", [None, "user"])
+def test_request_that_outlasts_the_plain_reservation_leaves_the_gpu_reservation_whole(next_user, gpu_count):
+    cluster = create_cluster(5, gpu_count)
+    cluster.start_pilot("a", 5)
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    if next_user:
+        create_reservation(cluster, "next", 3, gpus=0, start_after_s=300, user=next_user)
+    assert cluster.get_run(cluster.request_urgent(3, walltime_s=600, is_immediate=True)).status == "granted"
+    assert get_status(cluster, gpu_count - 2, gpus=1, user="other") == "refused"
+    assert get_status(cluster, 3, gpus=1) == "granted"
+
+
+def test_request_that_cannot_outlast_the_plain_reservation_uses_the_gpu_reservation():
+    cluster = create_cluster(3, 3)
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 3, gpus=0, start_after_s=300, user="other")
+    assert cluster.get_run(cluster.request_urgent(3, walltime_s=600, is_immediate=True)).status == "granted"
+    assert get_status(cluster, 1, gpus=0, user="other") == "refused"
+    assert get_status(cluster, 3, gpus=0) == "granted"
 
 
 def test_resize_leaves_the_minimum_on_unreserved_nodes():

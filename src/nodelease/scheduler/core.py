@@ -330,7 +330,7 @@ class Scheduler:
 
     def create_reservation(self, spec: ReservationSpec, unix_offset_s: float, now_s: float) -> Reservation:
         """`unix_offset_s` is Unix time minus cluster time. Raise `RefusedError` if it cannot be kept."""
-        record = reservations.create_reservation(self._set_time(now_s), spec, spec.start_time - unix_offset_s)
+        record = reservations.create_reservation(self._set_time(now_s), spec, unix_offset_s)
         return LedgerView(self.ledger, unix_offset_s).build_reservation(record)
 
     def delete_reservation(self, name: str, now_s: float) -> None:

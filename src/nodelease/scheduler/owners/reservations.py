@@ -19,6 +19,8 @@ from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import ReservationRecord
 
 MAX_RESERVATION_COUNT = 1000  # Every plan books each of them.
+MAX_OFFSET_JITTER_S = 1.0  # A larger change of `unix_offset_s` is a step of a clock.
+BOUNDARY_TOLERANCE_S = 0.01  # Covers the rounding of an `end_time` that is used as the next `start_time`.
 
 
 def recover_reservations(ledger: Ledger) -> None:
@@ -26,7 +28,25 @@ def recover_reservations(ledger: Ledger) -> None:
         _set_expiry_timer(ledger, record)
 
 
-def create_reservation(ledger: Ledger, spec: ReservationSpec, start_time_s: float) -> ReservationRecord:
+def _convert_start_time(ledger: Ledger, spec: ReservationSpec, unix_offset_s: float) -> float:
+    """Return `spec.start_time` in cluster time, such that consecutive periods do not overlap.
+
+    Each reading of `unix_offset_s` differs, so the offset of the nearest reservation is preferred.
+    """
+    records = ledger.reservations.values()
+    start_time_s = measured_time_s = spec.start_time - unix_offset_s
+    for record in sorted(records, key=lambda record: abs(record.spec.start_time - spec.start_time)):
+        time_s = record.start_time_s + (spec.start_time - record.spec.start_time)
+        if abs(time_s - measured_time_s) < MAX_OFFSET_JITTER_S:
+            start_time_s = min(time_s, ledger.now_s) if measured_time_s <= ledger.now_s else time_s
+            break
+    for record in records:
+        if any(abs(record.end_time_s - s) < BOUNDARY_TOLERANCE_S for s in (start_time_s, measured_time_s)):
+            return record.end_time_s
+    return start_time_s
+
+
+def create_reservation(ledger: Ledger, spec: ReservationSpec, unix_offset_s: float) -> ReservationRecord:
     validate_name("name", spec.name)
     if existing := ledger.reservations.get(spec.name):
         if existing.spec != spec:
@@ -34,7 +54,7 @@ def create_reservation(ledger: Ledger, spec: ReservationSpec, start_time_s: floa
                 f"reservation {spec.name!r} exists with other parameters; delete it, or use another name"
             )
         return existing
-    record = ReservationRecord(spec, 0, start_time_s)
+    record = ReservationRecord(spec, 0, _convert_start_time(ledger, spec, unix_offset_s))
     if record.end_time_s <= ledger.now_s:
         raise InvalidInputError(
             f"the period of reservation {spec.name!r} ended {ledger.now_s - record.end_time_s:.0f} s ago"

@@ -72,7 +72,10 @@ class UrgentSchedule:
         for is_new, group in itertools.groupby(demands, key=lambda d: d.id not in self._ledger.handoffs):
             peers = list(group)
             for demand in peers:
-                if not self._admit_again(demand) and not self._admit_minimum(demand, flexible_demands):
+                if not self._admit_peer(demand, flexible_demands) and not (
+                    self.reservations.allow_all_reservations(demand)
+                    and self._admit_peer(demand, flexible_demands)
+                ):
                     self.waiting_requests[demand] = self._book_lost_nodes(demand)
             for demand in () if is_new else peers:
                 if demand.min_node_count == demand.node_count:
@@ -97,6 +100,9 @@ class UrgentSchedule:
             if booking and self._ledger.is_recovering:  # No later request is admitted on these nodes.
                 timeline.add_booking(booking)
         return booking
+
+    def _admit_peer(self, demand: Demand, flexible_demands: list[Demand]) -> bool:
+        return self._admit_again(demand) or self._admit_minimum(demand, flexible_demands)
 
     def _admit_again(self, demand: Demand) -> bool:
         """Book the optional nodes of the previous plan at once, so that no other request is put on them."""

@@ -38,9 +38,10 @@ class ReservationBookings:
         # By reservation: the start, the end and the count of what it lacked when it was last booked.
         self._shortages: dict[Demand, list[tuple[float, float, int]]] = {}
         self._covering_constraints: dict[str, dict[str, Constraints]] = {}  # By user and by request.
+        self._outlasting_owners: set[str] = set()  # Requests that may end after their covering reservation.
 
     def _find_covering_constraints(self, user: str) -> dict[str, Constraints]:
-        """Return, by request of `user`, the constraints of the broadest reservation that guarantees it."""
+        """Return, by request of `user`, the constraints of the broadest reservation for its start."""
         ledger = self._ledger
         reservations = [demand for demand in ledger.demands["reservation"].values() if demand.user == user]
         if len({reservation.constraints for reservation in reservations}) < 2:
@@ -64,6 +65,7 @@ class ReservationBookings:
         ]
         covered_uses: dict[Demand, list[tuple[_Use, int]]] = defaultdict(list)
         other_uses: list[tuple[_Use, int]] = []  # Each may count against any reservation.
+        covering_constraints: dict[str, Constraints] = {}
         for use, constraints, count in uses:
             for reservation in reservations:
                 used_count = sum(
@@ -74,18 +76,31 @@ class ReservationBookings:
                 if (
                     constraints is not None
                     and reservation.constraints.is_subset(constraints)
-                    and reservation.start_time_s <= use.start_time_s
-                    and use.end_time_s <= reservation.end_time_s
+                    and reservation.start_time_s <= use.start_time_s < reservation.end_time_s
                     and used_count + count <= reservation.node_count
                 ):
                     covered_uses[reservation].append((use, count))
+                    covering_constraints[use.owner] = reservation.constraints
+                    if use.end_time_s > reservation.end_time_s:
+                        self._outlasting_owners.add(use.owner)
+                        remainder = use._replace(start_time_s=reservation.end_time_s)
+                        for r in reservations:
+                            if r is not reservation and reservation.constraints.is_subset(r.constraints):
+                                covered_uses[r].append((remainder, count))
                     break
             else:
                 other_uses.append((use, count))
-        return {use.owner: r.constraints for r, items in covered_uses.items() for use, _ in items}
+        return covering_constraints
+
+    def allow_all_reservations(self, request: Demand) -> bool:
+        """Let `request` use scarcer reservations if it outlasts its covering one. Return whether it does."""
+        if request.id not in self._outlasting_owners:
+            return False
+        self._covering_constraints[request.user].pop(request.id, None)
+        return True
 
     def _may_use(self, owner: str, reservation: Demand) -> bool:
-        """A request that one reservation guarantees leaves the user's reservations of scarcer nodes whole."""
+        """A request that one reservation covers leaves the user's reservations of scarcer nodes whole."""
         if (user := reservation.user) not in self._covering_constraints:
             self._covering_constraints[user] = self._find_covering_constraints(user)
         constraints = self._covering_constraints[user].get(owner)
