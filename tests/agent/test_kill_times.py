@@ -2,10 +2,10 @@
 
 import pytest
 
-from nodelease.agent.effects import SetKillTimer
+from nodelease.agent.effects import SetKillTimer, SignalProcesses
 from nodelease.agent.fence import Fence
 from nodelease.config import Timeouts
-from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.node import NodeDescription, Revoke
 from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, Driver
 
 
@@ -47,3 +47,11 @@ def test_suspension_counts_against_no_walltime():
     fence.handle_resumption(RANK_GRANT.end_by_s - 1)
     fence.handle_timer(RANK_GRANT.end_by_s + 1)
     assert fence.state == "owned"
+
+
+@pytest.mark.parametrize(
+    "arrival_s",
+    [1.0, pytest.param(6.0, marks=pytest.mark.xfail(strict=True, reason="`kill_at_s` is an absolute time"))],
+)
+def test_tasks_get_the_signal_of_a_delayed_revoke(arrival_s):
+    assert Driver([GRANT, LAUNCH, arrival_s, Revoke(6, 0.0, 5.0)]).select_effects(SignalProcesses)

@@ -3,7 +3,7 @@
 import pytest
 
 from nodelease.protocol.resources import NodeSelection, PilotResize
-from nodelease.scheduler.ownership.states import Fenced
+from nodelease.scheduler.ownership.states import Fenced, Reclaiming
 from tests.scheduler.harness import Cluster
 from tests.scheduler.test_reservations import create_reservation
 
@@ -31,6 +31,26 @@ def test_job_that_is_due_at_once_gives_its_victims_their_notice(notice_s, expect
     assert cluster.get_run(job).planned_start_time >= cluster.now_s + expected_s - 0.2
     cluster.advance_time(5)
     assert list_notices_s(nodes) == [expected_s] * 2
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("outage_s", [7, 13, 100])
+def test_job_gives_the_whole_notice_after_an_outage_across_the_signal_time(outage_s, has_failover):
+    cluster = Cluster(3)
+    cluster.submit_job(1, 20)
+    _, nodes = start_busy_pilot(cluster, 1, max_nodes=2, notice_s=10)
+    job = cluster.submit_job(2, 100)
+    cluster.advance_time(8)
+    [victim] = [node.name for node in nodes if isinstance(node.state, Reclaiming)]
+    cluster.now_s += outage_s
+    if has_failover:
+        cluster.elect_leader()
+    cluster.advance_time(9)
+    assert list_notices_s([cluster.scheduler.ledger.nodes[victim]]) == [10]
+    cluster.agents[victim].has_unkillable_process = False
+    cluster.send_report(victim)
+    cluster.advance_time(2)
+    assert cluster.get_run(job).state == "running"
 
 
 def test_restart_and_resize_keep_the_notice_of_a_stop():

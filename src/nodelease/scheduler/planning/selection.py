@@ -25,6 +25,7 @@ LAST_ROUND_S = 3.0
 LAST_ROUND_SPARES_PER_FAILURE = 2
 SHORT_DEADLINE_S = 5.0  # With less time until the cutoff, an idle node replaces one that is still exiting.
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
+SIGNAL_DELAY_TOLERANCE_S = 0.25  # A later signal for a queue entry postpones the SIGKILL too.
 
 
 def get_max_node_count(node_count: int) -> int:
@@ -193,7 +194,9 @@ class NodeSelector:
             return min(state.kill_time_s, state.signal_time_s + grace_s)
         if pilot := self.ledger.get_reclaimable_pilot(node):
             time_s = self.ledger.now_s + min(pilot.record.spec.notice_s, grace_s)
-            return min(time_s, state.kill_time_s) if isinstance(state, Reclaiming) else time_s
+            if isinstance(state, Reclaiming) and time_s <= state.kill_time_s + SIGNAL_DELAY_TOLERANCE_S:
+                return min(time_s, state.kill_time_s)
+            return time_s
         return -math.inf
 
     def _get_late_time(self, node: Node) -> float:
