@@ -92,9 +92,12 @@ def miss_daemons():
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
-def mark_attempts_before_their_signal():
-    """Bug: the init marks every attempt as reclaimed, and its kill(-1) then waits for a kernel lock."""
-    import time
+def mark_attempts_before_their_signal(log_line):
+    """Bug: the init marks every attempt as reclaimed, and its kill(-1) is delayed until they have exited.
+
+    It writes `log_line` to the agent's log between the two.
+    """
+    import contextlib
 
     from nodelease.agent.containment import init
 
@@ -103,8 +106,10 @@ def mark_attempts_before_their_signal():
         supervisor.reap_children()
         for attempt in supervisor.running.values():
             attempt.signal_kind = "reclaimed"
-        time.sleep(0.6)
-        if supervisor.running:
+        os.write(2, f"{log_line}\n".encode())
+        for pid in supervisor.running:
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+        with contextlib.suppress(ProcessLookupError):
             os.kill(-1, command.signal_number)
 
     init.Notice = signal_late

@@ -1,7 +1,9 @@
 """The gate fails on a real cluster whose daemons have a known bug."""
 
+from pathlib import Path
+
 from nodelease.protocol.attempts import RenewLease
-from nodelease.verify.waiting import wait_until
+from nodelease.verify.waiting import start_thread, wait_until
 from tests.cluster.stale_client import read_launches, send_commands
 from tests.cluster.support import LONG_TASK_DURATION_S, REPLICA_COUNT, assert_granted, wait_for_ranks
 
@@ -68,13 +70,19 @@ def test_checker_detects_a_dropped_task(start_cluster, start_workload, patch_dae
 
 
 def test_checker_detects_a_finished_task_that_a_notice_discards(start_cluster, start_workload, patch_daemons):
-    patch_daemons("mark_attempts_before_their_signal()")
-    workload = start_workload(start_cluster(1, 8, replicas=REPLICA_COUNT), task_duration_s=0.5)
-    workload.tasks_per_slot = 8
-    workload.start_pilot("a", 1)
-    workload.wait_until_busy(slot_fraction=0.5)
+    slot_count, log_line = 8, "the attempts are marked"
+    patch_daemons(f"mark_attempts_before_their_signal({log_line!r})")
+    cluster = start_cluster(1, slot_count, replicas=REPLICA_COUNT)
+    [log_path] = [Path(each.log_file) for each in cluster.list_processes() if each.name == "node0001"]
+    workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S)
+    workload.start_pilot("a", 1, notice_s=30)
+    workload.wait_until_busy()
+    workload.stop_submitting()
 
-    assert_granted(workload.request_urgent(1, grace_s=5))
+    call = start_thread(lambda: workload.request_urgent(1, deadline_s=90, grace_s=30))
+    wait_until(lambda: log_line in log_path.read_text(), 60, "the notice")
+    workload.evidence.finish_probes()
+    assert_granted(call.result())
     verdict = workload.finish()
-    assert get_violation_kinds(verdict) == {"repeated_task"}
-    assert "exited before any signal" in verdict.format_summary()
+    assert [violation.kind for violation in verdict.violations] == ["repeated_task"] * slot_count
+    assert any("exited before any signal" in violation.detail for violation in verdict.violations)
