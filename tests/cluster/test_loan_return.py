@@ -39,7 +39,11 @@ def run_loan(cluster, start_workload, stopped_roles, notice_s=0):
 
 
 @pytest.mark.parametrize("notice_s", [0, None], ids=["no_notice", "default_notice"])
-@pytest.mark.parametrize("stopped_roles", ["pilot", "pilot scheduler", "pilot scheduler store agent"])
+@pytest.mark.parametrize(
+    "stopped_roles",
+    # Without the agent, the keeper, the init and the tasks exit in sequence, all within `return_margin_s`.
+    ["pilot", "pilot scheduler", pytest.param("pilot scheduler store agent", marks=pytest.mark.exclusive)],
+)
 def test_loan_returns_on_time(start_cluster, start_workload, stopped_roles, notice_s):
     cluster = start_cluster(LOANED_NODE_COUNT + 2, 2)
     workload = run_loan(cluster, start_workload, stopped_roles.split(), notice_s)
