@@ -42,6 +42,7 @@ from nodelease.protocol.attempts import (
 )
 from nodelease.protocol.message import Command, LeaderAnnouncement
 from nodelease.protocol.node import Grant, NodeDescription, Probe, RankCommand, RenewNode, Revoke
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 
 EMPTY, TIMER, DISCONNECT, SHUTDOWN = "empty", "timer", "disconnect", "shutdown"
 COMMAND = Command(("true",))
@@ -382,6 +383,7 @@ EVENTS = st.one_of(
 )
 
 
+@UNTIMED_SETTINGS
 @given(st.lists(EVENTS, min_size=10, max_size=60))
 def test_no_event_order_starts_a_process_outside_its_grant(events):
     driver, open_epoch, kill_at_s, highest_epoch = Driver(), None, 0.0, 0

@@ -44,7 +44,8 @@ def search_states(model, max_depth=math.inf):
                     return SearchResult(len(keys), coverage, error.check, steps)
                 if (key := successor.get_key()) not in keys:
                     keys.add(key)
-                    next_frontier.append((pickle.dumps(successor), (*path, action)))
+                    if len(path) + 1 < max_depth:
+                        next_frontier.append((pickle.dumps(successor), (*path, action)))
         frontier = next_frontier
     return SearchResult(len(keys), coverage)
 

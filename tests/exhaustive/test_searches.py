@@ -13,6 +13,7 @@ def test_fence_holds_in_every_reachable_state(configuration_name):
     assert {"start by Launch", "kill by the kernel timer"} <= result.coverage.keys()
 
 
+@pytest.mark.timeout(1200)  # It needs over a minute of CPU time, and asserts no duration.
 def test_cluster_time_holds_after_any_five_events():
     result = search_states(TimeModel(), max_depth=5)
     assert result.counterexample == ""

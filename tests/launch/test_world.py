@@ -14,6 +14,7 @@ from nodelease.launch.line_buffer import MAX_LINE_BYTES, LineBuffer
 from nodelease.launch.world import World
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.launch import TREE_FANOUT, list_neighbor_indices, list_peer_indices
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 
 END_TIMEOUT_S = 2.0
 
@@ -134,6 +135,7 @@ def test_grants_carry_a_linear_number_of_addresses():
     assert all({0, *list_neighbor_indices(index, 5000)} <= set(peers[index]) for index in range(5000))
 
 
+@UNTIMED_SETTINGS
 @given(st.sets(st.from_regex(r"[ab](-?[0-9]{1,3}[xy.]?){0,2}", fullmatch=True), min_size=1, max_size=30))
 def test_node_list_expands_in_rank_order(names):
     names = sorted(names, key=get_sort_key)
@@ -160,6 +162,7 @@ def test_only_the_rank_of_the_cause_gives_the_exit_code(later_node_index):
     assert [world.get_cause_exit_code() for world in tree.worlds] == [0, 0, 3]
 
 
+@UNTIMED_SETTINGS
 @given(st.lists(st.binary(max_size=20) | st.just(b"\n")))
 def test_line_buffer_returns_every_byte_in_whole_lines(chunks):
     buffer, data = LineBuffer(), b"".join(chunks)

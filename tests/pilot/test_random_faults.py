@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from nodelease.protocol.attempts import Cancel, Launch
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 from tests.pilot.calls import list_tasks
 from tests.pilot.harness import Harness, create_task
 
@@ -84,7 +85,7 @@ def grant_clean_nodes(harness):
             harness.grant(name)
 
 
-@settings(max_examples=100, deadline=None)
+@settings(UNTIMED_SETTINGS, max_examples=100)
 @given(seed=st.integers(0, 2**32), can_lose_nodes=st.booleans(), fault_rate=st.sampled_from([0.02, 0.2]))
 def test_every_task_gets_one_result(seed, can_lose_nodes, fault_rate):
     generator = random.Random(seed)

@@ -7,11 +7,13 @@ from hypothesis import strategies as st
 from nodelease.protocol.allocation import NodeGrant
 from nodelease.protocol.node import NodeDescription
 from nodelease.simulation.replay.tasks import NodeTasks
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 
 GRANT = NodeGrant("node1", 1, "boot", b"", NodeDescription("", 1), 0.0)
 TASK_DURATION_S = 120
 
 
+@UNTIMED_SETTINGS
 @given(st.integers(0, 1000), st.integers(0, 3000), st.lists(st.integers(0, 3000), min_size=1))
 def test_closed_form_equals_running_each_task(seed, end_limit_s, times_s):
     tasks = NodeTasks(GRANT, 1, TASK_DURATION_S, random.Random(seed), 0.0)

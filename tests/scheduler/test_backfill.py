@@ -7,6 +7,7 @@ from nodelease.config import Timeouts
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.errors import ForbiddenError
 from nodelease.protocol.resources import NodeSelection
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
 NODE_COUNT = 10
@@ -137,7 +138,7 @@ submissions = st.lists(
 )
 
 
-@settings(max_examples=150, deadline=None)
+@settings(UNTIMED_SETTINGS, max_examples=150)
 @given(submissions, st.integers(0, 4))
 def test_no_backfill_loan_or_growth_delays_a_planned_start(submissions, headroom):
     cluster = Cluster(NODE_COUNT, urgent_headroom_nodes=headroom)

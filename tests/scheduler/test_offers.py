@@ -10,6 +10,7 @@ from nodelease.protocol.resources import PilotSpec
 from nodelease.scheduler import planner
 from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.backfill import QueuePlanner
+from tests.hypothesis_settings import UNTIMED_SETTINGS
 from tests.scheduler.harness import Cluster
 
 
@@ -218,7 +219,7 @@ class ShortLoanMachine(OfferMachine):
 
 TestOfferMachine, TestShortLoanMachine = OfferMachine.TestCase, ShortLoanMachine.TestCase
 TestOfferMachine.settings = TestShortLoanMachine.settings = settings(
-    max_examples=100, stateful_step_count=30, deadline=None
+    UNTIMED_SETTINGS, max_examples=100, stateful_step_count=30
 )
 
 
