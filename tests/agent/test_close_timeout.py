@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from nodelease.agent.containment import close_timeout
 from nodelease.agent.containment.process_table import is_stopped
 from nodelease.linux import iterate_descendants, list_children
 from nodelease.protocol.clock import read_clock_s
@@ -72,3 +73,16 @@ Fence._close_containment = lambda *arguments: os.kill(os.getpid(), signal.SIGSTO
                 site.process.kill()
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_exiting", [False, True])
+def test_sleeping_init_is_spared_while_an_exiting_process_waits_for_a_core(is_exiting, monkeypatch):
+    init_pid, daemon_pid = 10, 11
+    states = {init_pid: {b"S"}, daemon_pid: {b"R"}}
+    monkeypatch.setattr(close_timeout, "read_thread_states", states.get)
+    monkeypatch.setattr(close_timeout, "read_cpu_time_s", lambda pid: 0.0)
+    monkeypatch.setattr(close_timeout, "iterate_descendants", lambda pid: [daemon_pid])
+    monkeypatch.setattr(close_timeout, "is_exiting", lambda pid: is_exiting)
+    monkeypatch.setattr(close_timeout, "open_tagged_process", lambda pid, daemon_tag: None)
+    delays_s = list(close_timeout.iterate_extensions(init_pid, 0, 0.0, max_count=3))
+    assert delays_s.count(close_timeout.CLOSE_TIMEOUT_S) == (3 if is_exiting else 0)

@@ -59,6 +59,39 @@ from nodelease.agent.containment import spawner
 spawn_process = spawner.spawn_process
 spawner.spawn_process = lambda *arguments: spawn_process(*arguments) and time.sleep(600)
 """
+# Each sample shows the init's threads asleep, as when they pass the GIL to each other.
+SLEEPING_THREADS_SCRIPT = """
+from nodelease.agent.containment import close_timeout
+close_timeout.read_thread_states = lambda pid: {b"S"}
+"""
+# The init learns of the task's exit and of the notice in one iteration, and the notice never returns.
+ENDLESS_NOTICE_SCRIPT = """
+import os, pathlib, select, sys
+from nodelease.agent.containment import init, notice
+handle_events = init._Init._handle_events
+def handle_late(self, events):
+    handle_events(self, events)
+    if self._supervisor.ending:
+        pathlib.Path(sys.argv[1], "work/reaped").touch()
+        select.select([self._channel_descriptor], [], [])
+        handle_events(self, [(self._channel_descriptor, select.POLLIN)])
+init._Init._handle_events = handle_late
+notice.Notice.__init__ = lambda *arguments: os._exit(1)
+"""
+# Until its third sample after the close, a task that has called exit appears to wait for a core.
+RUNNABLE_EXIT_SCRIPT = """
+import os, pathlib, sys
+from nodelease.agent.containment import supervisor
+exit_codes, reap_children = [None, None, 0], supervisor.Supervisor.reap_children
+def reap_late(self):
+    if not exit_codes:
+        reap_children(self)
+    elif self.running and os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        pathlib.Path(sys.argv[1], "work/exiting").touch()
+supervisor.Supervisor.reap_children = reap_late
+supervisor.read_exit_code = lambda pid: exit_codes.pop(0)
+supervisor.read_thread_states = lambda pid: {b"R"}
+"""
 
 
 def reclaim_task(prologue, script, file_name, grace_s=0.0):
@@ -98,6 +131,23 @@ def test_kill_after_the_call_of_exit_counts_only_if_it_ends_a_filter(
 def test_init_that_waits_for_a_core_outlasts_the_close_timeout():
     prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=0.3, extension_count=1000, delay_s=1.5)
     outcome = reclaim_task(prologue, "exit 0", "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+def test_init_that_uses_cpu_time_is_not_killed_as_idle():
+    prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=0.3, extension_count=1000, delay_s=1.5)
+    outcome = reclaim_task(prologue + SLEEPING_THREADS_SCRIPT, "exit 0", "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+def test_outcome_is_spooled_before_the_notice_begins():
+    outcome = reclaim_task(ENDLESS_NOTICE_SCRIPT, "sleep 0.5", "reaped", grace_s=500)
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+def test_init_with_a_blocked_thread_awaits_the_exit_code_of_a_runnable_task():
+    prologue = NO_CLOSE_TIMEOUT_SCRIPT + STALLED_SPAWN_SCRIPT + RUNNABLE_EXIT_SCRIPT
+    outcome = reclaim_task(prologue, "sleep 0.5", "exiting")
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
 

@@ -36,6 +36,7 @@ class Attempt(Struct, eq=False):
     signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process or a filter.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
+    is_exit_spooled: bool = False  # The spool has `exit_code`, although the outcome is not published.
     duration_s: float = 0.0
     node_error: str = ""
     cpu_time_s: float | None = None

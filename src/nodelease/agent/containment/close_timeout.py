@@ -11,19 +11,14 @@ import signal
 from collections.abc import Iterator
 
 from nodelease.agent.containment.init import CLOSE_BATCH_S
-from nodelease.agent.containment.process_table import read_thread_states
+from nodelease.agent.containment.process_table import read_cpu_time_s, read_thread_states
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.agent.teardown.child import open_tagged_process
 from nodelease.launch.output_filters import is_exiting
-from nodelease.linux import iterate_descendants, read_process_stat, signal_pidfd
+from nodelease.linux import iterate_descendants, signal_pidfd
 
 MAX_CLOSE_EXTENSION_COUNT = 14  # A slow init gets `CLOSE_TIMEOUT_S` again at most this often.
 _MAX_KILL_CPU_TIME_S = 0.5  # An init that uses more before it kills its commands is busy, not starved.
-_STAT_CPU_TICKS = slice(11, 13)
-
-
-def read_cpu_time_s(proc_pid: int) -> float:
-    return sum(map(int, read_process_stat(str(proc_pid))[_STAT_CPU_TICKS])) / os.sysconf("SC_CLK_TCK")
 
 
 def iterate_extensions(
@@ -31,11 +26,11 @@ def iterate_extensions(
 ) -> Iterator[float]:
     """Yield the seconds to wait before the next check. At the end, the caller kills the init."""
     for _ in range(max_count):
-        if _is_idle(init_pid):
-            yield (
-                2 * CLOSE_BATCH_S
-            )  # It may only just have read the close, and has yet to write the outcomes.
-            if _is_idle(init_pid):
+        if _is_asleep(init_pid):
+            cpu_time_s = read_cpu_time_s(init_pid)
+            yield 2 * CLOSE_BATCH_S  # An init that has outcomes to write sleeps for less than this.
+            # Threads that pass the GIL to each other can all be asleep when their states are read.
+            if _is_asleep(init_pid) and read_cpu_time_s(init_pid) == cpu_time_s:
                 return
         pids = list(iterate_descendants(init_pid))
         is_busy = read_cpu_time_s(init_pid) - first_cpu_time_s > _MAX_KILL_CPU_TIME_S
@@ -49,5 +44,8 @@ def iterate_extensions(
         yield CLOSE_TIMEOUT_S
 
 
-def _is_idle(init_pid: int) -> bool:
+def _is_asleep(init_pid: int) -> bool:
+    """An outcome also waits for the exit of what its task has left, such as a killed daemon."""
+    if any(is_exiting(pid) and b"R" in read_thread_states(pid) for pid in iterate_descendants(init_pid)):
+        return False
     return not read_thread_states(init_pid) & {b"R", b"D"}

@@ -1,9 +1,8 @@
 """Watches the killed processes of a containment exit, so that a slow node is not taken for a dead one."""
 
-import contextlib
-import time
 from typing import NamedTuple
 
+from nodelease.agent.containment.process_table import read_cpu_time_s
 from nodelease.linux import iterate_descendants, read_proc_file
 
 # Less CPU time than this is no progress: a process that polls a hung server uses some too.
@@ -46,8 +45,4 @@ class ExitMonitor:
         return ExitProgress(remaining_kib / freed_kib * (now_s - self._start_s))
 
     def _read_cpu_times(self) -> dict[int, float]:
-        cpu_times_s = {}
-        for pid in iterate_descendants(self._init_pid):
-            with contextlib.suppress(OSError):
-                cpu_times_s[pid] = time.clock_gettime(~pid << 3 | 2)  # As clock_getcpuclockid(3) computes it.
-        return cpu_times_s
+        return {pid: read_cpu_time_s(pid) for pid in iterate_descendants(self._init_pid)}

@@ -215,6 +215,10 @@ class _Init:
                 self._threads.finish_blocked_calls()
 
     def _apply_command(self, command: AgentToInit) -> None:
+        if isinstance(command, SignalProcesses | CloseContainment):
+            # Either examines every process, and the init is killed if that outlasts the close timeout.
+            self._supervisor.reap_children()
+            self._supervisor.finish_attempts(may_postpone=True)
         match command:
             case StartProcess():
                 self._starter.start_attempt(command)
@@ -282,7 +286,9 @@ class _Init:
                 times_s.append(self._batch_end_s)
             else:
                 self._batch_end_s = None
-                if self._supervisor.is_closed:
-                    self._supervisor.spool_expected_outcomes()
+                if self._supervisor.is_closed and self._supervisor.spool_expected_outcomes():
                     self._exit_if_blocked()
+                elif self._supervisor.is_closed:
+                    self._batch_end_s = now_s + CLOSE_BATCH_S
+                    times_s.append(self._batch_end_s)
         return 1000 * (min(times_s) - now_s)

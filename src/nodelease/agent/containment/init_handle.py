@@ -13,14 +13,10 @@ from nodelease.agent.containment.channel import (
     InitToAgent,
     StrictModeEntered,
 )
-from nodelease.agent.containment.close_timeout import (
-    MAX_CLOSE_EXTENSION_COUNT,
-    iterate_extensions,
-    read_cpu_time_s,
-)
+from nodelease.agent.containment.close_timeout import MAX_CLOSE_EXTENSION_COUNT, iterate_extensions
 from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper_handle import KeeperHandle
-from nodelease.agent.containment.process_table import is_stopped
+from nodelease.agent.containment.process_table import is_stopped, read_cpu_time_s
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import (
     CloseContainment,

@@ -16,8 +16,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from nodelease import linux
-from nodelease.agent.containment.close_timeout import iterate_extensions, read_cpu_time_s
+from nodelease.agent.containment.close_timeout import iterate_extensions
 from nodelease.agent.containment.init import run_init
+from nodelease.agent.containment.process_table import read_cpu_time_s
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag

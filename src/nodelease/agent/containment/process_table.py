@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import threading
+import time
 
 from msgspec import Struct
 
@@ -51,6 +52,13 @@ def read_thread_states(proc_pid: int) -> set[bytes]:
     """A thread in state R runs or waits for a core. One in state D waits for a disk or a lock."""
     paths = (f"{proc_pid}/task/{thread_id}" for thread_id in list_thread_ids(proc_pid))
     return {state for path in paths for state in read_process_stat(path)[:1]}
+
+
+def read_cpu_time_s(pid: int) -> float:
+    """Return the exact sum over the process's present and former threads, or 0 if it does not exist."""
+    with contextlib.suppress(OSError):
+        return time.clock_gettime(~pid << 3 | 2)  # As clock_getcpuclockid(3) computes it.
+    return 0.0
 
 
 def may_succeed(proc_pid: int) -> bool:

@@ -19,6 +19,7 @@ from nodelease.agent.containment.process_table import (
     has_executed,
     may_succeed,
     read_exit_code,
+    read_thread_states,
     send_signal,
 )
 from nodelease.agent.containment.workers import Worker, WorkerCache
@@ -235,16 +236,27 @@ class Supervisor:
             self.ending.remove(attempt)
         self._publish_outcomes(ended)
 
-    def spool_expected_outcomes(self) -> None:
+    def spool_expected_outcomes(self) -> bool:
         """An idle init is killed soon after `CLOSE_TIMEOUT_S`, however slowly the processes exit.
 
-        The agent reads these outcomes only after it has proven the containment empty.
+        The agent reads these outcomes only after it has proven the containment empty. Return False if the
+        call must be repeated, because a main process shows its exit code only after it has had a core.
         """
-        exit_codes = {pid: read_exit_code(self._process_table.get_proc_pid(pid)) for pid in self.running}
+        exit_codes, runnable_pids = {}, set()
+        for pid in self.running:
+            if b"R" in read_thread_states(proc_pid := self._process_table.get_proc_pid(pid)):
+                runnable_pids.add(pid)
+            exit_codes[pid] = read_exit_code(proc_pid)
         self.reap_children()
-        for pid, attempt in self.running.items():
-            attempt.exit_code, attempt.duration_s = exit_codes[pid], read_clock_s() - attempt.started_at_s
-        self.outcomes.spool_outcomes([each for each in self.attempts.values() if _has_started(each)])
+        attempts = [attempt for attempt in self.attempts.values() if not attempt.is_exit_spooled]
+        for attempt in attempts:
+            if attempt.pid in self.running:
+                attempt.exit_code = exit_codes[attempt.pid]
+                attempt.duration_s = read_clock_s() - attempt.started_at_s
+        self.outcomes.spool_outcomes(attempts := list(filter(_has_started, attempts)))
+        for attempt in attempts:
+            attempt.is_exit_spooled = attempt.exit_code is not None
+        return not any(each.exit_code is None and pid in runnable_pids for pid, each in self.running.items())
 
     def _list_orphans(self) -> list[tuple[int, int]]:
         return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
