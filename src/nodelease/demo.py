@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from nodelease.protocol.resources import Node
 from nodelease.verify.checker import Verdict
+from nodelease.verify.evidence import STORM_NODES_PER_FILE
 from nodelease.verify.metrics import measure_regrowth, measure_start_latency
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.workload import Workload
@@ -44,7 +45,12 @@ def run_demo(
     show_step(f"Starting a local cluster of {node_count} nodes with {slots} slots each")
     with (
         start_temporary_cluster(node_count, slots) as (cluster, evidence_directory),
-        Workload(cluster.client_config_path, evidence_directory, task_duration_s=TASK_DURATION_S) as workload,
+        Workload(
+            cluster.client_config_path,
+            evidence_directory,
+            task_duration_s=TASK_DURATION_S,
+            nodes_per_file=STORM_NODES_PER_FILE,
+        ) as workload,
     ):
         program = (
             build_mpi_program(evidence_directory) if requested_node_count <= MAX_MPI_RANK_COUNT else None

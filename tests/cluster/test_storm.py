@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from nodelease.verify.evidence import STORM_NODES_PER_FILE
 from nodelease.verify.workload import compute_pilot_sizes
 from tests.cluster.support import CORE_COUNT, assert_gate_passes, assert_granted
 
@@ -16,7 +17,8 @@ SLOTS = 7
 
 @pytest.mark.large_cluster
 def test_storm_passes_the_gate(start_cluster, start_workload):
-    workload = start_workload(start_cluster(NODE_COUNT, SLOTS), task_duration_s=120.0)
+    cluster = start_cluster(NODE_COUNT, SLOTS)
+    workload = start_workload(cluster, task_duration_s=120.0, nodes_per_file=STORM_NODES_PER_FILE)
     # The minimums leave exactly the nodes that the request needs, so that every pilot loses some.
     sizes = compute_pilot_sizes(NODE_COUNT, PILOT_COUNT)
     shares = [size * REQUEST_NODE_COUNT // NODE_COUNT for size in sizes]

@@ -69,6 +69,17 @@ def test_sequential_owners_with_concurrent_tasks_pass(evidence):
     assert [execution.exit_code for execution in evidence.executions] == [0] * 63
 
 
+def test_groups_of_nodes_append_to_separate_files(tmp_path):
+    nodes = ["n1", "n2", "n3"]
+    with contextlib.closing(Evidence(tmp_path / "evidence", nodes, nodes_per_file=2)) as evidence:
+        for task_id, node in enumerate(nodes * 2):
+            assert start_probe(evidence, "pilot:a", 1, task_id, node=node, duration_s=0.01).wait() == 0
+            evidence.read_new_records()
+    assert [(each.node, each.exit_code) for each in evidence.executions] == [(node, 0) for node in nodes * 2]
+    line_counts = {path.name: path.read_text().count("\n") for path in evidence.directory.glob("records*")}
+    assert line_counts == {"records.jsonl": 8, "records.1.jsonl": 4}
+
+
 def test_records_use_the_clock_of_clients(evidence):
     before_s = read_clock_s()
     assert start_probe(evidence, "pilot:a", 1, 1, duration_s=0.2, variant="fails").wait() == 3

@@ -164,7 +164,8 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
             intact_at_s = intact_times_s[attempt.node, attempt.epoch]
             if intact_at_s > dead_at_s + EXIT_TOLERANCE_S:
                 detail = f"{attempt} was run again as {successor}, although its ownership had {intact_at_s=}"
-                yield Violation("repeated_task", detail)
+                recorded = history.repeated_attempts.get((owner, attempt.task_id, attempt.attempt))
+                yield Violation("repeated_task", f"{detail}; {recorded=}")
             elif completed_at_s is not None and not _is_kill_possible(history, attempt.node, completed_at_s):
                 detail = f"{attempt} completed undisturbed, but was run again as {successor}"
                 yield Violation("repeated_task", detail)

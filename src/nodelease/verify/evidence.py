@@ -1,6 +1,8 @@
 """The directory in which probes leave their evidence.
 
 records.jsonl           one `Record` for each line, in the order of the appends
+records.N.jsonl         the same, for each further group of `nodes_per_file` nodes
+nodes/NODE/records      a hard link to the one of these files that has the node's records
 nodes/NODE/OWNER@EPOCH  every process of that ownership holds a shared lock on it
 nodes/NODE/current      the first line is the ownership that started a process last
 tasks/OWNER.TASK_ID     every process of an attempt holds an exclusive lock on it
@@ -26,6 +28,7 @@ from msgspec import Struct
 from nodelease.protocol.errors import NodeleaseError
 
 CLOCK_RESOLUTION_S = 1e-6  # Of the times in the records, which are readings of `read_clock_s()`.
+STORM_NODES_PER_FILE = 16  # The `nodes_per_file` of a large cluster on one machine.
 # By architecture. Perl's own clock module would double the cost of a probe, and minimal systems lack it.
 _CLOCK_GETTIME_SYSCALLS = {"x86_64": 228, "aarch64": 113, "riscv64": 113, "ppc64le": 246, "s390x": 260}
 
@@ -84,9 +87,13 @@ class Execution(Struct, gc=False):
 
 
 class Evidence:
-    """Creates the directory, and indexes the records. `read_new_records` is safe in any thread."""
+    """Creates the directory, and indexes the records. `read_new_records` is safe in any thread.
 
-    def __init__(self, directory: Path, nodes: Iterable[str]) -> None:
+    Appends to one file take one lock. On a starved machine, thousands of probes queue there for seconds after
+    they have read the time of their record. `nodes_per_file` bounds that queue.
+    """
+
+    def __init__(self, directory: Path, nodes: Iterable[str], nodes_per_file: int | None = None) -> None:
         missing_programs = [name for name in ("perl", "setsid") if shutil.which(name) is None]
         if missing_programs:
             raise NodeleaseError(f"the probe needs {missing_programs} on PATH; install perl and util-linux")
@@ -106,12 +113,16 @@ class Evidence:
             str(self.directory),
         )
         self._lock = threading.Lock()
-        self._offset = 0
         (self.directory / "tasks").mkdir(parents=True)
-        for node in self.executions_by_node:
+        (records_path := self.directory / "records.jsonl").touch()
+        self._offsets = {records_path: 0}
+        for index, node in enumerate(self.executions_by_node):
+            if nodes_per_file and index and index % nodes_per_file == 0:
+                (records_path := self.directory / f"records.{len(self._offsets)}.jsonl").touch()
+                self._offsets[records_path] = 0
             (self.directory / "nodes" / node).mkdir(parents=True)
             (self.directory / "nodes" / node / "current").touch()
-        (self.directory / "records.jsonl").touch()
+            (self.directory / "nodes" / node / "records").hardlink_to(records_path)
         (self.directory / "probe.pl").write_text(
             resources.files(__package__).joinpath("probe.pl").read_text()
         )
@@ -151,13 +162,17 @@ class Evidence:
         return False
 
     def read_new_records(self) -> None:
-        with self._lock, (self.directory / "records.jsonl").open("rb") as records_file:
-            records_file.seek(self._offset)
-            data = records_file.read()
-            data = data[: data.rfind(b"\n") + 1]
-            self._offset += len(data)
-            for record in msgspec.json.Decoder(Record).decode_lines(_CUT_RECORD_PATTERN.sub(b"", data)):
-                self.add_record(record)
+        with self._lock:
+            for path, offset in self._offsets.items():
+                if path.stat().st_size == offset:
+                    continue
+                with path.open("rb") as records_file:
+                    records_file.seek(offset)
+                    data = records_file.read()
+                data = data[: data.rfind(b"\n") + 1]
+                self._offsets[path] += len(data)
+                for record in msgspec.json.Decoder(Record).decode_lines(_CUT_RECORD_PATTERN.sub(b"", data)):
+                    self.add_record(record)
 
     def add_record(self, record: Record) -> None:
         self.records.append(record)

@@ -24,7 +24,7 @@ sub open_file {
 
 sub write_record {
     my ($kind, $detail) = @_;
-    syswrite open_file(">>", "$directory/records.jsonl"), sprintf qq{["%s",%.6f,"%s","%s",%s,%s,%s,"%s"]\n},
+    syswrite open_file(">>", "$node_directory/records"), sprintf qq{["%s",%.6f,"%s","%s",%s,%s,%s,"%s"]\n},
         $kind, read_clock_s(), $node, $owner, $epoch, $task_id, $attempt, $detail;
 }
 

@@ -60,11 +60,13 @@ class Workload:
         estimate_s: float | None = None,
         variant_weights: Mapping[Variant, float] = VARIANT_WEIGHTS,
         node_names: Sequence[str] = (),  # Default: the nodes that the cluster has now.
+        nodes_per_file: int | None = None,  # As in `Evidence`.
     ) -> None:
         self.client = Client(config_path, timeout_s=CLIENT_TIMEOUT_S)
         nodes = self.client.list_nodes()
         self.slots = nodes[0].slots
-        self.evidence = Evidence(evidence_directory, node_names or [node.name for node in nodes])
+        node_names = node_names or [node.name for node in nodes]
+        self.evidence = Evidence(evidence_directory, node_names, nodes_per_file)
         self.history = History()
         self.pilots: list[str] = []
         self.tasks_per_slot = 2
