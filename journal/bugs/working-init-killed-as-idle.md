@@ -18,6 +18,9 @@ three more ways to lose an exit, which no cluster run has shown:
   core. The read is now repeated while such a process is runnable.
 - An init that waited for the exit of a killed daemon counted as idle, although that daemon only waited for a core.
 
+The same two runs then recorded no finished task as `reclaimed`. In one, a pilot declared the 9 finished attempts of one node
+`lost` after 38 s, which was not traced.
+
 **Wrong guess.** A deadlock of the init's threads.
 
 **Cost.** One `wait4` before each notice and close. An init that polls, as for a filter, while its agent is paused lives for up

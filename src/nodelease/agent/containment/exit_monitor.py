@@ -45,4 +45,5 @@ class ExitMonitor:
         return ExitProgress(remaining_kib / freed_kib * (now_s - self._start_s))
 
     def _read_cpu_times(self) -> dict[int, float]:
-        return {pid: read_cpu_time_s(pid) for pid in iterate_descendants(self._init_pid)}
+        pids = iterate_descendants(self._init_pid)
+        return {pid: time_s for pid in pids if (time_s := read_cpu_time_s(pid))}
