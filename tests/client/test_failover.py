@@ -318,6 +318,21 @@ def test_urgent_request_leaves_a_silent_leader_once_a_follower_knows_another(
     assert watched_addresses[:3] == [get_address(silent)] * 3
 
 
+def test_urgent_request_awaits_the_answer_of_a_leader_that_was_slow_before(mock_api, create_client):
+    # The first poll times out after 1.6 s. The leader answers its retry, and is then as slow again.
+    responses = iter([(3600, "pending"), (0, "pending"), (1.9, "refused")])
+
+    async def answer(request):
+        spec = await read_body(request, UrgentSpec)
+        delay_s, status = next(responses, (3600, "pending"))
+        await asyncio.sleep(delay_s)
+        return create_response(create_answer(spec, status))
+
+    routes = web.get("/v1/clock", read_slow_clock), web.post("/v1/urgent", answer)
+    client = create_client(mock_api.start_server(*routes))
+    assert client.request_urgent(["true"], nodes=1, deadline_s=10, walltime_s=1).status == "refused"
+
+
 @pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])
 def test_urgent_request_without_answer_is_unavailable(mock_api, create_client, failure):
     async def answer_pending(request):

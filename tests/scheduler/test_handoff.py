@@ -65,7 +65,7 @@ def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
 
 @pytest.mark.parametrize(
     ("fault", "delay_s", "node_state"),
-    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.5, "draining")],
+    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.25, "draining")],
 )
 def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault, delay_s, node_state):
     """A node that answers has half of the time until the cutoff."""
@@ -100,7 +100,7 @@ def test_silent_substitute_costs_no_second_timeout():
         ("is_muted", 2, 0.0, 0.5),
         ("is_muted", 2, 0.4, 0.65),  # The others are slow too.
         ("is_muted", 3, 0.0, 0.75),  # The cause may be overload.
-        ("has_unkillable_process", 2, 0.0, 29.5),  # Its agent has answered.
+        ("has_unkillable_process", 2, 0.0, 29.25),  # Its agent has answered.
     ],
 )
 def test_only_a_small_silent_minority_gets_early_substitutes(
@@ -299,7 +299,7 @@ def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
     agent.is_muted_from_grant = True
     cluster.advance_time(20)
     grant = build_node_message(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
-    assert grant.rank_command.start_by_s == pytest.approx(deadline_time_s, abs=0.01)
+    assert grant.rank_command.start_by_s == pytest.approx(deadline_time_s - 0.5, abs=0.01)
 
 
 def test_walltime_counts_from_a_late_start_also_after_an_extension(monkeypatch):

@@ -49,6 +49,28 @@ def test_lookup_says_granted_only_after_a_start(cluster, is_started, expected_st
     assert cluster.get_run(run_id).status == expected_status
 
 
+@pytest.mark.parametrize(
+    ("is_started", "is_own_command", "expected_status"),
+    [(True, True, "granted"), (False, True, "unavailable"), (True, False, "unavailable")],
+)
+def test_released_request_is_granted_only_after_a_start(cluster, is_started, is_own_command, expected_status):
+    for agent in cluster.agents.values():
+        agent.is_muted_from_grant = True
+    run_id, [name] = cluster.start_run("urgent", 1, deadline_s=3)
+    cluster.run_for(3)
+    cluster.scheduler.cancel_run(run := cluster.scheduler.get_run("urgent", run_id), cluster.now_s)
+    cluster.advance_time(0)
+    report = cluster.agents[name].build_report(cluster.now_s)
+    report.epoch, report.state = cluster.scheduler.ledger.nodes[name].state.epoch, "clean"
+    report.is_started = is_started
+    report.command_epoch = run.record.epoch if is_own_command else run.record.epoch - 1
+    cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    cluster.advance_time(0)
+    cluster.elect_leader()
+    shown = cluster.get_run(run_id)
+    assert (shown.status, shown.ranks[0].state) == (expected_status, "killed")
+
+
 def test_request_with_one_started_rank_stays_granted_after_a_failover(cluster):
     for name in list(cluster.agents)[1:]:
         cluster.agents[name].is_muted_from_grant = True

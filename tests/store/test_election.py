@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import UnavailableError
 from nodelease.store.election import Election, FailureDetector
 from nodelease.store.writer import FencedError
 from tests.store.harness import wait_until
@@ -116,3 +117,24 @@ async def test_resignation_vacates_only_the_own_guard(store):
         assert leadership.previous_payload == b"cluster time"
         await first.resign()
         await leadership.writer.commit({})
+
+
+async def test_replica_replaces_its_own_ended_term_without_a_timeout(store):
+    async with store.create_client() as client:
+        election = Election(client, "first", leader_timeout_s=3600.0)
+        first = await election.campaign()
+        second = await asyncio.wait_for(election.campaign(), 20)
+        assert second.writer.term > first.writer.term
+        with pytest.raises(FencedError):
+            await first.writer.commit({})
+
+
+async def test_replica_whose_resignation_has_failed_does_not_claim_first(store, monkeypatch):
+    async with store.create_client() as client:
+        election = Election(client, "first", leader_timeout_s=3600.0)
+        await election.campaign()
+        with monkeypatch.context() as patch:
+            patch.setattr(client, "get_entry", AsyncMock(side_effect=UnavailableError("no quorum")))
+            await election.resign()
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(election.campaign(), 0.5)

@@ -36,6 +36,7 @@ CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the reque
 # Of the deadline: a request with more time waits longer. Each timeout costs a busy leader a TLS handshake,
 # and a leader that has failed is noticed by `LeaderWatch`.
 RESPONSE_TIMEOUT_FRACTION = 0.08
+RESPONSE_DELAY_FACTOR = 3  # From the delay of one poll's response to the timeout of the next.
 MAX_RESPONSE_TIMEOUT_S = 3.0
 # `unavailable` is returned this long before the deadline, or a twentieth of it, so that a busy client is on
 # time. The scheduler decides at least twice as early.
@@ -270,6 +271,8 @@ class RunMethods:
         cluster_clock = PeerClock()
         cluster_clock.record_reading(reading.cluster_time_s, read_clock_s())
         spec = msgspec.structs.replace(spec, sent_cluster_time_s=cluster_clock.convert_time(sent_at_s))
+        wait_s = URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s)
+        delay_s = 0.0  # Of the latest response, beyond its long poll. A slow store delays the next as well.
         while True:
             polled_at_s = read_clock_s()
             answer = await self._session.request(
@@ -281,13 +284,17 @@ class RunMethods:
                     "clock_id": reading.clock_id,
                     "check_program": None if check_program else "false",
                 },
-                wait_s=URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s),
-                response_timeout_s=max(RESPONSE_TIMEOUT_S, timeout_s),
+                wait_s=wait_s,
+                response_timeout_s=min(
+                    max(RESPONSE_TIMEOUT_S, timeout_s, RESPONSE_DELAY_FACTOR * delay_s),
+                    MAX_RESPONSE_TIMEOUT_S,
+                ),
                 deadline_s=deadline_s,
                 watches_leader=True,
             )
             if answer.status != "pending":
                 return answer
+            delay_s = read_clock_s() - polled_at_s - wait_s
             if on_progress is not None:
                 on_progress(answer)
             await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))

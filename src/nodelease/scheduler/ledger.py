@@ -26,6 +26,7 @@ from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Granted, Q
 from nodelease.scheduler.planning.demands import (
     Demand,
     DemandKind,
+    compute_start_margin_s,
     create_entry_demand,
     create_reservation_demand,
     create_urgent_demand,
@@ -388,7 +389,8 @@ class Ledger:
         if self.is_deadline_unknown(run):
             return run.demand_time_s
         is_inherited = run.demand_time_s < self.elected_time_s
-        return run.deadline_time_s - (self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0)
+        failover_margin_s = self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0
+        return run.deadline_time_s - max(failover_margin_s, compute_start_margin_s(run))
 
     def mark_node_dirty(self, node: Node) -> None:
         """Store the node, and tell its agent and its pilot."""

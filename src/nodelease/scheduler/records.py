@@ -153,6 +153,7 @@ class UrgentRecord(Struct, omit_defaults=True):
     clock_id: int = 0  # Of the cluster time from which the deadline counts.
     lost_slot_s: dict[str, float] = {}  # By pilot.
     unmeasured_node_count: int = 0  # Fenced for this request, and not in `lost_slot_s` yet.
+    unconfirmed_start_count: int = 0  # Of the `killed` ranks, those whose node never reported a start.
 
 
 class RankFailure(Struct, frozen=True, omit_defaults=True):

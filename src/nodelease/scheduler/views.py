@@ -36,9 +36,13 @@ def get_urgent_status(
     if not record.nodes:
         return _STATUSES_WITHOUT_NODES.get(record.state, "refused"), None
     states = record.rank_states
-    if record.restart_count or not states or any(s not in ("starting", "not_started") for s in states):
+    killed_count = record.urgent.unconfirmed_start_count if record.urgent else 0
+    confirming_states = (state for state in states if state not in ("starting", "not_started"))
+    if record.restart_count or not states or any(itertools.islice(confirming_states, killed_count, None)):
         return "granted", None
     if "starting" not in states:
+        if killed_count:
+            return "unavailable", "its nodes were committed, but it was stopped before any confirmed a start"
         return "unavailable", "its nodes were committed, but none could start it in time"
     if not is_due:
         return "pending", None

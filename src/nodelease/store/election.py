@@ -115,6 +115,7 @@ class Election:
         self._predecessor_name = predecessor_name
         self._yielded_revision = 0
         self._incarnation = 0  # Of this replica's latest claim.
+        self._sent_incarnation: int | None = None  # Of its latest claim, even one without a response.
         self._poll_interval_s = leader_timeout_s / POLLS_PER_TIMEOUT
         self.leader_name: str | None = None  # This replica's own name only after it has won.
         self._client = client
@@ -149,6 +150,7 @@ class Election:
     async def resign(self) -> None:
         """After its term, mark this replica's guard as vacant, so that no follower waits for a timeout."""
         self._set_leader_name(None)
+        self._sent_incarnation = None  # If the resignation fails, this replica still does not claim first.
         with contextlib.suppress(UnavailableError):
             entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
             if entry and (guard := decode_guard(entry.value)).incarnation == self._incarnation:
@@ -163,6 +165,7 @@ class Election:
         """The claim keeps the payload, in case this replica fails before its first commit."""
         claim = Guard(guard.incarnation + 1, writer_name=name, payload=guard.payload)
         condition = compare_revision(LEADER_KEY, revision)
+        self._sent_incarnation = claim.incarnation
         writer = await claim_guard(self._client, LEADER_KEY, claim, condition, CALL_TIMEOUT_S)
         self._incarnation = claim.incarnation
         return writer
@@ -172,6 +175,9 @@ class Election:
         entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
         revision, guard = (entry.mod_revision, decode_guard(entry.value)) if entry else (0, Guard(0))
         detector.record_read(revision, sent_at_s, read_clock_s(), guard.writer_name)
+        # This replica's own term has ended. On a slow store, the silence would take ten reads to measure.
+        if (guard.writer_name, guard.incarnation) == (self._name, self._sent_incarnation):
+            detector.has_leader_exited = True
         if self._has_exited is not None and detector.is_overdue and not detector.is_vacant:
             detector.has_leader_exited = await self._has_exited(guard.writer_name, self._poll_interval_s / 2)
         is_deferring = detector.silence_s < self._get_min_silence_s()

@@ -379,8 +379,8 @@ async def _request_urgent(
         body = replace(body, sent_cluster_time_s=(sent_time_s := call.now_s))
     if check_program:
         await require_program(call, body)
-    await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
     if find_user_run(call.scheduler.ledger, "urgent", body.id, call.principal.user) is None:
+        await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
         rank = (-body.priority, sent_time_s + body.deadline_s)
         await call.leader.urgent_intake.wait_for_turn(call.principal.user, rank)
     _admit_run(call, body)

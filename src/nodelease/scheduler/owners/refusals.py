@@ -30,7 +30,8 @@ def refuse_requests(ledger: Ledger, secured_counts: dict[str, int]) -> None:
         nodes = _list_unconfirmed_nodes(ledger, run, demand) if secured_count else []
         probe_time_s = ledger.now_s if run.probe_time_s is None else run.probe_time_s
         end_time_s = probe_time_s + ledger.timeouts.substitution_timeout_s
-        if nodes and ledger.now_s < end_time_s < demand.cutoff_time_s:
+        has_time = probe_time_s < demand.refusal_time_s and ledger.now_s < end_time_s < demand.cutoff_time_s
+        if nodes and has_time:
             for node in nodes if run.probe_time_s is None else ():
                 if node not in probed_nodes and node not in ledger.probed_nodes:
                     ledger.send("agent", node.name, Probe(nonce=ledger.now_s))

@@ -123,6 +123,9 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
     elif report.epoch == 0:  # The agent has restarted.
         record_rank_loss(ledger, run, node, heard_time_s)
     elif node.is_clean:
+        is_started = record.rank_states[index] == "running" or (is_own_command and report.is_started)
+        if record.urgent and not is_started:
+            record.urgent.unconfirmed_start_count += 1
         end_rank(ledger, run, node, "killed")
     elif report.state == "faulty" and report.epoch == node.state.epoch:
         _close_rank(ledger, run, node.name, "lost", ledger.now_s)

@@ -14,6 +14,11 @@ from nodelease.scheduler.planning.constraints import Constraints
 from nodelease.scheduler.records import ReservationRecord
 
 MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
+MAX_START_MARGIN_S = 0.5  # From a node's last check of the time until the command's first instruction.
+START_MARGIN_FRACTION = 0.02
+MAX_REFUSAL_MARGIN_S = 3.0  # A refusal reaches a polling client after up to four commits.
+REFUSAL_MARGIN_FRACTION = 0.3
+MIN_REJOIN_WAIT_S = 5.0  # Lost nodes have this long to rejoin for a request, unless its cutoff is earlier.
 MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
 JOB_START_ALLOWANCE_S = 60.0  # A holder must outlast a job's grace and walltime by this much.
 RESTART_PRIORITY = sys.maxsize  # A job that has lost a node has waited once already.
@@ -40,6 +45,8 @@ class Demand:
     same_label: str | None = None
     start_time_s: float = -math.inf  # The earliest commit.
     cutoff_time_s: float = math.inf  # The latest commit.
+    refusal_time_s: float = math.inf  # A request that is not admitted waits until this time,
+    rejoin_time_s: float = -math.inf  # and until this one too if lost nodes could serve it.
     duration_s: float = 0.0
     grace_s: float = 0.0
     last_kill_time_s: float = math.inf  # No grace extends past it.
@@ -93,6 +100,14 @@ def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
     )
 
 
+def compute_start_margin_s(run: Run) -> float:
+    """Return how long before the deadline of `run` its nodes stop starting the command."""
+    if (urgent := run.record.urgent) is None or run.transfer:
+        return 0.0
+    window_s = urgent.spec.deadline_s - urgent.spec.start_after_s
+    return min(MAX_START_MARGIN_S, START_MARGIN_FRACTION * window_s)
+
+
 def create_urgent_demand(
     config: SiteConfig, run: Run, start_by_time_s: float, *, is_dry_run: bool = False
 ) -> Demand:
@@ -106,9 +121,8 @@ def create_urgent_demand(
         window_s -= transfer_s
     start_time_s = run.deadline_time_s - transfer_s - window_s
     commit_margin_s = min(MAX_COMMIT_MARGIN_S, window_s / 10)
-    cutoff_time_s = (
-        min(run.deadline_time_s - commit_margin_s, start_by_time_s - commit_margin_s / 2) - transfer_s
-    )
+    commit_time_s = run.deadline_time_s - compute_start_margin_s(run) - commit_margin_s
+    cutoff_time_s = min(commit_time_s, start_by_time_s - commit_margin_s / 2) - transfer_s
     kill_margin_s = min(MAX_KILL_MARGIN_S + 2 * config.hook_timeout_s, window_s / 2)
     constraints, min_node_count = create_constraints(record.spec), request.min_nodes or request.nodes
     if transfer:
@@ -128,6 +142,8 @@ def create_urgent_demand(
         same_label=request.same_label,
         start_time_s=start_time_s if request.start_after_s else -math.inf,
         cutoff_time_s=cutoff_time_s,
+        refusal_time_s=run.deadline_time_s - min(MAX_REFUSAL_MARGIN_S, REFUSAL_MARGIN_FRACTION * window_s),
+        rejoin_time_s=start_time_s + MIN_REJOIN_WAIT_S,
         duration_s=record.spec.walltime_s,
         grace_s=window_s / 4 if request.grace_s is None else request.grace_s,
         last_kill_time_s=start_time_s + window_s - kill_margin_s,

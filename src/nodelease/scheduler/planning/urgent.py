@@ -190,8 +190,7 @@ class RequestPlanner:
         schedule, timeline, count = self._schedule, self._timeline, demand.min_node_count
         first_time_s = schedule.get_first_start_time(demand)
         booking = schedule.waiting_requests[demand]
-        if demand.is_immediate and schedule.has_substitutes and demand.id in self._ledger.handoffs:
-            # It was admitted, and may be so again when another request no longer needs substitutes.
+        if demand.is_immediate and self._is_displaced(demand):
             self._plan.assignments.setdefault(
                 demand.id, Assignment(demand, self._plan.partition, demand.cutoff_time_s)
             )
@@ -204,15 +203,16 @@ class RequestPlanner:
                 for pools in timeline.list_alternatives(demand, all_pools, count)
             )
         )
+        refusal_time_s = self._compute_refusal_time(demand, needs_lost_nodes=booking is not None)
         if (
-            self._now_s >= demand.cutoff_time_s
+            self._now_s >= refusal_time_s
             or (demand.is_immediate and schedule.is_exhaustive and not may_fit)
             or timeline.count_possible_nodes(demand, first_time_s) < count
         ):
             self._plan.assignments.pop(demand.id, None)
             self._plan.refusals[demand.id] = schedule.count_obtainable_nodes(demand)
             return []
-        self._plan.limit_validity(demand, self._now_s, demand.cutoff_time_s)
+        self._plan.limit_validity(demand, self._now_s, refusal_time_s)
         if booking is None:
             end_time_s = demand.cutoff_time_s + self._ledger.timeouts.substitution_timeout_s
             pools = timeline.list_pools(demand, first_time_s)
@@ -224,6 +224,21 @@ class RequestPlanner:
             # It waits for lost nodes. If it gave the others back, it might empty them a second time.
             self._keep_previous_nodes(demand, self._now_s, with_victims=False)
         return [booking] if booking.counts else []
+
+    def _is_displaced(self, demand: Demand) -> bool:
+        """Return whether `demand` may be admitted again when another request no longer needs substitutes."""
+        return self._schedule.has_substitutes and demand.id in self._ledger.handoffs
+
+    def _compute_refusal_time(self, demand: Demand, *, needs_lost_nodes: bool) -> float:
+        """Return when a request that is not admitted stops waiting."""
+        ledger, time_s = self._ledger, demand.refusal_time_s
+        if self._is_displaced(demand) or not self._schedule.is_exhaustive:
+            return demand.cutoff_time_s
+        if needs_lost_nodes:
+            time_s = max(time_s, demand.rejoin_time_s)
+        if ledger.count_unreported_nodes():  # A new leader waits while first reports arrive.
+            time_s = max(time_s, ledger.first_report_time_s + ledger.timeouts.substitution_timeout_s)
+        return min(time_s, demand.cutoff_time_s)
 
     def _keep_previous_nodes(self, demand: Demand, start_time_s: float, *, with_victims: bool) -> None:
         kill_times_s = {}
