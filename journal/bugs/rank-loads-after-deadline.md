@@ -12,7 +12,7 @@
 2. A node could spawn a command at the deadline itself, with no time to load it.
 
 **Fix.** A replica that reads its own claim knows that this term has ended, and claims again, unless it has resigned.
-Nodes stop starting a command 2% of the deadline, at most 0.5 s, before it. The cutoff moves by as much, so the commit and
+Nodes stop starting a command 5% of the deadline, at most 0.5 s, before it. The cutoff moves by as much, so the commit and
 the Grants keep their time.
 
 **Cost.** A handoff has up to 0.5 s less. A program that needs longer to load still runs its first instruction late.

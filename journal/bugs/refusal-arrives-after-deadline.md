@@ -25,7 +25,8 @@ also slows its other system calls. The figures are `unavailable` answers.
 | 8 busy processes, 200 ms for each sync | 4 of 4 | 2 of 4 | 0 of 4 |
 | 72 busy processes | 2 of 4 | 0 of 4 | 1 of 4 |
 
-In the middle column, a refusal also used its new margin to probe nodes for 0.75 s. It no longer does.
+In the middle column, a refusal also used its new margin to probe nodes for 0.75 s. It no longer does. In the
+remaining failure, the refusal came after 7.3 s and two replicas timed out, while other work loaded the machine too.
 
 **Cost.** Work that ends early, or a node that rejoins, between 3 s and 1 s before the deadline no longer serves the
 request. After one slow response, a client that is then cut from the leader needs up to 3 s to notice.

@@ -21,7 +21,7 @@ def test_request_that_waits_for_a_job_leaves_time_for_its_refusal(deadline_s, ex
     assert_refusal_after(cluster, deadline_s, expected_wait_s)
 
 
-@pytest.mark.parametrize(("deadline_s", "expected_wait_s"), [(5, 4.4), (6, 5), (10, 7)])
+@pytest.mark.parametrize(("deadline_s", "expected_wait_s"), [(5, 4.25), (6, 5), (10, 7)])
 def test_request_that_waits_for_a_lost_node_leaves_time_for_its_refusal(deadline_s, expected_wait_s):
     cluster = SupervisedCluster(4)
     cluster.agents["n00"].is_muted = True
