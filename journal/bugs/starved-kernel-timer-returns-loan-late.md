@@ -24,5 +24,6 @@ core too.
 **Open.** No margin bounds an exit that gets no CPU. This is the known issue of
 [heavy-tasks-outlast-loan.md](heavy-tasks-outlast-loan.md).
 
-**Test.** The two cases with stopped agents have the mark `exclusive`, like the agent's own test of the kernel timer, so
-no other test competes with them. Their limits are unchanged. They add about a minute to `make test`.
+**Tests.** The four cases with stopped agents in `tests/cluster/test_loan_return.py` and `tests/loans/test_loans.py` have
+the mark `exclusive`, like the agent's own test of the kernel timer, so no other test competes with them. Their limits
+are unchanged. They add about two minutes to `make test`.

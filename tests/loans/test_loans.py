@@ -11,6 +11,7 @@ import pytest
 
 from nodelease import Client, TaskSpec
 from nodelease.config import load_site_config
+from nodelease.local.cluster import _is_listening
 from nodelease.protocol.clock import read_clock_s
 from nodelease.verify.waiting import wait_until
 from nodelease.verify.workload import Workload
@@ -45,6 +46,7 @@ def run_agent_behind_proxies(cluster, name, tmp_path):
     [process] = [process for process in cluster.list_processes() if process.name == name]
     [daemon] = [daemon for daemon in cluster.read_topology().list_daemons() if daemon.name == name]
     os.kill(process.pid, signal.SIGKILL)
+    wait_until(lambda: not _is_listening(daemon), 60, f"the killed agent to release {daemon.address}")
     with contextlib.closing(Proxies()) as proxies, Client(cluster.client_config_path) as client:
         text = cluster.site_config_path.read_text()
         for replica in load_site_config(cluster.site_config_path).scheduler:
@@ -69,7 +71,14 @@ def run_agent_behind_proxies(cluster, name, tmp_path):
 
 @pytest.mark.parametrize("notice_s", [0, None], ids=["no_notice", "default_notice"])
 @pytest.mark.parametrize(
-    "fault", ["none", "borrower_frozen", "agents_frozen", "node_cut_off", "schedulers_down"]
+    "fault",
+    [
+        "none",
+        "borrower_frozen",
+        pytest.param("agents_frozen", marks=pytest.mark.exclusive),
+        "node_cut_off",
+        "schedulers_down",
+    ],
 )
 def test_loans_return_on_time(start_cluster, tmp_path, fault, notice_s):
     cluster = start_cluster(NODE_COUNT, SLOTS, policy=POLICY)
