@@ -7,12 +7,13 @@ import signal
 import pytest
 
 from nodelease.agent.effects import SendReport
+from nodelease.agent.ownership import STALL_TOLERANCE_S
 from nodelease.linux import list_children
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand
 from tests.agent.test_containment import with_agent
-from tests.agent.test_fence import EMPTY, RANK_GRANT, Driver
+from tests.agent.test_fence import EMPTY, RANK_GRANT, TIMER, Driver
 
 
 @pytest.mark.parametrize(
@@ -32,7 +33,25 @@ async def test_timeout_needs_an_init_that_has_seen_the_command_run(site, is_init
     assert (await site.scheduler.receive(NodeReport, epoch=1, state="ended")).end_reason == expected_reason
 
 
+def get_end_reason(agent_delay_s, last_event=EMPTY, *, has_exit_check):
+    """The kernel timer kills the init before it has reported the end of the command."""
+    driver = Driver([RANK_GRANT, True])
+    if has_exit_check:
+        driver.fence.record_exit_check(RANK_GRANT.end_by_s - STALL_TOLERANCE_S)
+    for event in (RANK_GRANT.end_by_s + agent_delay_s, TIMER, RANK_GRANT.end_by_s + 5, last_event):
+        driver.apply_event(event)
+    return driver.select_effects(SendReport)[-1].report.end_reason
+
+
+@pytest.mark.parametrize("last_event", [EMPTY, TIMER])
+@pytest.mark.parametrize("agent_delay_s", [-0.05, 0.5, 2.0])
+@pytest.mark.parametrize(
+    ("has_exit_check", "expected_reason"), [(True, "end_time"), (False, "containment_lost")]
+)
+def test_only_the_init_proves_a_timeout(agent_delay_s, last_event, has_exit_check, expected_reason):
+    assert get_end_reason(agent_delay_s, last_event, has_exit_check=has_exit_check) == expected_reason
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall within STALL_TOLERANCE_S is ignored")
-def test_stall_that_ends_just_after_the_walltime_proves_no_timeout():
-    driver = Driver([RANK_GRANT, True, RANK_GRANT.end_by_s + 0.5, EMPTY])
-    assert driver.select_effects(SendReport)[-1].report.end_reason == "containment_lost"
+def test_stall_that_begins_just_before_the_walltime_proves_no_timeout():
+    assert get_end_reason(2.0, has_exit_check=True) == "containment_lost"

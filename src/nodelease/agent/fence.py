@@ -53,6 +53,7 @@ from nodelease.protocol.node import (
 )
 
 REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
+STALLED_INIT_DETAIL = "the init was stalled at the end of the walltime"
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
 
@@ -291,8 +292,7 @@ class Fence:
             ownership.detail = detail
             self._end_grant(ownership, "containment_lost", now_s)
             if self._is_timeout_unproven(ownership):
-                ownership.end_reason = "containment_lost"
-                ownership.detail = "the agent and the init were stalled at the end of the walltime"
+                ownership.end_reason, ownership.detail = "containment_lost", STALLED_INIT_DETAIL
             ownership.is_empty = True
             outcomes = [
                 create_uncollected_outcome(
@@ -333,7 +333,6 @@ class Fence:
             and ownership.is_started
             and RANK_ATTEMPT_ID in ownership.running
             and ownership.exits_checked_at_s < self._kernel_kill_at_s - STALL_TOLERANCE_S
-            and ownership.kill_at_s > self._kernel_kill_at_s + STALL_TOLERANCE_S
         )
 
     def _get_live_ownership(self) -> Ownership | None:
@@ -546,5 +545,7 @@ class Fence:
         report = NodeReport(self.epoch, self.state, now_s)
         if self._ownership is not None:
             self._ownership.complete_report(report, now_s)
+            if report.end_reason is not None and self._is_timeout_unproven(self._ownership):
+                report.end_reason, report.detail = "containment_lost", STALLED_INIT_DETAIL  # Not empty yet.
         report.detail = self._hook_error or report.detail
         return report

@@ -15,8 +15,7 @@ from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_dir
 
 # The agent closes the containment this long before the kernel timer would, so that output is collected.
 ORDERLY_END_LEAD_S = 0.1
-# If neither the init runs within this time before the kernel timer, nor the agent within this time after it,
-# nobody knows whether the command has exited in time.
+# Unless the init runs within this time before the kernel timer, the command may have exited in time.
 STALL_TOLERANCE_S = 1.0
 # A containment that was asked to close is destroyed after this long, unless its init is starved.
 CLOSE_TIMEOUT_S = 2.0

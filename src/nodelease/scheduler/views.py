@@ -35,7 +35,7 @@ def get_urgent_status(
     record = run.record
     if not record.nodes:
         return _STATUSES_WITHOUT_NODES.get(record.state, "refused"), None
-    states = record.rank_states
+    states = record.rank_states[:1] if record.spec.is_once else record.rank_states  # Those with a command.
     killed_count = record.urgent.unconfirmed_start_count if record.urgent else 0
     confirming_states = (state for state in states if state not in ("starting", "not_started"))
     if record.restart_count or not states or any(itertools.islice(confirming_states, killed_count, None)):

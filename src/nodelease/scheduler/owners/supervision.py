@@ -124,7 +124,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         record_rank_loss(ledger, run, node, heard_time_s)
     elif node.is_clean:
         is_started = record.rank_states[index] == "running" or (is_own_command and report.is_started)
-        if record.urgent and not is_started:
+        if record.urgent and not is_started and (index == 0 or not record.spec.is_once):
             record.urgent.unconfirmed_start_count += 1
         end_rank(ledger, run, node, "killed")
     elif report.state == "faulty" and report.epoch == node.state.epoch:
@@ -170,7 +170,8 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
     rank_states = run.record.rank_states
     was_starting, rank_states[index] = rank_states[index] == "starting", state
     if was_starting and run.starting_rank_count:
-        if run.record.urgent and run.starting_rank_count == len(rank_states):
+        is_first = index == 0 if run.record.spec.is_once else run.starting_rank_count == len(rank_states)
+        if run.record.urgent and is_first:
             ledger.save(run.record)  # The first start makes it `granted`, also for the next leader.
         run.starting_rank_count -= 1
         ledger.outbox.topics[run.owner] = None  # The answer to an urgent request awaits the first start.
