@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.agent.effects import SendReport
 from nodelease.agent.ownership import STALL_TOLERANCE_S
@@ -38,7 +39,7 @@ def get_end_reason(agent_delay_s, last_event=EMPTY, *, has_exit_check):
     driver = Driver([RANK_GRANT, True])
     if has_exit_check:
         driver.fence.record_exit_check(RANK_GRANT.end_by_s - STALL_TOLERANCE_S)
-    for event in (RANK_GRANT.end_by_s + agent_delay_s, TIMER, RANK_GRANT.end_by_s + 5, last_event):
+    for event in (RANK_GRANT.end_by_s + agent_delay_s, TIMER, RANK_GRANT.end_by_s + 30, last_event):
         driver.apply_event(event)
     return driver.select_effects(SendReport)[-1].report.end_reason
 
@@ -55,3 +56,15 @@ def test_only_the_init_proves_a_timeout(agent_delay_s, last_event, has_exit_chec
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall within STALL_TOLERANCE_S is ignored")
 def test_stall_that_begins_just_before_the_walltime_proves_no_timeout():
     assert get_end_reason(2.0, has_exit_check=True) == "containment_lost"
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [3.0, pytest.param(6.0, marks=pytest.mark.xfail(strict=True, reason="only a start moves `end_by_s`"))],
+)
+def test_delayed_command_gets_its_walltime(delay_s):
+    rank = replace(RANK_GRANT.rank_command, granted_at_s=0.0, walltime_s=4.0)
+    fence = Driver([replace(RANK_GRANT, rank_command=rank, end_by_s=4.0), delay_s, TIMER]).fence
+    fence.handle_rank_start(True, delay_s, delay_s)
+    fence.handle_timer(delay_s + 3)
+    assert fence.state == "owned"

@@ -95,3 +95,23 @@ def test_no_task_is_killed_for_a_pilot_in_the_notice_period_of_its_walltime(rema
     cluster.publish_costs("ending", {})
     cluster.advance_time(150)
     assert len(donor.nodes) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("gap_s", "notice_s", "min_notice_s"), [(25, 5, 4.9), (25, 18, 17.9), (15, 20, 8), (2, 5, 0)]
+)
+def test_request_gives_the_notice_that_fits_before_a_reservation(gap_s, notice_s, min_notice_s):
+    cluster = Cluster(1)
+    _, [node] = start_busy_pilot(cluster, 1, notice_s=notice_s)
+    create_reservation(cluster, 1, start_after_s=600 + gap_s)
+    request_id = cluster.request_urgent(1, deadline_s=120, walltime_s=600, grace_s=30)
+    for _ in range(10 * gap_s):
+        cluster.scheduler.ledger.request_plan()
+        cluster.advance_time(0.1)
+        if isinstance(node.state, Fenced) and node.state.kill_time_s <= cluster.now_s:
+            break
+    assert node.state.kill_time_s - node.state.signal_time_s >= min_notice_s
+    cluster.agents[node.name].has_unkillable_process = False
+    cluster.send_report(node.name)
+    cluster.advance_time(0.1)
+    assert cluster.get_run(request_id).status == "granted"

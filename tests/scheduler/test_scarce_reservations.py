@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.protocol.allocation import Release
-from nodelease.protocol.errors import ConflictError, ForbiddenError
+from nodelease.protocol.errors import ConflictError, ForbiddenError, RefusedError
 from nodelease.protocol.resources import NodeSelection, PilotResize, Principal, ReservationSpec
 from tests.scheduler.harness import DESCRIPTION, Cluster
 
@@ -154,3 +154,19 @@ def test_drain_that_breaks_a_reservation_records_an_event():
         cluster.scheduler.drain_nodes(NodeSelection(nodes=[name]), cluster.now_s)
     details = [event.detail for event in cluster.scheduler.ledger.events if event.kind == "reservation_short"]
     assert details == ["reservation:gpu of user lacks 1 of its 2 nodes"]
+
+
+@pytest.mark.parametrize("change", ["extension", "minimum"])
+def test_request_that_waits_for_a_restarting_agent_keeps_its_other_nodes(change):
+    cluster = create_cluster(3, 0)
+    first_id = cluster.request_urgent(1, walltime_s=14)
+    pilot = cluster.start_pilot("a", 1)
+    second_id = cluster.request_urgent(3, deadline_s=22)
+    [name] = cluster.agents.keys() - pilot.nodes.keys() - set(cluster.get_run(first_id).nodes)
+    cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
+    if change == "extension":
+        with pytest.raises(ConflictError, match=f"urgent:{second_id} waits for the nodes"):
+            extend_run(cluster, first_id, 600)
+    else:
+        with pytest.raises(RefusedError, match="a pending urgent request needs"):
+            cluster.scheduler.resize_pilot(pilot, PilotResize(min_nodes=1), cluster.now_s, is_admin=True)

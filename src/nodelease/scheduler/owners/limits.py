@@ -10,6 +10,7 @@ from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, RunSpec,
 from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.bookings import distribute_nodes
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_constraints
 from nodelease.scheduler.planning.plan import create_schedule
@@ -211,9 +212,17 @@ def _check_urgent_quota(
         )
 
 
+def _create_full_schedule(ledger: Ledger, end_time_s: float) -> UrgentSchedule:
+    """Also book the requests that wait for lost nodes to rejoin."""
+    schedule = create_schedule(ledger, Scope.URGENT, end_time_s=end_time_s)
+    for booking in filter(None, schedule.waiting_requests.values()):
+        schedule.timeline.add_booking(booking)
+    return schedule
+
+
 def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: float) -> None:
     """Reject an extension of `run` to `end_time_s` if a pending request or a reservation needs its nodes."""
-    schedule = create_schedule(ledger, Scope.URGENT, end_time_s=end_time_s)
+    schedule = _create_full_schedule(ledger, end_time_s)
     timeline, start_time_s = schedule.timeline, max(run.record.end_time_s or 0.0, ledger.now_s)
     reservations, interval = schedule.reservations, (start_time_s, end_time_s)
 
@@ -281,7 +290,7 @@ def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_adm
     added_count = min(min_nodes, held_count) - min(pilot.record.spec.min_nodes, held_count)
     if added_count <= 0:
         return
-    timeline = create_schedule(ledger, Scope.URGENT, end_time_s=pilot.end_time_s).timeline
+    timeline = _create_full_schedule(ledger, pilot.end_time_s).timeline
     free_counts = timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, pilot.end_time_s)
     headroom = ledger.get_headroom() if ledger.config.headroom_limits_jobs else 0
     if is_admin and min_nodes > len(ledger.nodes) - headroom:

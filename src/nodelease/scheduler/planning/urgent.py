@@ -1,5 +1,7 @@
 """Gives the admitted urgent requests their nodes, and refuses those that cannot wait any longer."""
 
+import bisect
+import math
 from collections import Counter
 
 from nodelease.scheduler.entities import Node
@@ -18,6 +20,7 @@ MIN_SUBSTITUTE_GRACE_S = 5.0  # For a victim that is named shortly before a plan
 IDLE_REPORT_WAIT_S = 0.1  # A new leader kills no task for this long while idle nodes have not reported.
 MAX_COST_WAIT_S = 2.0  # A new leader names no victim for this long while pilots have not sent their costs,
 COST_WAIT_FRACTION = 0.05  # or for this fraction of the time until the request's latest SIGKILL.
+EMPTYING_MARGIN_S = 5.0  # A shortened grace ends this long before the request would overlap the next booking.
 
 
 class RequestPlanner:
@@ -159,6 +162,15 @@ class RequestPlanner:
                     free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
+    def _find_shorter_delay(self, booking: Booking, node_count: int, max_delay_s: float) -> float:
+        """Return the part of `max_delay_s` for which the next booking on these nodes leaves time."""
+
+        def is_too_long(delay_s: int) -> bool:
+            quotas = self._count_quotas(booking, node_count, delay_s + EMPTYING_MARGIN_S)
+            return sum(quotas.values()) < booking.node_count
+
+        return bisect.bisect_left(range(1, math.ceil(max_delay_s)), True, key=is_too_long)
+
     def _create_selector(self, booking: Booking, node_count: int) -> NodeSelector:
         demand, start_time_s = booking.demand, booking.start_time_s
         handoff = self._ledger.handoffs.get(demand.id)
@@ -179,8 +191,9 @@ class RequestPlanner:
         delay_s = max(0.0, min(kill_time_s, demand.last_kill_time_s) - booking.start_time_s)
         quotas = self._count_quotas(booking, node_count, delay_s)
         if delay_s and sum(quotas.values()) < booking.node_count:
-            # The next request on these nodes leaves no time for a grace.
-            kill_time_s, quotas = start_time_s, self._count_quotas(booking, node_count, 0.0)
+            delay_s = self._find_shorter_delay(booking, node_count, delay_s)
+            kill_time_s = booking.start_time_s + delay_s if delay_s else start_time_s
+            quotas = self._count_quotas(booking, node_count, delay_s)
         kill_time_s = max(self._now_s, min(kill_time_s, demand.last_kill_time_s))
         context = self._ledger, self._plan, self._claims, self._timeline
         return NodeSelector(*context, demand, start_time_s, kill_time_s, node_count, quotas)
