@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from nodelease.agent.containment.channel import CheckExits
 from nodelease.agent.containment.exit_monitor import ExitProgress
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
@@ -100,6 +101,8 @@ class Driver:
             fence.handle_disconnect("peer")
         elif isinstance(event, ExitProgress):
             self.effects = fence.handle_exit_progress(event.estimate_s, now_s)
+        elif isinstance(event, CheckExits):
+            fence.record_exit_check(event.time_s)
         elif isinstance(event, bool):
             self.effects = fence.handle_rank_start(event, now_s)
         elif isinstance(event, Outcome):
@@ -200,8 +203,14 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
     "past_exit_estimate": ([GRANT, REVOKE, ExitProgress(1.0), 2.0, Probe()], {"exit_estimate_s": None}),
     "no_estimate_when_clean": ([GRANT, REVOKE, ExitProgress(40.0), EMPTY], {"exit_estimate_s": None}),
     "lease_before_walltime": ([GRANT, 500.0, EMPTY], {"state": "ended", "end_reason": "lease_expired"}),
-    "walltime": ([RANK_GRANT, True, 100.0, TIMER, EMPTY], {"end_reason": "end_time", "exit_code": None}),
-    "walltime_with_slow_exit": ([RANK_GRANT, True, 100.0, TIMER, 102.0, Probe()], {"end_reason": "end_time"}),
+    "walltime": (
+        [RANK_GRANT, True, CheckExits(99.0), 100.0, TIMER, EMPTY],
+        {"end_reason": "end_time", "exit_code": None},
+    ),
+    "walltime_with_slow_exit": (
+        [RANK_GRANT, True, CheckExits(99.0), 100.0, TIMER, 102.0, Probe()],
+        {"end_reason": "end_time"},
+    ),
     "walltime_before_the_answer": ([RANK_GRANT, True, 100.0, TIMER], {"end_reason": None, "version": 0}),
     "exit_read_after_walltime": (
         [RANK_GRANT, True, 100.0, TIMER, Outcome(RANK_ATTEMPT_ID, 5, "exited", 0, 1.0)],
