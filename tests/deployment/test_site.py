@@ -87,6 +87,7 @@ def test_consecutive_rotation_stages_interoperate_and_old_keys_end_up_rejected(s
 
 
 def test_rotation_stages_cannot_be_skipped(site):
+    assert run_site(site, "rotate", "retire") == 2
     assert run_site(site, "rotate", "issue") == 2
     assert run_site(site, "rotate", "trust") == 0
     assert run_site(site, "rotate", "retire") == 2

@@ -142,6 +142,9 @@ class SiteDirectory:
             if state.issuer_index == 0:
                 raise ConflictError(f"{stage=} must follow the stage 'issue'")
             state.trusted_pairs, state.issuer_index = state.trusted_pairs[1:], 0
+            state.issued_names = state.issued_names or self.list_bundles()  # Release 0.4.0 records none.
+        elif not state.issued_names:
+            raise ConflictError(f"{stage=} must follow the stages 'trust' and 'issue'")
         self._load_authorities()
         if stage == "issue":
             for path in sorted(self.bundles_directory.glob("*/*/*.pem")):
