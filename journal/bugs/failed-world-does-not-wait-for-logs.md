@@ -7,7 +7,8 @@ that their copy is in progress, and are whole later. 194 runs without that pause
 
 **Cause.** The scheduler revokes the nodes of a failed world, and [a revoke does not wait](slow-log-is-reported-incomplete.md).
 
-**Fix.** None was tried. The agent would have to tell this revoke from one that must delay no handoff.
+**Fix.** None was tried. The agent would have to tell this revoke from one that must delay no handoff. That takes a new
+field of `Revoke`, which the next leader must repeat, and a way to end the wait when an urgent request needs the node.
 
 **Tests.** `tests/reproductions/scheduler/failed_world_does_not_wait_for_logs.py` shows it. The test that found it
 requires the same lines as before, but waits for them.

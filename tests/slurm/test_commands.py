@@ -1,10 +1,15 @@
 """The formats of Slurm's commands, as the manuals of 22.05 and 26.11 give them."""
 
+import os
+import pwd
+from types import SimpleNamespace
+
 import pytest
 
 from nodelease.cli.main import run_command
 from nodelease.integrations.slurm.batch_system import Window
 from nodelease.integrations.slurm.commands import (
+    SlurmSystem,
     check_partition,
     fold_job_ids,
     format_node_list,
@@ -143,3 +148,11 @@ def test_node_list_has_a_range_only_at_the_end_of_a_name(nodes, expected_list):
 )
 def test_either_setting_spaces_the_scheduling_passes(parameters, is_expected):
     assert has_spaced_passes(parameters) == is_expected
+
+
+def test_transfer_of_a_root_alias_is_refused(monkeypatch, tmp_path):
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(pwd, "getpwnam", lambda _: pwd.getpwuid(0))
+    system = SlurmSystem(SimpleNamespace(job_name="nl"), tmp_path / "site.toml", tmp_path)
+    with pytest.raises(InvalidInputError, match="user='toor' has user id 0"):
+        system.submit_transfer(SimpleNamespace(user="toor"), 10)

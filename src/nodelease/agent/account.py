@@ -22,6 +22,13 @@ def create_base_environment(entry: pwd.struct_passwd | None) -> dict[str, str]:
     }
 
 
+def describe_root_alias(user: str, entry: pwd.struct_passwd) -> str:
+    """Return an error if `user` is a second name of root, which the check of new tokens cannot recognize."""
+    if entry.pw_uid == 0 and user != "root":
+        return f"{user=} has user id 0, which only user='root' may have; use an ordinary account"
+    return ""
+
+
 class Account:
     """`user` under a root agent, and otherwise the agent's own account. Only the constructor can block."""
 
@@ -35,6 +42,8 @@ class Account:
         except (KeyError, ValueError):
             if is_root:
                 self.error = f"{user=} has no account on this node, or its lookup has failed"
+        if is_root and entry is not None:
+            self.error = describe_root_alias(user, entry)
         if is_root and entry is not None and entry.pw_uid != 0:
             group_ids = linux.list_group_ids(entry.pw_name, entry.pw_gid)
             self.file_owner = FileOwner(entry.pw_uid, entry.pw_gid, group_ids)

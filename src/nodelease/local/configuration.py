@@ -115,7 +115,7 @@ def _read_site_table(state: StateDirectory) -> dict[str, Any]:
 
 def _get_user_name() -> str:
     try:
-        return pwd.getpwuid(os.getuid()).pw_name
+        return pwd.getpwuid(os.getuid()).pw_name if os.getuid() else "root"
     except KeyError:
         return str(os.getuid())
 

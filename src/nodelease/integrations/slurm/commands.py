@@ -18,7 +18,7 @@ from pathlib import Path
 from ClusterShell.NodeSet import NodeSet
 from ClusterShell.RangeSet import RangeSet
 
-from nodelease.agent.account import create_base_environment
+from nodelease.agent.account import create_base_environment, describe_root_alias
 from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import (
@@ -164,6 +164,8 @@ class SlurmSystem:
             account = pwd.getpwnam(transfer.user) if self._is_root else pwd.getpwuid(os.geteuid())
         except KeyError:
             raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
+        if self._is_root and (alias_error := describe_root_alias(transfer.user, account)):
+            raise InvalidInputError(alias_error)
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
         latest_start_time = time.time() + start_within_s
         script = read_script(os.path.join(command.working_directory, command.argv[0]), account)
