@@ -28,3 +28,11 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def get_absolute_path(path: str) -> str:
+    """Like `os.path.abspath`, but `LINK/..` is the parent of the link's target, as for the kernel."""
+    absolute_path = os.path.abspath(path)
+    if os.pardir in path and (real_path := os.path.realpath(path)) != os.path.realpath(absolute_path):
+        return real_path
+    return absolute_path

@@ -13,21 +13,10 @@ from pathlib import Path
 
 import pytest
 
-from nodelease import Client, Executor
+from nodelease import Client, Executor, InvalidInputError
+from nodelease.functions.module_path import add_program_directories
 
 TIMEOUT_S = 120
-
-
-@pytest.fixture
-def executor(start_default_cluster, tmp_path, monkeypatch):
-    start_default_cluster(1, 1)
-    with Client() as client:
-        client.start_pilot("functions", 1)
-        client.wait_for_pilot("functions", node_count=1, timeout_s=TIMEOUT_S)
-    monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
-    with Executor("functions") as executor:
-        yield executor
 
 
 def test_workers_have_one_hash_seed(executor):
@@ -167,3 +156,43 @@ def test_success_waits_for_non_daemon_processes(executor, tmp_path):
 
     executor.submit(start_writer).result(TIMEOUT_S)
     assert (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("argument_count", [2, 30_000])
+def test_worker_has_the_arguments_of_the_caller(executor, tmp_path, monkeypatch, argument_count):
+    monkeypatch.setattr(sys, "argv", ["program.py", *["5\udcb5m.tif"] * argument_count])
+    with Executor("functions", payload_directory=tmp_path) as new_executor:
+        assert new_executor.submit(lambda: sys.argv).result(TIMEOUT_S) == sys.argv
+    assert not list(tmp_path.glob(".nodelease-call-*"))
+
+
+def test_call_runs_in_the_current_target_of_a_link(executor, tmp_path):
+    with Executor("functions", working_directory=(link := tmp_path / "current")) as new_executor:
+        for name in ("scan1", "scan2"):
+            (tmp_path / name).mkdir()
+            link.unlink(missing_ok=True)
+            link.symlink_to(name)
+            assert new_executor.submit(Path.cwd).result(TIMEOUT_S).name == name
+
+
+@pytest.fixture
+def module_below_colon(tmp_path, monkeypatch):
+    (directory := tmp_path / "14:30").mkdir()
+    (directory / "scan_settings.py").write_text("GAIN = 3")
+    monkeypatch.syspath_prepend(directory)
+    return "scan_settings"
+
+
+def test_module_directory_may_have_a_colon(executor, module_below_colon):
+    assert executor.submit(lambda: importlib.import_module(module_below_colon).GAIN).result(TIMEOUT_S) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="PYTHONPATH has no escape")
+def test_module_directory_of_parsl_provider_may_have_a_colon(module_below_colon):
+    command = [sys.executable, "-c", f"import {module_below_colon}"]
+    subprocess.run(command, env=os.environ | add_program_directories(None), check=True)
+
+
+def test_name_that_is_not_utf8_joins_no_batch(executor):
+    with pytest.raises(InvalidInputError, match="UTF-8"):
+        executor.submit_with_options({"name": "5\udcb5m.tif"}, abs, 0)

@@ -2,7 +2,9 @@ import http.client
 import os
 import signal
 import subprocess
+import tempfile
 import threading
+from pathlib import Path
 
 import dask.array
 import dask.bag
@@ -14,6 +16,7 @@ import psutil
 import pytest
 
 from nodelease import Executor, InvalidInputError, NodeleaseError
+from nodelease.integrations import dask_hidden_entries
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -269,3 +272,44 @@ def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
         else:
             future.result(TIMEOUT_S)
     assert path.read_text().split() == list("012" if has_appended else "0132")
+
+
+def test_scale_and_adapt_take_the_options_of_dask(client):
+    def wait_for_workers(count):
+        wait_until(lambda: len(cluster.scheduler.workers) == count, TIMEOUT_S, f"{count} workers")
+
+    with NodeleaseCluster("peers", host="127.0.0.1", worker_count=0) as cluster:
+        cluster.scale(memory="1MB")
+        wait_for_workers(1)
+        cluster.scale(cores=3)
+        wait_for_workers(2)
+        cluster.adapt(minimum_cores=5, maximum_cores=7, interval="100ms", wait_count=3, target_duration="1s")
+        wait_for_workers(3)
+
+
+@pytest.mark.parametrize(
+    "is_same_machine",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(raises=AssertionError, reason="only the init sees that /dev/shm")
+        ),
+    ],
+)
+def test_write_to_a_hidden_directory_is_no_success(client, tmp_path, monkeypatch, is_same_machine):
+    def write_row(path):
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("row")
+
+    if not is_same_machine:
+        (tmp_path / "boot_id").write_text("other")
+        monkeypatch.setattr(dask_hidden_entries, "_BOOT_ID_PATH", tmp_path / "boot_id")
+    with (
+        NodeleaseCluster("peers", host="127.0.0.1", worker_count=1) as cluster,
+        distributed.Client(cluster) as dask_client,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+    ):
+        _, private_path = dask_client.submit(tempfile.mkstemp, dir="/dev/shm").result(TIMEOUT_S)
+        dask_client.submit(os.unlink, private_path).result(TIMEOUT_S)
+        error = dask_client.submit(write_row, path := Path(directory, "rows")).exception(TIMEOUT_S)
+        assert path.exists() or f"private {directory!r} hides" in str(error)

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from msgspec.structs import replace
 
 from nodelease.client.specs import PathLike, resolve_directory
-from nodelease.protocol.errors import NodeleaseError, NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.tasks import TaskDetail, TaskSpec
 from nodelease.result_directories import STAGING_VARIABLE, list_staged_task_ids, publish_attempt, wrap_command
@@ -49,5 +49,9 @@ async def publish_results(
 
 
 def get_staging_directory(pilot: str, result_directory: PathLike) -> str:
+    if result_directory == "":
+        raise InvalidInputError(
+            "$result_directory is empty; write . for the working directory", result_directory=result_directory
+        )
     path = os.path.realpath(resolve_directory(result_directory))
     return os.path.join(path, f".attempts-{validate_name('pilot', pilot)}")

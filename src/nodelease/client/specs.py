@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from nodelease.client.inheritance import Export, capture_inheritance
+from nodelease.files import get_absolute_path
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.message import Command
@@ -81,7 +82,7 @@ def validate_command(command: object) -> None:
 def resolve_directory(working_directory: PathLike | None) -> str:
     """Return an absolute path. The default is the submitter's working directory."""
     try:
-        path = os.path.abspath(os.path.expanduser(working_directory or "."))
+        path = get_absolute_path(os.path.expanduser(working_directory or "."))
         path.encode()
     except FileNotFoundError:
         raise InvalidInputError("the current working directory no longer exists") from None

@@ -1,6 +1,7 @@
 """The SDK's methods for tasks."""
 
 import contextlib
+import math
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -47,6 +48,7 @@ from nodelease.protocol.tasks import (
     TaskState,
     TaskSummary,
 )
+from nodelease.protocol.validation import create_validation_error
 
 PAGE_SIZE = 10_000
 RESUBMISSION_TIMEOUT_PER_TASK_S = 0.0005
@@ -360,8 +362,9 @@ def _encode_specs(specs: Iterable[TaskSpec]) -> tuple[list[msgspec.Raw], bool]:
     """Return the JSON of each, and whether one has no key. It stops reading `specs` at the pilot's limits."""
     encoded_specs: list[msgspec.Raw] = []
     byte_count, has_keyless_entry = 0, False
-    for spec in specs:
+    for index, spec in enumerate(specs):
         encoded_specs.append(msgspec.Raw(encode_json(spec)))
+        _validate_spec(spec, index)
         byte_count += len(encoded_specs[-1]) + 1
         has_keyless_entry |= spec.key is None
         if len(encoded_specs) > MAX_SUBMISSION_ENTRIES or byte_count > MAX_SUBMISSION_BYTES:
@@ -370,6 +373,22 @@ def _encode_specs(specs: Iterable[TaskSpec]) -> tuple[list[msgspec.Raw], bool]:
                 "bytes, and none was submitted; split it, or use an array"
             )
     return encoded_specs, has_keyless_entry
+
+
+def _validate_spec(spec: TaskSpec, index: int) -> None:
+    """The pilot cannot refuse these: in JSON, bytes are a Base64 string, NaN is null and [] is no array."""
+    if not spec.array and spec.array != ():
+        raise InvalidInputError(
+            f"tasks[{index}].array={spec.array!r} has no index; omit the entry, or the field for one task"
+        )
+    document = msgspec.to_builtins(spec, builtin_types=(bytes, bytearray, memoryview))
+    for name in ("estimate_s", "time_limit_s"):
+        if document.get(name) == math.inf:  # It is null too, which has the same meaning.
+            del document[name]
+    try:
+        msgspec.convert(document, TaskSpec)
+    except msgspec.ValidationError as error:
+        raise create_validation_error(error, document, TaskSpec, f"tasks[{index}]") from None
 
 
 def _resolve_task(task: TaskSpec | Sequence[str], base_directory: str) -> TaskSpec:

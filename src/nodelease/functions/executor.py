@@ -23,9 +23,10 @@ from msgspec.structs import replace
 from nodelease.client.client import QueueClient
 from nodelease.client.config import load_client_config
 from nodelease.client.inheritance import Export, capture_inheritance
-from nodelease.client.specs import PathLike, create_spec, resolve_directory
+from nodelease.client.specs import PathLike, create_spec, encode_json, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
+from nodelease.functions.caller_state import ARGUMENTS_VARIABLE, DIRECTORY_VARIABLE, encode_arguments
 from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
 from nodelease.functions.module_path import add_module_path
 from nodelease.functions.payload_files import PayloadFiles
@@ -110,6 +111,8 @@ class Executor(concurrent.futures.Executor):
         # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
         slots = max((node.slots for node in self._client.list_nodes()), default=1)
         self._max_workers = 2 * max(slots, 1) * self._client.get_pilot(pilot).spec.node_limit
+        arguments, self._arguments_path = encode_arguments(self._payload_files.write_file)
+        self._environment[ARGUMENTS_VARIABLE] = arguments
         self._dask_settings = select_task_shuffle()
 
         self._condition = threading.Condition()  # Guards the attributes below.
@@ -208,6 +211,7 @@ class Executor(concurrent.futures.Executor):
         options = {**self._task_options, **task_options}
         if unknown_names := sorted(options.keys() - set(TASK_OPTIONS)):
             raise InvalidInputError(f"unknown task options {unknown_names}; expected {list(TASK_OPTIONS)}")
+        encode_json(str(options.get("name")))  # A name that is not UTF-8 would fail the call's whole batch.
         return create_spec(TaskSpec, command=self._command, **options)
 
     def _run_thread(self, loop: Callable[[], None]) -> None:
@@ -265,7 +269,7 @@ class Executor(concurrent.futures.Executor):
             [call.spec for call in calls],
             key=self._create_submission_key(),
             working_directory=calls[0].working_directory,
-            environment=calls[0].environment,
+            environment=calls[0].environment | {DIRECTORY_VARIABLE: calls[0].working_directory},
             export=calls[0].inheritance,
         )
         try:
@@ -298,6 +302,7 @@ class Executor(concurrent.futures.Executor):
             with self._condition:
                 self._condition.wait_for(lambda: self._sent_calls or self._is_sender_finished)
                 if not self._sent_calls:
+                    self._payload_files.delete_file(self._arguments_path)
                     self._client.close()
                     return
             page = retry_while_unavailable(

@@ -1,5 +1,6 @@
 """Lets a worker import the caller's modules, while the programs that it starts import their own."""
 
+import json
 import os
 import pkgutil
 import site
@@ -7,7 +8,10 @@ import sys
 from collections.abc import Mapping
 from importlib.machinery import PathFinder
 
+from nodelease.files import get_absolute_path
+
 _ORIGINAL_VARIABLE = "NODELEASE_ORIGINAL_PYTHONPATH"
+_PATH_VARIABLE = "NODELEASE_MODULE_PATH"  # A JSON list, if PYTHONPATH cannot hold a directory with a colon.
 
 
 def add_module_path(environment: Mapping[str, str] | None, base_directory: str = "") -> dict[str, str]:
@@ -15,17 +19,21 @@ def add_module_path(environment: Mapping[str, str] | None, base_directory: str =
 
     A relative entry of `sys.path` is below `base_directory`, which defaults to the working directory.
     """
-    directories = (os.path.abspath(os.path.join(base_directory, path)) for path in sys.path)
+    directories = [get_absolute_path(os.path.join(base_directory, path)) for path in sys.path]
+    plain_directories = [path for path in directories if os.pathsep not in path]
+    is_complete = plain_directories == directories or "PYTHONPATH" in (environment or {})
     original_path = (environment or {}).get("PYTHONPATH", os.environ.get("PYTHONPATH", ""))
     return {
-        "PYTHONPATH": os.pathsep.join(directories),
+        "PYTHONPATH": os.pathsep.join(plain_directories),
+        **({} if is_complete else {_PATH_VARIABLE: json.dumps(directories)}),
         **(environment or {}),
         _ORIGINAL_VARIABLE: original_path,
     }
 
 
 def restore_python_path() -> None:
-    """Undo `add_module_path` in the environment. `sys.path` already has its directories."""
+    """Undo `add_module_path` in the environment, and keep its directories in `sys.path`."""
+    sys.path[:0] = json.loads(os.environ.pop(_PATH_VARIABLE, "[]"))
     if original_path := os.environ.get(_ORIGINAL_VARIABLE):
         os.environ["PYTHONPATH"] = original_path
     elif original_path is not None:
@@ -40,7 +48,7 @@ def add_program_directories(environment: Mapping[str, str] | None) -> dict[str, 
     standard_library = os.path.dirname(os.__file__)
     libraries = {standard_library, os.path.join(standard_library, "lib-dynload"), site.getusersitepackages()}
     libraries.update(site.getsitepackages())
-    directories = list(map(os.path.abspath, sys.path))
+    directories = [get_absolute_path(os.fspath(path)) for path in sys.path]
     if not any(
         PathFinder.find_spec(module.name, [path for path in directories[:index] if path in libraries])
         for index, directory in enumerate(directories)

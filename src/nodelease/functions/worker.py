@@ -21,7 +21,9 @@ import traceback
 from multiprocessing import active_children
 from typing import Any
 
+from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
 from nodelease.functions.module_path import restore_python_path
+from nodelease.functions.open_files import OpenFiles
 from nodelease.functions.payloads import encode_exception, run_call
 from nodelease.functions.thread_shutdown import finish_threads, stop_progress_monitors
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
@@ -37,7 +39,9 @@ def serve_requests() -> None:
     os.dup2(null_descriptor, 0)
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)  # So that `has_children` sees every descendant.
     restore_python_path()
-    worker_pid, working_directory, environment = os.getpid(), os.getcwd(), dict(os.environb)
+    restore_arguments()
+    working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
+    worker_pid, environment, open_files = os.getpid(), dict(os.environb), OpenFiles()
     umask = os.umask(0o077)
     _track_import_variables(environment)
     while True:
@@ -47,6 +51,7 @@ def serve_requests() -> None:
         result_descriptor, log_descriptor = descriptors
         os.set_inheritable(result_descriptor, False)
         _redirect_output(log_descriptor)
+        open_files.replace_log(log_descriptor)
         os.close(log_descriptor)
         header, _, request = message.partition(b"\n")
         _set_environment(environment | parse_variables(header))
@@ -60,6 +65,14 @@ def serve_requests() -> None:
             try:
                 finish_threads()
             except TimeoutError as error:
+                result, exit_code = encode_exception(error), 1
+        try:
+            if os.getpid() == worker_pid:  # A forked child has copies of the buffers.
+                open_files.flush_files()
+        except Exception as error:
+            needs_shutdown = True  # The unwritten buffer would fail each later call.
+            if exit_code == 0:
+                error.add_note("nodelease cannot flush a file that the call has left open")
                 result, exit_code = encode_exception(error), 1
         _redirect_output(null_descriptor)
         if os.getpid() != worker_pid:  # The function forked, and this is the child.

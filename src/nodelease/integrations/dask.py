@@ -3,24 +3,46 @@
 import asyncio
 import math
 import sys
+import time
+from collections import deque
 from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import timedelta
 from typing import Any
 
 import dask
 import distributed
+from dask.utils import parse_bytes, parse_timedelta
 from distributed.core import Status
 
-from nodelease import Allocation, Client, Work, Worker
+from nodelease import Allocation, Client, InvalidInputError, Work, Worker
 from nodelease.client.specs import PathLike
 from nodelease.functions.dask_shuffles import HASH_SEED
 from nodelease.functions.dask_writes import WriteMode
 from nodelease.functions.module_path import add_module_path
 from nodelease.integrations.dask_appends import record_write_error, start_write
+from nodelease.integrations.dask_hidden_entries import select_hidden_paths
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
 ALLOWED_WORKER_LOSSES = 20
 SCHEDULER_TIMEOUT_S = 30.0
+
+
+@dataclass
+class _AdaptiveScaling:
+    minimum: float
+    maximum: float
+    interval_s: float
+    target_duration_s: float | None
+    recent_targets: deque[int]  # The largest applies.
+    next_update_s: float = 0.0
+
+    def update_worker_count(self, scheduler: Any, allocation: Allocation) -> None:
+        if time.monotonic() >= self.next_update_s:
+            self.next_update_s = time.monotonic() + self.interval_s
+            self.recent_targets.append(scheduler.adaptive_target(target_duration=self.target_duration_s))
+            allocation.set_worker_count(int(min(max(*self.recent_targets, self.minimum), self.maximum)))
 
 
 class NodeleaseCluster(distributed.LocalCluster):
@@ -31,7 +53,7 @@ class NodeleaseCluster(distributed.LocalCluster):
     """
 
     allocation: Allocation | None = None
-    _adaptive_bounds: tuple[float, float] | None = None
+    _adaptive_scaling: _AdaptiveScaling | None = None
     _worker_limit = math.inf
     _last_retirement: object = None  # The limit and the workers at the latest attempt to meet that limit.
 
@@ -44,8 +66,10 @@ class NodeleaseCluster(distributed.LocalCluster):
         environment: Mapping[str, str] | None = None,
         **options: Any,
     ) -> None:
+        self._config_path, self._slots = config_path, options.get("slots")
         with Client(config_path) as client:
-            signal_number = client.get_pilot(pilot).spec.signal_number
+            spec = client.get_pilot(pilot).spec
+        signal_number, self._labels = spec.signal_number, spec.labels
         # Even without a dashboard, the default routes serve exceptions and logs to anyone, without TLS.
         with dask.config.set({"distributed.scheduler.http.routes": []}):
             super().__init__(
@@ -59,6 +83,7 @@ class NodeleaseCluster(distributed.LocalCluster):
             )
         self.scheduler.handlers["nodelease_start_write"] = self._start_write
         self.scheduler.handlers["nodelease_record_write_error"] = self._record_write_error
+        self.scheduler.handlers["nodelease_select_hidden_paths"] = select_hidden_paths
         module = "nodelease.integrations.dask_worker"
         keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
@@ -80,21 +105,59 @@ class NodeleaseCluster(distributed.LocalCluster):
             self.close()
             raise
 
-    def scale(self, n: int = 0) -> None:
+    def scale(self, n: int = 0, memory: str | int | None = None, cores: int | None = None) -> None:
         """Keep `n` workers, as far as the pilot has nodes. Surplus workers are retired."""
         if self.allocation is not None:  # The constructor of the base class calls this with 0.
-            self._adaptive_bounds, self._worker_limit = None, n
+            n = max([n, *map(math.ceil, self._convert_to_worker_counts(cores, memory))])
+            self._adaptive_scaling, self._worker_limit = None, n
             self.allocation.set_worker_count(n)
 
-    def adapt(self, *, minimum: int = 0, maximum: float = math.inf) -> None:
+    def adapt(
+        self,
+        *,
+        minimum: int = 0,
+        maximum: float = math.inf,
+        minimum_cores: int | None = None,
+        maximum_cores: int | None = None,
+        minimum_memory: str | int | None = None,
+        maximum_memory: str | int | None = None,
+        interval: str | float | timedelta | None = None,
+        target_duration: str | float | timedelta | None = None,
+        wait_count: int | None = None,
+    ) -> None:
         """Ask for as many workers as the backlog fills. Nodes of idle workers go when others want them."""
-        self._adaptive_bounds, self._worker_limit = (minimum, maximum), maximum
+        lower_bounds = map(math.ceil, self._convert_to_worker_counts(minimum_cores, minimum_memory))
+        upper_bounds = map(math.floor, self._convert_to_worker_counts(maximum_cores, maximum_memory))
+        self._adaptive_scaling = _AdaptiveScaling(
+            max([minimum, *lower_bounds]),
+            min([maximum, *upper_bounds]),
+            parse_timedelta(interval or 0),
+            parse_timedelta(target_duration),
+            deque(maxlen=wait_count or 1),
+        )
+        self._worker_limit = self._adaptive_scaling.maximum
 
     def close(self, timeout: float | None = None) -> Any:
         allocation, self.allocation = self.allocation, None
         if allocation is not None:
             allocation.close()
         return super().close(timeout)
+
+    def _convert_to_worker_counts(self, cores: int | None, memory: str | int | None) -> list[float]:
+        """Return each given quantity in workers of the smallest node that the pilot can get."""
+        if cores is None and memory is None:
+            return []
+        with Client(self._config_path) as client:
+            nodes = [n for n in client.list_nodes() if n.slots and self._labels.items() <= n.labels.items()]
+        thread_counts = [self._slots or node.slots for node in nodes]
+        byte_counts = [node.memory_mb * 2**20 * (self._slots or node.slots) // node.slots for node in nodes]
+        quantities = [] if cores is None else [(cores, min(thread_counts, default=0))]
+        quantities += [] if memory is None else [(parse_bytes(memory), min(byte_counts, default=0))]
+        if not all(size for _, size in quantities):
+            raise InvalidInputError(
+                f"the nodes report no size for {cores=} or {memory=}; pass a worker count"
+            )
+        return [quantity / size for quantity, size in quantities]
 
     def _start_write(self, key: Any, mode: WriteMode) -> str | None:
         return start_write(self.scheduler, key, mode)
@@ -131,9 +194,8 @@ class NodeleaseCluster(distributed.LocalCluster):
                 work = [Work(elapsed_s=elapsed_s) for elapsed_s in state.executing.values()]
                 # Its results are copied away if the notice suffices, and otherwise computed again.
                 allocation.publish_cost(worker.id, work, penalty_s=state.nbytes / scheduler.bandwidth)
-        if self._adaptive_bounds is not None:
-            minimum, maximum = self._adaptive_bounds
-            allocation.set_worker_count(int(min(max(scheduler.adaptive_target(), minimum), maximum)))
+        if (scaling := self._adaptive_scaling) is not None:
+            scaling.update_worker_count(scheduler, allocation)
         self._retire_surplus()
 
 

@@ -108,9 +108,12 @@ class Executor(RemoteExecutor):
         try:
             self._client = QueueClient(settings.config)
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
-            self._cancel_input_writers()
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
+        asyncio.run(self._cancel_input_writers())
+        # No public interface reports that a checkpoint has added jobs, and local jobs bypass the executor.
+        self._original_postprocess = self.workflow.dag.postprocess
+        self.workflow.dag.postprocess = self._postprocess_dag
 
     def run_job(self, job: Any) -> None:
         self._submit_jobs([job])
@@ -180,17 +183,24 @@ class Executor(RemoteExecutor):
             return True
         return bool(self._restore_backup(path))
 
-    def _cancel_input_writers(self) -> None:
+    async def _postprocess_dag(self, *arguments: Any, **options: Any) -> None:
+        await self._original_postprocess(*arguments, **options)
+        await self._cancel_input_writers()
+
+    async def _cancel_input_writers(self) -> None:
         """A killed run's task can be queued though its output is complete, if it finished within a notice."""
         dag, persistence = self.workflow.dag, self.workflow.persistence
         files = set(self._markers.list_marked_files(file for job in dag.jobs for file in job.input))
-        self._markers.cancel_earlier_tasks(files)
+        try:
+            self._markers.cancel_earlier_tasks(files)
+        except NodeleaseError as error:
+            raise WorkflowError(f"nodelease: {error}") from None
         if not files or self.workflow.execution_settings.ignore_incomplete:
             return
         persistence.deactivate_cache()
         for job in dag.jobs:  # Such a task may have started since Snakemake's own check.
             is_reused = not files.isdisjoint(job.output) and not dag.needrun(job)
-            if is_reused and asyncio.run(persistence.incomplete(job)):
+            if is_reused and await persistence.incomplete(job):
                 raise WorkflowError(
                     f"nodelease: a task of an earlier run has left {job.output} incomplete; "
                     "run again with --rerun-incomplete"

@@ -17,21 +17,35 @@ from nodelease.client.client import QueueClient
 from nodelease.protocol.errors import NotFoundError
 
 
+class _Marker(msgspec.Struct, array_like=True):
+    pilot: str
+    queue_id: str
+    task_id: int
+    # Of the marker's directory. A rename keeps the inode, and a copy of the workflow keeps neither.
+    path: bytes
+    inode: int
+
+
 class TaskMarkers:
     def __init__(self, directory: Path, config_path: str | None) -> None:
         self._directory, self._config_path = directory, config_path
         directory.mkdir(parents=True, exist_ok=True)
+        self._real_path, self._inode = bytes(directory.resolve()), directory.stat().st_ino
+        self._own_names: set[str] = set()  # Of the markers that this run has written.
 
     def write_markers(self, job: Any, pilot: str, queue_id: str, task_id: int) -> None:
+        marker = _Marker(pilot, queue_id, task_id, self._real_path, self._inode)
         for path in self._list_paths(job.output):
-            path.write_bytes(msgspec.json.encode((pilot, queue_id, task_id)))
+            path.write_bytes(msgspec.json.encode(marker))
+            self._own_names.add(path.name)
 
     def delete_markers(self, job: Any) -> None:
         for path in self._list_paths(job.output):
             path.unlink(missing_ok=True)
 
     def list_marked_files(self, files: Iterable[Any]) -> list[Any]:
-        names = set(os.listdir(self._directory))
+        """Return those of `files` that have the marker of an earlier run."""
+        names = set(os.listdir(self._directory)) - self._own_names
         return [file for file in files if hash_path(file) in names] if names else []
 
     def cancel_earlier_tasks(self, files: Iterable[Any]) -> None:
@@ -39,8 +53,9 @@ class TaskMarkers:
         task_ids: dict[tuple[str, str], set[int]] = defaultdict(set)
         for path in self._list_paths(files):
             with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # A kill can leave it empty.
-                pilot, queue_id, task_id = msgspec.json.decode(path.read_bytes(), type=tuple[str, str, int])
-                task_ids[pilot, queue_id].add(task_id)
+                marker = msgspec.json.decode(path.read_bytes(), type=_Marker)
+                if marker.path == self._real_path or marker.inode == self._inode:
+                    task_ids[marker.pilot, marker.queue_id].add(marker.task_id)
         for (pilot, queue_id), ids in task_ids.items():
             with QueueClient(self._config_path) as client, contextlib.suppress(NotFoundError):
                 client.queue_ids[pilot] = queue_id

@@ -43,7 +43,7 @@ class HiddenDirectory:
         while paths:
             identity = linux.read_file_identity(self._descriptor, os.fsencode(path := paths.pop()))
             private_path = f"{self._directory}/{path}"
-            if identity is None or not os.path.lexists(private_path) or _is_empty_directory(private_path):
+            if identity is None or not os.path.lexists(private_path) or is_empty_directory(private_path):
                 continue
             if self.is_own_or_mounted(path):
                 return True
@@ -69,7 +69,7 @@ class HiddenDirectory:
         return os.access(f"{path}/.", os.X_OK, dir_fd=self._descriptor)
 
 
-def _is_empty_directory(path: str) -> bool:
+def is_empty_directory(path: str) -> bool:
     if not os.path.islink(path):
         with contextlib.suppress(OSError), os.scandir(path) as entries:
             return next(entries, None) is None

@@ -1,0 +1,55 @@
+"""Handles the files that a call leaves open. An idle worker is killed, so its exit flushes none."""
+
+import contextlib
+import fcntl
+import gc
+import io
+import os
+import stat
+import weakref
+
+_BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+
+
+class OpenFiles:
+    def __init__(self) -> None:
+        self._log_status = os.fstat(2)
+        self._inodes: dict[int, int] = {}  # By writable descriptor, at the latest search for `_files`.
+        self._files: list[weakref.ref[io.IOBase]] = []
+
+    def replace_log(self, log_descriptor: int) -> None:
+        """Redirect each descriptor of the previous attempt's log, as from `open("/dev/stderr")`."""
+        for descriptor in self._inodes:
+            with contextlib.suppress(OSError):  # The garbage collector has closed it.
+                if os.path.samestat(os.fstat(descriptor), self._log_status):
+                    os.dup2(log_descriptor, descriptor, os.get_inheritable(descriptor))
+        self._log_status = os.fstat(log_descriptor)
+
+    def flush_files(self) -> None:
+        """Flush the file objects of regular files and of the log, or raise OSError."""
+        inodes = self._read_writable_inodes()
+        files = [reference() for reference in self._files]
+        if inodes != self._inodes or any(_get_descriptor(file) is None for file in files):
+            objects = gc.get_objects() if inodes else []  # Too slow for each call.
+            files = [each for each in objects if issubclass(type(each), _BUFFERED_TYPES)]
+        open_files = [file for file in files if file is not None and _get_descriptor(file) in inodes]
+        self._inodes, self._files = inodes, [weakref.ref(file) for file in open_files]
+        for file in open_files:
+            file.flush()
+
+    def _read_writable_inodes(self) -> dict[int, int]:
+        inodes = {}
+        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2}:
+            with contextlib.suppress(OSError):  # The listing's own descriptor is closed.
+                if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                    status = os.fstat(descriptor)
+                    if stat.S_ISREG(status.st_mode) or os.path.samestat(status, self._log_status):
+                        inodes[descriptor] = status.st_ino
+        return inodes
+
+
+def _get_descriptor(file: io.IOBase | None) -> int | None:
+    try:
+        return None if file is None else file.fileno()
+    except Exception:  # It is closed or detached, or wraps an arbitrary object without a descriptor.
+        return None
