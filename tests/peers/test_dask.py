@@ -14,6 +14,7 @@ import numpy
 import pandas
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from nodelease import Executor, InvalidInputError, NodeleaseError
 from nodelease.integrations import dask_hidden_entries
@@ -274,12 +275,16 @@ def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
     assert path.read_text().split() == list("012" if has_appended else "0132")
 
 
-def test_scale_and_adapt_take_the_options_of_dask(client):
+def test_scale_and_adapt_take_the_options_of_dask(client, monkeypatch):
     def wait_for_workers(count):
         wait_until(lambda: len(cluster.scheduler.workers) == count, TIMEOUT_S, f"{count} workers")
 
     with NodeleaseCluster("peers", host="127.0.0.1", worker_count=0) as cluster:
-        cluster.scale(memory="1MB")
+        with pytest.raises(InvalidInputError, match="report no size"):
+            cluster.scale(memory="1GB")
+        nodes = [replace(node, memory_mb=1000) for node in client.list_nodes()]
+        monkeypatch.setattr(type(client), "list_nodes", lambda _: nodes)
+        cluster.scale(memory="1GB")
         wait_for_workers(1)
         cluster.scale(cores=3)
         wait_for_workers(2)
