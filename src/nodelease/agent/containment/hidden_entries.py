@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from nodelease import linux
 
@@ -18,10 +18,13 @@ class HiddenDirectory:
         self._directory = directory
         self._descriptor = machine_descriptor
 
-    def list_candidate_names(self, path: str = ".") -> set[str]:
-        """Return at least the names that both have, in time proportional to the smaller directory."""
+    def list_candidate_names(self, path: str, is_relevant: Callable[[str], bool] = bool) -> set[str]:
+        """Return at least the relevant names that both have, in time proportional to the smaller directory.
+
+        Without a relevant private name, the machine's directory is not read. A read waits for mounts on it.
+        """
         with contextlib.ExitStack() as stack:
-            listings: list[Iterator[os.DirEntry[str]]] = []
+            listings: list[Iterator[str]] = []
             for full_path in (f"{self._directory}/{path}", f"/proc/self/fd/{self._descriptor}/{path}"):
                 try:
                     stack.callback(os.close, descriptor := os.open(full_path, _LIST_FLAGS))
@@ -29,12 +32,13 @@ class HiddenDirectory:
                     continue
                 except (FileNotFoundError, NotADirectoryError):
                     return set()
-                listings.append(stack.enter_context(os.scandir(descriptor)))
+                entries = stack.enter_context(os.scandir(descriptor))
+                listings.append(entry.name for entry in entries if is_relevant(entry.name))
             names: list[set[str]] = [set() for _ in listings]
             for index in itertools.cycle(range(len(listings))):
-                if (entry := next(listings[index], None)) is None:
+                if (name := next(listings[index], None)) is None:
                     return names[index]
-                names[index].add(entry.name)
+                names[index].add(name)
         return set()
 
     def is_write_hidden(self, name: str) -> bool:

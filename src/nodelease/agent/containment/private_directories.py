@@ -7,6 +7,7 @@ so a command fails if a private entry has hidden the machine's entry of that nam
 
 import contextlib
 import fcntl
+import functools
 import glob
 import logging
 import os
@@ -207,14 +208,16 @@ class PrivateDirectories:
     def _resolve_conflicts(self) -> None:
         """Remove each private entry that hides one which the owner could have written on the machine."""
         for directory, hidden in self._hidden_directories.items():
-            for name in filter(_is_shareable, hidden.list_candidate_names()):
-                if (directory, name) in self._mounted_files or name.startswith(_RUNTIME_PREFIXES):
-                    continue
+            for name in hidden.list_candidate_names(".", functools.partial(self._can_conflict, directory)):
                 if hidden.is_write_hidden(name):
                     if hidden.is_own_or_mounted(name):
                         self._share_entries({(directory, name)})
                     else:
                         self._remove_private_entry(f"{directory}/{name}")  # Another user's must be named.
+
+    def _can_conflict(self, directory: str, name: str) -> bool:
+        is_mounted = (directory, name) in self._mounted_files
+        return _is_shareable(name) and not is_mounted and not name.startswith(_RUNTIME_PREFIXES)
 
     def _keeps_private_entry(self, directory: str, name: str) -> bool:
         """Return whether a command that names the entry means the private one, or raise ValueError."""
