@@ -12,7 +12,7 @@ from nodelease.pilot import views
 from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
-from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from nodelease.protocol.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
@@ -114,9 +114,17 @@ class TaskRoutes:
         finally:
             self._open_body_bytes -= body_bytes
 
+    def _require_pilot_user(self, request: web.Request) -> None:
+        """Refuse an administrator too: the pilot's user could read the command's environment."""
+        if (user := self._service.get_allocation().user) != get_principal(request).user:
+            raise ForbiddenError(
+                f"only {user=} can start commands in pilot {self._service.name}: they run under that account"
+            )
+
     async def _submit_tasks(
         self, request: web.Request, body: Submission, staging_directory: StagingDirectory = ""
     ) -> Receipt:
+        self._require_pilot_user(request)
         async with self._service.admit_submission():
             return await self._tasks.submit_tasks(body, staging_directory, _get_call_id(request))
 
@@ -161,6 +169,7 @@ class TaskRoutes:
         return await self._tasks.delete_stdout_files(body.task_ids)
 
     async def _start_workers(self, request: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
+        self._require_pilot_user(request)
         return await self._tasks.change_workers(
             _get_call_id(request), lambda: self._tasks.start_workers(body)
         )
