@@ -12,7 +12,8 @@ from pathlib import Path
 from nodelease.files import replace_synced_file, sync_path
 
 MARKER_DIRECTORY_NAME = ".schedulers"
-MARKED_SITE_KEY = "marked-site"  # It is in the store once a shared directory has had most markers.
+# It is in the store once a shared directory has had most markers, with one scheduler name per line.
+MARKED_SITE_KEY = "marked-site"
 
 
 def create_marker(directory: Path, scheduler_name: str, subdirectory: str = MARKER_DIRECTORY_NAME) -> None:

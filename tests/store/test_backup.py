@@ -307,3 +307,12 @@ async def test_marked_site_takes_no_nonempty_mount_point_for_a_shared_directory(
         await restore_backup(*arguments, 1)
     (tmp_path / "archive/segment").write_bytes(b"tasks")  # The copy replaces a lost archive.
     assert await restore_backup(*arguments, 1) == 1
+
+
+async def test_repeated_backup_deletes_only_the_files_of_deleted_queues(single_store, tmp_path):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    (tmp_path / "store.db.archive/p-a.segment1.1").touch()
+    async with single_store.create_client() as client:
+        await client.put("queues/p-a/log/1", b"\x04")
+        await create_site_backup(config, client, tmp_path / "store.db")
+    assert [path.name for path in (tmp_path / "store.db.archive").iterdir()] == ["p-a.segment1.1"]

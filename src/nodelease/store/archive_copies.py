@@ -35,12 +35,25 @@ async def is_archive_unused(client: StoreClient) -> bool:
     return True
 
 
-async def list_referenced_files(client: StoreClient, list_queue_files: QueueFileLister) -> list[str]:
+async def _list_queue_ids(client: StoreClient) -> set[str]:
     queue_ids: set[str] = set()
     async for _, page in client.iterate_pages(*get_prefix_range("queues/")):
         matches = (_LOG_KEY_PATTERN.match(entry.key) for entry in page.kvs)
         queue_ids.update(match[1].decode() for match in matches if match)
+    return queue_ids
+
+
+async def list_referenced_files(client: StoreClient, list_queue_files: QueueFileLister) -> list[str]:
+    queue_ids = await _list_queue_ids(client)
     return [name for each in sorted(queue_ids) for name in await list_queue_files(client.get_prefix, each)]
+
+
+async def list_deleted_queue_files(client: StoreClient, archive_path: Path, copy_path: Path) -> list[Path]:
+    """Return the files that only the copy has, except an existing queue's: the archive may have lost those."""
+    paths = [path for path in copy_path.glob("[!.]*") if os.path.isfile(path)]
+    paths = [path for path in paths if not os.path.exists(archive_path / path.name)]
+    queue_ids = tuple(await _list_queue_ids(client)) if paths else ()
+    return [path for path in paths if not path.name.startswith(queue_ids)]
 
 
 def get_archive_copy_path(backup_path: Path) -> Path:

@@ -17,7 +17,7 @@ from aetcd import rpc
 from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
-from nodelease.directory_markers import MARKED_SITE_KEY, require_shared_directory
+from nodelease.directory_markers import MARKED_SITE_KEY, require_marker_majority, require_shared_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
@@ -27,6 +27,7 @@ from nodelease.store.archive_copies import (
     copy_missing_files,
     get_archive_copy_path,
     is_archive_unused,
+    list_deleted_queue_files,
     list_referenced_files,
 )
 from nodelease.store.binary import find_restore_program
@@ -83,6 +84,7 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
             errors.append(str(error))
 
     was_unused = await is_archive_unused(client)  # Schedulers of release 0.4.0 mark no empty directory.
+    obsolete_paths = await list_deleted_queue_files(client, archive_directory, get_archive_copy_path(path))
     for _ in range(2):  # The second pass is short, so it ends just before the snapshot begins.
         await asyncio.to_thread(copy_archive)
     backup = await create_backup(client, path, copy_archive)
@@ -91,6 +93,8 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
             f"wrote {path}, but its copy of archive_directory is incomplete: {errors[0]}; "
             "repeat the backup as root on a machine that mounts that directory"
         )
+    for obsolete_path in obsolete_paths:  # Only the replaced backup has referred to them.
+        obsolete_path.unlink(missing_ok=True)
     return backup
 
 
@@ -161,13 +165,13 @@ async def restore_backup(
         with run_child_etcd(command) as process:
             async with StoreClient(config, name, [staging_member]) as client:
                 source_generation = await _read_source_generation(client, process)
-                is_marked = await client.get(MARKED_SITE_KEY) is not None
+                marker_names = (await client.get(MARKED_SITE_KEY) or b"").decode().splitlines()
                 if generation is None and await client.get_entry(LEADER_KEY) is not None:
-                    _require_generation_records(config, is_marked=is_marked)
+                    _require_generation_records(config, marker_names)
                 generation = _select_generation(config, name, digest, source_generation, generation)
                 if list_queue_files is not None and not source.is_dir():
                     await _require_archived_files(
-                        config, client, source, list_queue_files, is_marked=is_marked
+                        config, client, source, list_queue_files, is_marked=bool(marker_names)
                     )
                 await clear_space_alarms(client)
                 try:  # Exactly these writes, so that all members restore the same revisions.
@@ -181,7 +185,7 @@ async def restore_backup(
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
         for path in _list_source_paths(source):
-            _restore_archive(config, path, is_marked=is_marked)
+            _restore_archive(config, path, marker_names)
         _record_generation(config, name, digest, generation)
         (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
         if is_repeatable:
@@ -208,11 +212,18 @@ def _read_revocations(config: SiteConfig) -> list[tuple[bytes, bytes]]:
         raise InvalidInputError(f"cannot read the revoked tokens in {directory}: {error}") from None
 
 
-def _require_generation_records(config: SiteConfig, *, is_marked: bool) -> None:
+def _require_mount(config: SiteConfig, directory: str, marker_names: list[str], *, is_marked: bool) -> None:
+    """Accept the markers of the backup's schedulers, `marker_names`, too: new ones have not started yet."""
+    if marker_names:
+        with contextlib.suppress(OSError):
+            require_marker_majority(Path(directory), marker_names)
+            return
+    require_shared_directory(Path(directory), [each.name for each in config.scheduler], is_marked=is_marked)
+
+
+def _require_generation_records(config: SiteConfig, marker_names: list[str]) -> None:
     try:
-        require_shared_directory(
-            Path(config.output_directory), [each.name for each in config.scheduler], is_marked=is_marked
-        )
+        _require_mount(config, config.output_directory, marker_names, is_marked=bool(marker_names))
     except OSError as error:
         raise InvalidInputError(
             f"output_directory records the generations and revoked tokens: {error}; mount it, or, if it is "
@@ -252,16 +263,15 @@ async def _require_archived_files(
         )
 
 
-def _restore_archive(config: SiteConfig, source: Path, *, is_marked: bool) -> None:
+def _restore_archive(config: SiteConfig, source: Path, marker_names: list[str]) -> None:
     copy_path = get_archive_copy_path(source)
     if config.archive_directory is None or not any(copy_path.glob("[!.]*")):
         return
     try:
         # A copy that has replaced a lost archive has no markers yet.
-        is_marked &= not all(Path(config.archive_directory, p.name).exists() for p in copy_path.glob("[!.]*"))
-        require_shared_directory(
-            Path(config.archive_directory), [each.name for each in config.scheduler], is_marked=is_marked
-        )
+        is_copy = all(Path(config.archive_directory, p.name).exists() for p in copy_path.glob("[!.]*"))
+        is_marked = bool(marker_names) and not is_copy
+        _require_mount(config, config.archive_directory, marker_names, is_marked=is_marked)
         copy_missing_files(copy_path, Path(config.archive_directory))
     except OSError as error:
         raise InvalidInputError(

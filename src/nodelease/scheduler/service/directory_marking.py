@@ -48,7 +48,7 @@ class MarkerWriter:
                     await client.put(key, os.fsencode(self._mount_point))
                     stored_mount_point = self._mount_point
                 if self._verified_id is not None and not is_recorded:
-                    await client.put(MARKED_SITE_KEY, b"1")
+                    await client.put(MARKED_SITE_KEY, "\n".join(self._scheduler_names).encode())
                     is_recorded = True
                 last_error = ""
             except (OSError, UnavailableError) as error:
