@@ -202,3 +202,20 @@ def test_purge_deletes_the_output_of_a_lost_attempt_of_version_3():
 
     asyncio.run(purge_tasks(queue, TaskSelection(), delete_outputs))
     assert deleted_paths
+
+
+def test_failed_listing_does_not_hold_dependents_of_other_directories(tmp_path):
+    queue, store = TaskQueue(), MemoryStore()
+    directories = [str(tmp_path / name / ".attempts-p") for name in ("unreadable", "readable")]
+    for directory in directories:
+        append_success(queue, directory, is_version_3=True)
+    (tmp_path / "unreadable").rename(tmp_path / "moved")
+    (tmp_path / "unreadable").symlink_to("unreadable")  # ELOOP, also for root.
+    asyncio.run(store_value(store, LIST_NAME, directories))
+    publisher = Publisher(store, store, queue, InProcessPublisher())
+    asyncio.run(publisher.recover())
+    asyncio.run(publisher.retry_publications(lambda: asyncio.sleep(0)))
+    assert [queue.find_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [1, None]
+    (tmp_path / "unreadable").unlink()
+    asyncio.run(publisher.retry_publications(lambda: asyncio.sleep(0)))
+    assert queue.find_unpublished_task([(1, 2)]) is None

@@ -20,6 +20,7 @@ from nodelease.pilot.log.values import ValueStorage, load_value, store_value
 from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.records import Ended, Record, Staged
+from nodelease.pilot.queue.states import IS_SUCCEEDED
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
@@ -34,6 +35,7 @@ RECOVERY_TIMEOUT_S = 2.0  # For that lookup, which may read the archive.
 MAX_REQUEST_ATTEMPT_COUNT = 50  # So that a slow file system still answers within `REPLY_TIMEOUT_S`.
 RETRY_INTERVAL_S = 2.0
 MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
+MAX_SCANNED_TASK_COUNT = 50_000  # In one interval.
 # Twice the default `acdirmax` of NFS. An attempt fails if its result is absent, or refused, for this long.
 MISSING_TIMEOUT_S = 120.0
 
@@ -178,10 +180,24 @@ class Publisher:
         await self._publish_attempts(attempts)
         if self._unlisted_directories:
             await self._publish_staged_attempts(wait_for_commit)
+            with contextlib.suppress(NodeleaseError):  # The archive may be unreadable.
+                await self._scan_unlisted_tasks()
         queue.restore_deferred_tasks()
         if self._has_former_list and not (self._unlisted_directories or unpublished):
             await store_value(self._storage, LIST_NAME, None)
             self._has_former_list = False
+
+    async def _scan_unlisted_tasks(self) -> None:
+        """Lower `unlisted_stop_id`, so that an unlisted directory delays only its own tasks' dependents."""
+        queue = self._queue
+        id_ranges = queue.states.list_runs(range(1, queue.unlisted_stop_id or 1), IS_SUCCEEDED)
+        task_ids = itertools.chain.from_iterable(map(reversed, reversed(id_ranges)))
+        for task_id in itertools.islice(task_ids, MAX_SCANNED_TASK_COUNT):
+            task = await views.find_status(queue, task_id)
+            if task and task.entry.spec.environment.get(STAGING_VARIABLE) in self._unlisted_directories:
+                queue.unpublished_attempts[task_id] = _describe_attempt(task, queue.generation_base)
+            queue.unlisted_stop_id = task_id
+            await queue.source.yield_control()
 
     async def write_batch(self, records: list[Record]) -> None:
         """It does not wait for a publication."""
@@ -226,6 +242,10 @@ class Publisher:
             if wait_for_commit is not None:
                 await wait_for_commit()
             await self._publish_attempts(attempts)
+        listed_ids, unpublished = {each.task_id for each in attempts}, self._queue.unpublished_attempts
+        for task_id in unpublished.keys() - listed_ids:
+            if unpublished[task_id].staging_directory in reply.staged_task_ids:
+                del unpublished[task_id]  # `_scan_unlisted_tasks` has added it.
         self._unlisted_directories = [d for d in self._unlisted_directories if d not in reply.staged_task_ids]
         if self._unlisted_directories:
             self._queue.publication_error = reply.errors[0]
