@@ -30,6 +30,8 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
     record = run.record
     if state == "refused" and record.restart_count:  # Its grant was final.
         state, reason = "failed", f"{record.reason}; restart {record.restart_count} got no nodes: {reason}"
+    elif state == "refused" and record.generation_base < ledger.generation_base:
+        state, reason = "failed", f"it may have run before the store was restored; since then: {reason}"
     record.state, record.reason, record.end_time_s = state, reason, ledger.now_s
     if state == "refused" and record.urgent and run.transfer and run.transfer.nodes:
         record.urgent.secured_node_count = 0  # The batch system did not pass them on.
