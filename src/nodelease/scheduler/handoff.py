@@ -28,6 +28,7 @@ ANSWER_TIMEOUT_FRACTION = 2 / 3
 # A node whose latest round trip is older is probed again before the commit. The allowed age grows with
 # the handoff, as do its ordinary duration and the cost of the probes.
 MIN_PROOF_AGE_S, PROOF_AGE_PER_NODE_S, MAX_PROOF_AGE_S = 0.1, 0.001, 1.0
+RESTORED_JOB_INTERVAL_S = 1.0  # Between the checks of whether a job of a restored backup may start.
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
 
@@ -189,8 +190,21 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
                 secured_count = len(handoff.ready) if is_in_time else 0
                 close_handoff(ledger, handoff)
                 refuse_request(ledger, run, secured_count)
+        elif handoff.is_complete and _may_have_unrecorded_ranks(ledger, demand):
+            ledger.timers.set("restored_jobs", ledger.now_s + RESTORED_JOB_INTERVAL_S, ledger.request_plan)
         elif handoff.is_complete and not _reprobe_nodes(ledger, handoff, demand):
             _commit_handoff(ledger, handoff, demand)
+
+
+def _may_have_unrecorded_ranks(ledger: Ledger, demand: Demand) -> bool:
+    """A job that is queued in a restored backup may have started since, on any node."""
+    run, base, timeouts = ledger.open_runs.get(demand.id), ledger.generation_base, ledger.timeouts
+    if run is None or run.record.urgent or run.record.generation_base >= base:
+        return False
+    if ledger.now_s >= ledger.greeted_time_s + timeouts.node_lease_s + timeouts.lease_margin_s:
+        return False  # A dead node must not stop the queue.
+    reports = (node.report for node in ledger.nodes.values())
+    return not all(r and (r.state == "clean" or (r.state == "owned" and r.epoch >= base)) for r in reports)
 
 
 def commit_urgent_handoffs(ledger: Ledger) -> None:
