@@ -1,5 +1,7 @@
 import itertools
 
+import pytest
+
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.scheduler.owners.runs import get_output_path
 from tests.scheduler.harness import Cluster
@@ -29,3 +31,25 @@ def test_run_after_a_restore_has_its_own_log_directory():
     [run] = ledger.runs.values()
     directory_number = int(get_output_path(ledger, run, 0).removesuffix("/0.log").rpartition("-")[2])
     assert directory_number >> GENERATION_SHIFT == 2  # The sequence number has the generation too.
+
+
+@pytest.mark.parametrize(
+    "silence_s",
+    [5, pytest.param(300, marks=pytest.mark.xfail(strict=True, reason="a job has no lease that expires"))],
+)
+def test_restored_job_does_not_start_while_a_silent_node_may_run_it(silence_s):
+    cluster = Cluster(2, urgent_headroom_nodes=0)
+    blocking_id, job_id = cluster.submit_job(2, 600), cluster.submit_job(1, 600)
+    backup = dict(cluster.store)
+    cluster.finish_run(blocking_id)
+    cluster.advance_time(2)
+    [name] = cluster.get_run(job_id).nodes
+    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = True
+    cluster.store = backup
+    restore_ledger(cluster)
+    cluster.advance_time(silence_s)
+    assert cluster.get_run(job_id).nodes == []
+    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = False
+    cluster.connect_agent(name)
+    cluster.advance_time(5)
+    assert cluster.get_run(job_id).state == "running"
