@@ -26,6 +26,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
     from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
+QUEUE_ATTRIBUTE = "user.nodelease.queue"  # Of an attempt's directory: its queue id.
 STALE_RETRY_DURATION_S = 1.0
 WRAPPER_ARGUMENT_COUNT = 4
 

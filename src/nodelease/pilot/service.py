@@ -18,6 +18,7 @@ from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.publisher_process import PublisherPool
+from nodelease.pilot.restored_results import ResultRestorer
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
     LeaseRenewed,
@@ -194,9 +195,10 @@ class PilotService(PilotDriver):
         )
         log = QueueLog(storage, allocation.queue_id)
         queue = await retry_call(log.recover_queue)
-        self.publisher = publisher = Publisher(
-            log, storage, queue, PublisherPool(allocation.user), self._get_node_health
-        )
+        process = PublisherPool(allocation.user)
+        restorer = ResultRestorer(queue, allocation.queue_id, storage, process)
+        await restorer.restore_results(get_generation_base(self._incarnation))
+        self.publisher = publisher = Publisher(log, storage, queue, process, self._get_node_health)
         await publisher.recover()
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})

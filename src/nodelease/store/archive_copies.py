@@ -49,7 +49,7 @@ async def list_referenced_files(client: StoreClient, list_queue_files: QueueFile
 
 
 async def list_deleted_queue_files(client: StoreClient, archive_path: Path, copy_path: Path) -> list[Path]:
-    """Return the files that only the copy has, except an existing queue's: the archive may have lost those."""
+    """Return the files that only the copy has, except an existing queue's, which may have been lost."""
     paths = [path for path in copy_path.glob("[!.]*") if os.path.isfile(path)]
     paths = [path for path in paths if not os.path.exists(archive_path / path.name)]
     queue_ids = tuple(await _list_queue_ids(client)) if paths else ()

@@ -9,10 +9,9 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.result_directories import get_attempt_directory, move_directory
+from nodelease.result_directories import QUEUE_ATTRIBUTE, get_attempt_directory, move_directory
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
-_QUEUE_ATTRIBUTE = "user.nodelease.queue"
 
 
 def create_attempt_directory(
@@ -26,7 +25,7 @@ def create_attempt_directory(
     if result_path.exists():
         if not target.is_restored:
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
-        if _read_attribute(result_path, _QUEUE_ATTRIBUTE) != queue_id.encode() and _may_be_foreign(
+        if _read_attribute(result_path, QUEUE_ATTRIBUTE) != queue_id.encode() and _may_be_foreign(
             result_path, queue_path
         ):
             raise ValueError(
@@ -42,7 +41,7 @@ def create_attempt_directory(
         shutil.rmtree(path)
         _create_directories(path, umask)
     with contextlib.suppress(OSError):  # NFSv3 has no extended attributes.
-        os.setxattr(path, _QUEUE_ATTRIBUTE, queue_id.encode())
+        os.setxattr(path, QUEUE_ATTRIBUTE, queue_id.encode())
     if not queue_path.exists():
         with contextlib.suppress(FileExistsError):  # Another node's earlier time must stay.
             queue_path.touch(exist_ok=False)

@@ -1,0 +1,97 @@
+"""After a restore, makes the result directories agree with the restored queue.
+
+An unfinished task's `DIRECTORY/ID` becomes `before-restore-ID.EPOCH` in its staging directory. A recorded
+success gets back the result that an earlier restore has moved there.
+"""
+
+import logging
+import os
+import re
+from collections import defaultdict
+
+from nodelease.pilot import views
+from nodelease.pilot.log.values import ValueStorage
+from nodelease.pilot.publisher import MAX_REQUEST_ATTEMPT_COUNT
+from nodelease.pilot.publisher_process import PublisherPool
+from nodelease.pilot.queue.states import IS_UNPURGED
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.publication import PublicationReply, PublicationRequest
+from nodelease.result_directories import STAGING_VARIABLE
+
+_DISPLACED_PATTERN = re.compile(r"before-restore-([0-9]+)\.([0-9]+)")
+
+_logger = logging.getLogger(__name__)
+
+
+class ResultRestorer:
+    def __init__(
+        self, queue: TaskQueue, queue_id: str, storage: ValueStorage, process: PublisherPool
+    ) -> None:
+        self._queue, self._queue_id, self._storage, self._process = queue, queue_id, storage, process
+
+    async def restore_results(self, generation_base: int) -> None:
+        """Call it before `Restored` is appended, so that a successor repeats it."""
+        if generation_base <= self._queue.generation_base:
+            return
+        for directory, id_ranges in (await self._list_directories()).items():
+            try:
+                moves = await self._list_moves(directory, id_ranges, generation_base)
+                for start in range(0, len(moves), MAX_REQUEST_ATTEMPT_COUNT):
+                    await self._apply_moves(directory, dict(moves[start : start + MAX_REQUEST_ATTEMPT_COUNT]))
+            except NodeleaseError as error:  # One directory must not stop the queue.
+                _logger.warning("cannot restore the results of %s: %s", directory, error)
+
+    async def _list_directories(self) -> dict[str, list[range]]:
+        """Return the task ids by staging directory."""
+        queue, id_ranges, start_id = self._queue, defaultdict(list), 1
+        try:
+            while task_id := queue.states.find_id(range(start_id, queue.next_id), IS_UNPURGED):
+                entry = await queue.blocks.load_entry(task_id)
+                if entry and STAGING_VARIABLE in entry.spec.environment:
+                    id_ranges[entry.spec.environment[STAGING_VARIABLE]].append(entry.ids)
+                start_id = entry.ids.stop if entry else task_id + 1
+                await queue.source.yield_control()
+        except NodeleaseError as error:
+            _logger.warning("cannot list the result directories after the restore: %s", error)
+        return id_ranges
+
+    async def _list_moves(self, directory: str, id_ranges: list[range], epoch: int) -> list[tuple[str, str]]:
+        reply = await self._send_request(directory, PublicationRequest(restored_directory=directory))
+        result_names, displaced_epochs, moves = set(reply.result_names), defaultdict(list), []
+        for match in filter(None, map(_DISPLACED_PATTERN.fullmatch, reply.staging_names)):
+            displaced_epochs[match[1]].append(int(match[2]))
+        for ids in id_ranges if result_names or displaced_epochs else ():
+            entry = await self._queue.blocks.load_entry(ids.start)
+            for task_id in ids:
+                await self._queue.source.yield_control()
+                name = str((entry and entry.get_original_id(task_id)) or task_id)
+                path, state = f"{os.path.dirname(directory)}/{name}", self._queue.get_state(task_id)
+                task = self._queue.unfinished_tasks.get(task_id)
+                has_success = state == "succeeded" or (task is not None and task.is_staged)
+                if name in result_names:
+                    if state in ("queued", "running") and not has_success:
+                        moves.append((path, f"{directory}/before-restore-{name}.{epoch}"))
+                elif has_success and name in displaced_epochs:
+                    task = await views.load_status(self._queue, task_id)
+                    outcome = task.history[-1].outcome
+                    if later_epochs := [each for each in displaced_epochs[name] if each > outcome.epoch]:
+                        # An undone attempt may have the recorded one's name, and must not be published.
+                        attempt_path = f"{directory}/{task_id}.{outcome.attempt_id.attempt}"
+                        moves.append((attempt_path, f"{attempt_path}-undone{epoch}"))
+                        moves.append((f"{directory}/before-restore-{name}.{min(later_epochs)}", path))
+        return moves
+
+    async def _apply_moves(self, directory: str, targets: dict[str, str]) -> None:
+        """The fenced write proves that no inode is that of a successor's result."""
+        request = PublicationRequest(inspected_paths=list(targets), queue_id=self._queue_id)
+        inodes = (await self._send_request(directory, request)).inodes
+        await self._storage.write_value("restored_results", None)
+        moves = [(path, targets[path], inode) for path, inode in inodes.items()]
+        await self._send_request(directory, PublicationRequest(moves=moves))
+
+    async def _send_request(self, directory: str, request: PublicationRequest) -> PublicationReply:
+        reply = await self._process.send_request(directory, request)
+        if reply.errors:
+            raise NodeleaseError(reply.errors[0])
+        return reply
