@@ -8,7 +8,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import IO
 
@@ -83,27 +83,40 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
         except OSError as error:
             errors.append(str(error))
 
+    def create_copy_error(prefix: str) -> NodeleaseError:
+        return NodeleaseError(
+            f"{prefix} copy of archive_directory is incomplete: {errors[0]}; "
+            "repeat the backup as root on a machine that mounts that directory"
+        )
+
+    async def check_replacement() -> None:
+        if errors and was_unused and await is_archive_unused(client):
+            errors.clear()
+        if errors and path.exists():
+            raise create_copy_error(f"kept the previous {path}, because the new backup's")
+
     was_unused = await is_archive_unused(client)  # Schedulers of release 0.4.0 mark no empty directory.
     obsolete_paths = await list_deleted_queue_files(client, archive_directory, get_archive_copy_path(path))
     for _ in range(2):  # The second pass is short, so it ends just before the snapshot begins.
         await asyncio.to_thread(copy_archive)
-    backup = await create_backup(client, path, copy_archive)
-    if errors and not (was_unused and await is_archive_unused(client)):
-        raise NodeleaseError(
-            f"wrote {path}, but its copy of archive_directory is incomplete: {errors[0]}; "
-            "repeat the backup as root on a machine that mounts that directory"
-        )
+    backup = await create_backup(client, path, copy_archive, check_replacement)
+    if errors:
+        raise create_copy_error(f"wrote {path}, but its")
     for obsolete_path in obsolete_paths:  # Only the replaced backup has referred to them.
         obsolete_path.unlink(missing_ok=True)
     return backup
 
 
 async def create_backup(
-    client: StoreClient, path: Path, on_start: Callable[[], None] | None = None
+    client: StoreClient,
+    path: Path,
+    on_start: Callable[[], None] | None = None,
+    check_replacement: Callable[[], Awaitable[None]] | None = None,
 ) -> Backup:
     """Write an etcd snapshot that contains every write acknowledged before this call.
 
-    `on_start` runs in a thread once the snapshot's content is fixed.
+    `on_start` runs in a thread once the snapshot's content is fixed. If `check_replacement` raises, which
+    runs after the download, `path` stays as it was.
     """
     await client.get_entry(GENERATION_KEY)  # Waits for a quorum, and prefers a member that responds.
     channel, differing_channels = client.preferred_channel, await list_differing_members(client)
@@ -120,6 +133,8 @@ async def create_backup(
                 if on_start is not None and not file.tell():
                     await asyncio.to_thread(on_start)
                 file.write(part.blob)
+            if check_replacement is not None:
+                await check_replacement()
     except grpc.RpcError as error:
         raise UnavailableError(
             f"member {channel.member.name} failed in the backup: {error.details()}"
