@@ -31,6 +31,7 @@ NODES_PER_SEGMENT_EVENT = (
 )
 MOVE_INTERVAL_S = 10.0  # Between attempts to move segments from the store to `archive_directory`.
 WORK_INTERVAL_S = 300.0  # Between the events with pilots' completed and killed slot-seconds.
+FIRST_WORK_DELAY_S = 10.0  # From an election until those events, so that the pilots have renewed.
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
 SEGMENT_NODE_NAME_COUNT = 200_000
 EXPIRY_LOOKAHEAD_S = 60.0  # After an outage, the next leader ends the expired grants within this time.
@@ -75,18 +76,21 @@ class EventLog:
         self._save_checkpoint(history.encode())
 
     async def run(self, decode_values: ValueDecoder) -> None:
+        has_earlier_pilots = bool(self._ledger.pilots)
         while not self._checkpoint:
             try:
                 await self.load_checkpoint(decode_values)
             except UnavailableError as error:
                 _logger.warning("cannot read the event log's checkpoint yet: %s", error)
+        work_time_s = self._read_time_s() + (FIRST_WORK_DELAY_S if has_earlier_pilots else WORK_INTERVAL_S)
         for tick in itertools.count(1):
             await asyncio.sleep(SEAL_INTERVAL_S)
             while await self.seal_segment():
                 pass
             if tick % round(MOVE_INTERVAL_S / SEAL_INTERVAL_S) == 0:
                 await self.move_stored_segments()
-            if tick % round(WORK_INTERVAL_S / SEAL_INTERVAL_S) == 0:
+            if self._read_time_s() >= work_time_s:
+                work_time_s = self._read_time_s() + WORK_INTERVAL_S
                 await self.record_work()
 
     async def move_stored_segments(self) -> None:
@@ -156,7 +160,11 @@ class EventLog:
         return LedgerView(self._ledger, time.time() - self._read_time_s())
 
     async def _open_log(
-        self, is_needed: Callable[[int, float], bool] | None, *, skips_gaps: bool = False
+        self,
+        is_needed: Callable[[int, float], bool] | None,
+        *,
+        skips_gaps: bool = False,
+        view: LedgerView | None = None,
     ) -> tuple[History, AsyncIterator[Event]]:
         """Return the history before the first needed segment, and the events from there on.
 
@@ -164,7 +172,7 @@ class EventLog:
         """
         if not self._checkpoint:
             raise UnavailableError("the event log is not loaded yet")
-        archive, view, records = self._archive, self._create_view(), list(self._ledger.events)
+        archive, view, records = self._archive, view or self._create_view(), list(self._ledger.events)
         clock_id = self._ledger.clock_id
         history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s, clock_id)
         sealed_sequence, get_correction, names = history.sequence, history.get_correction, []
@@ -202,10 +210,12 @@ class EventLog:
 
         return history, iterate_events(history.sequence)
 
-    async def _open_log_at(self, unix_time: float | None) -> tuple[History, AsyncIterator[Event]]:
+    async def _open_log_at(
+        self, unix_time: float | None, view: LedgerView | None = None
+    ) -> tuple[History, AsyncIterator[Event]]:
         if unix_time is None:
-            return await self._open_log(None)
-        history, events = await self._open_log(lambda _, end_time: end_time > unix_time)
+            return await self._open_log(None, view=view)
+        history, events = await self._open_log(lambda _, end_time: end_time > unix_time, view=view)
         if unix_time < history.time:
             raise NotFoundError(
                 f"the event log does not cover {_format_time(unix_time)}; "
@@ -213,8 +223,8 @@ class EventLog:
             )
         return history, events
 
-    async def _replay_events(self, unix_time: float | None) -> History:
-        history, events = await self._open_log_at(unix_time)
+    async def _replay_events(self, unix_time: float | None, view: LedgerView) -> History:
+        history, events = await self._open_log_at(unix_time, view)
         stop_time = math.inf
         regranted_names: set[str] = set()
         async for event in events:
@@ -313,7 +323,8 @@ class EventLog:
         now = round(time.time(), 3)
         if until is not None and until >= now:
             until = None
-        history = await self._replay_events(until)
+        view = self._create_view()  # One clock offset, so that both replays round each time alike.
+        history = await self._replay_events(until, view)
         if until is None:
             for pilot in self._ledger.pilots.values():
                 history.apply_work(pilot.owner, pilot.record.user, _get_work(pilot))
@@ -324,7 +335,7 @@ class EventLog:
         before: dict[UsageKey, Usage] = {}
         start_time = min(max(since or 0.0, history.start_time), end_time)
         if start_time > history.start_time:
-            before = (await self._replay_events(start_time)).compute_usage(start_time)
+            before = (await self._replay_events(start_time, view)).compute_usage(start_time)
         return build_usage_report(start_time, end_time, before, after if start_time < end_time else {})
 
 
