@@ -260,7 +260,7 @@ def test_grants_carry_the_notice_before_their_end(fields, walltime_notice_s, loa
 
 @pytest.mark.parametrize(
     ("walltime_s", "fields", "expected_notice_s"),
-    [(6, {}, 2), (3, {"notice_s": 1.5}, 1.5), (2, {}, 0.5)],
+    [(6, {}, 2), (3, {"notice_s": 1.5}, 1.5), (2, {}, 0.5), (2.25, {}, 0.75), (3.5, {}, 2)],
 )
 def test_walltime_shortens_only_a_notice_that_would_fill_it(walltime_s, fields, expected_notice_s):
     cluster = Cluster(1)

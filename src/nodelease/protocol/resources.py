@@ -8,6 +8,7 @@ from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.message import Command, SignalTarget
 
 DEFAULT_NOTICE_S = 2.0
+MIN_LAUNCH_PERIOD_S = 1.5  # Of a walltime, before the default notice. It includes the pilot's startup.
 DEFAULT_SIGNAL_NUMBER = 15
 MAX_NODE_COUNT = 1_000_000
 MAX_RANKS_PER_NODE = 1024
@@ -64,8 +65,10 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     def get_end_notice_s(self) -> float:
         """Return the notice period before the end of the walltime, or of a loan.
 
-        A notice that would fill the whole walltime is shortened, so that tasks can start.
+        So that tasks can start, a short walltime shortens the default, and a stored notice that exceeds it.
         """
+        if self.notice_s <= DEFAULT_NOTICE_S:
+            return min(self.notice_s, max(self.walltime_s - MIN_LAUNCH_PERIOD_S, self.walltime_s / 4))
         return self.notice_s if self.notice_s < self.walltime_s else self.walltime_s / 4
 
 
