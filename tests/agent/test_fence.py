@@ -492,7 +492,7 @@ def test_attempt_with_unsaved_files_runs_for_its_pilot_but_delays_no_handoff():
 @pytest.mark.parametrize("events", [[99.0], [100.0], [100.0, EMPTY]], ids=["active", "ended", "empty"])
 def test_end_of_a_rank_is_reported_with_the_result_of_its_log(events):
     driver = Driver([RANK_GRANT, True])
-    driver.fence.begin_log_sync()
+    driver.fence.begin_log_sync(99.0)
     for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), *events, Probe()):
         driver.apply_event(event)
     report = driver.select_effects(SendReport)[0].report
@@ -502,9 +502,22 @@ def test_end_of_a_rank_is_reported_with_the_result_of_its_log(events):
     assert (report.exit_code, report.output_error) == (3, "no space")
 
 
+def test_slow_log_gives_a_pending_exit_until_the_walltime():
+    driver = Driver([RANK_GRANT, True, 95.0])
+    driver.fence.begin_log_sync(95.0)
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), 96.9, Probe(), 97.0, TIMER):
+        driver.apply_event(event)
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.exit_code, report.pending_exit.exit_code, report.output_error) == (None, 3, "")
+    driver.apply_event(100.0)
+    driver.apply_event(TIMER)
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.state, report.exit_code, "in progress" in report.output_error) == ("ended", 3, True)
+
+
 def test_revoke_does_not_wait_for_the_log_and_reports_that_it_is_pending():
     driver = Driver([RANK_GRANT, True])
-    driver.fence.begin_log_sync()
+    driver.fence.begin_log_sync(99.0)
     for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), REVOKE, EMPTY):
         driver.apply_event(event)
     report = driver.select_effects(SendReport)[0].report

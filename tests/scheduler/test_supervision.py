@@ -4,7 +4,7 @@ import pytest
 
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
-from nodelease.protocol.node import NodeReport, Revoke
+from nodelease.protocol.node import NodeReport, PendingExit, Revoke
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
 
@@ -181,6 +181,34 @@ def test_restarted_agent_reports_only_the_exit_of_its_epoch(
     cluster.connect_agent(name)
     cluster.run_for(1)
     assert cluster.get_states(run_id)[1] == [expected_state]
+
+
+@pytest.mark.parametrize(
+    ("fields", "exit_codes", "expected_state"),
+    [
+        ({}, [0, 0], "succeeded"),
+        ({}, [0, 3], "failed"),
+        ({}, [0], "cancelled"),
+        ({"is_once": True}, [0], "succeeded"),
+    ],
+)
+def test_cancel_keeps_the_result_of_a_run_that_waits_for_its_logs(
+    cluster, kind, fields, exit_codes, expected_state
+):
+    run_id, nodes = cluster.start_run(kind, 2, **fields)
+    for name, exit_code in zip(nodes, exit_codes, strict=False):
+        report = cluster.agents[name].build_report(cluster.now_s)
+        report.pending_exit = PendingExit(exit_code, "in progress")
+        cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    assert cluster.get_states(run_id) == ("running", ["running", "running"])
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run(kind, run_id), cluster.now_s)
+    cluster.run_for(1)
+    run = cluster.get_run(run_id)
+    assert (run.state, run.ranks[0].exit_code, run.ranks[0].output_error) == (
+        expected_state,
+        0,
+        "in progress",
+    )
 
 
 def test_faulty_report_of_an_earlier_epoch_loses_no_stopping_rank(cluster):

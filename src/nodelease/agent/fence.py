@@ -22,7 +22,12 @@ from nodelease.agent.effects import (
     SpoolOutcome,
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
-from nodelease.agent.ownership import EXIT_PROGRESS_TIMEOUT_S, STALL_TOLERANCE_S, Ownership
+from nodelease.agent.ownership import (
+    EXIT_PROGRESS_TIMEOUT_S,
+    SLOW_LOG_THRESHOLD_S,
+    STALL_TOLERANCE_S,
+    Ownership,
+)
 from nodelease.config import Timeouts
 from nodelease.protocol.attempts import (
     AgentToPilot,
@@ -223,10 +228,12 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
-    def begin_log_sync(self) -> None:
+    def begin_log_sync(self, now_s: float) -> None:
         """A rank has exited, and whoever learns of that expects to find its whole log."""
         if (ownership := self._get_live_ownership()) is not None:
             ownership.log_sync_count += 1
+            ownership.slow_log_at_s = now_s + SLOW_LOG_THRESHOLD_S
+            self._report_at_s = min(self._report_at_s, ownership.slow_log_at_s)
 
     def handle_log_sync(self, epoch: int, error: str, now_s: float) -> list[Effect]:
         """The sync of a `begin_log_sync` in the grant of `epoch` has ended, or has timed out."""
@@ -537,6 +544,8 @@ class Fence:
             self._effects += self._delivery.announce_slow_saves(now_s)
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + self._timeouts.heartbeat_interval_s
+            if (latest := self._ownership) and latest.log_sync_count and now_s < latest.slow_log_at_s:
+                self._report_at_s = min(self._report_at_s, latest.slow_log_at_s)
             self._effects.append(SendReport(self._create_report(now_s)))
         effects, self._effects = self._effects, []
         return effects

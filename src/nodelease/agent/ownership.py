@@ -9,7 +9,15 @@ from msgspec.structs import replace
 from nodelease.agent.effects import PENDING_COPY_ERROR, RANK_ATTEMPT_ID, ResourceLimits, StartProcess
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import EndReason, Grant, NodeDescription, NodeReport, RankCommand, Revoke
+from nodelease.protocol.node import (
+    EndReason,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    PendingExit,
+    RankCommand,
+    Revoke,
+)
 from nodelease.protocol.packed_lists import unpack_host_list
 from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
 
@@ -22,6 +30,8 @@ CLOSE_TIMEOUT_S = 2.0
 EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
 MAX_DEFERRAL_S = 0.5
+# After this time, the sync of a rank's log delays neither the end of its grant nor a restarted agent.
+SLOW_LOG_THRESHOLD_S = 2.0
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
 TEARDOWN_MARGIN_FACTOR = 4.0
@@ -63,7 +73,8 @@ class Ownership:
         self.is_faulty = False
         self.exit_progress_at_s = -math.inf  # When its killed processes were last seen to make progress.
         self.expected_empty_at_s = -math.inf  # A time in the past means that it is unknown.
-        self.log_sync_count = 0  # While it is positive, only a Revoke makes the command's end be reported.
+        self.log_sync_count = 0  # While it is positive, the report of the command's end is delayed.
+        self.slow_log_at_s = math.inf  # When the latest of those syncs reaches `SLOW_LOG_THRESHOLD_S`.
         self._node_name = node_name
         self._node = node
         self._end_margin_s = return_margin_s if grant.is_loan else 0.0
@@ -131,9 +142,13 @@ class Ownership:
             report.exit_estimate_s = self.expected_empty_at_s - now_s
         if not self.is_revoked:
             report.version, report.end_reason = self.version, self.end_reason
-        if self.log_sync_count and self.is_revoked:
+        is_log_slow = self.log_sync_count > 0 and now_s >= self.slow_log_at_s
+        has_ended = self.end_reason is not None and not self._may_have_exited(now_s)
+        if (self.log_sync_count and self.is_revoked) or (is_log_slow and has_ended):
             report.output_error = report.output_error or PENDING_COPY_ERROR
         elif self.log_sync_count or self._may_have_exited(now_s):
+            if is_log_slow and self.exit_code is not None:
+                report.pending_exit = PendingExit(self.exit_code, self.output_error or PENDING_COPY_ERROR)
             # The leader reads no report after the one that ends the rank.
             report.state, report.exit_code, report.end_reason = "owned", None, None
             if self.end_reason is not None:

@@ -51,7 +51,7 @@ from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
-from nodelease.agent.ownership import MAX_DEFERRAL_S, STALL_TOLERANCE_S
+from nodelease.agent.ownership import MAX_DEFERRAL_S, SLOW_LOG_THRESHOLD_S, STALL_TOLERANCE_S
 from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.rank_spool import RankSpool
 from nodelease.agent.sentinel import Sentinel, is_killed_by_others
@@ -166,7 +166,8 @@ class AgentService:
             self._save_outcome(queue_id, outcome, unsaved)
         if (former_exit := self._rank_spool.former_exit) is not None and former_exit.unsaved is not None:
             log_error: asyncio.Future[str] = self._loop.create_future()
-            self._saver.sync_rank_log(former_exit.unsaved, log_error.set_result)
+            # The node is silent meanwhile, which counts toward `node_timeout_s`.
+            self._saver.sync_rank_log(former_exit.unsaved, log_error.set_result, SLOW_LOG_THRESHOLD_S)
             self._rank_spool.record_log_error(await asyncio.shield(log_error))
         self._close_abandoned_streams()
         self._handle_timer()
@@ -323,7 +324,7 @@ class AgentService:
             if outcome.kind in reclaimed_kinds:
                 outcome = replace(outcome, kind="reclaimed")
             if unsaved is not None and not queue_id:
-                self._fence.begin_log_sync()
+                self._fence.begin_log_sync(read_clock_s())
                 self._saver.sync_rank_log(unsaved, partial(self._handle_log_sync, outcome.epoch))
             if unsaved is None or not queue_id:
                 outcomes.append(outcome)

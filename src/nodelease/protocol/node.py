@@ -82,6 +82,13 @@ class AgentHello(Message):
             raise ValueError(error) from None  # The decoder reports only this type as an invalid message.
 
 
+class PendingExit(Part, frozen=True):
+    """The values of these `NodeReport` fields if the wait for the rank's log ended now."""
+
+    exit_code: int
+    output_error: str
+
+
 class NodeReport(Message):
     epoch: Epoch  # The highest epoch of an applied Grant or Revoke; 0 after a start.
     state: AgentState
@@ -111,6 +118,7 @@ class NodeReport(Message):
     failed_at_s: FiniteFloat | None = None  # When that command first failed, or reached its walltime.
     has_unsaved_results: bool = False  # Of a holder: finished tasks wait for the sync of their output.
     is_stopping: bool = False  # The agent is shutting down, and ignores every Grant.
+    pending_exit: PendingExit | None = None  # The command has exited, and `exit_code` waits for a slow log.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:

@@ -42,6 +42,7 @@ from nodelease.scheduler.owners import (
     run_history,
     runs,
     submissions,
+    supervision,
 )
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.node_records import build_record
@@ -298,7 +299,7 @@ class Scheduler:
         if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)
-        elif run.owner in ledger.open_runs:
+        elif run.owner in ledger.open_runs and not supervision.apply_pending_exits(ledger, run):
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
     def submit_pilot(

@@ -111,7 +111,9 @@ class OutputSaver:
 
         self._start_task(await_copies())
 
-    def sync_rank_log(self, unsaved: UnsavedFiles, on_synced: Callable[[str], None]) -> None:
+    def sync_rank_log(
+        self, unsaved: UnsavedFiles, on_synced: Callable[[str], None], timeout_s: float = RANK_LOG_TIMEOUT_S
+    ) -> None:
         """`on_synced` gets why the log may be incomplete, or an empty string."""
         ((job, size_bytes),) = unsaved.copies
         stream = self._streams.setdefault(job, _Stream())
@@ -124,7 +126,7 @@ class OutputSaver:
             return (await stream.closer).error
 
         async def await_sync() -> None:
-            done, _ = await asyncio.wait([self._start_task(sync_stream())], timeout=RANK_LOG_TIMEOUT_S)
+            done, _ = await asyncio.wait([self._start_task(sync_stream())], timeout=timeout_s)
             on_synced(done.pop().result() if done else PENDING_COPY_ERROR if size_bytes else "")
 
         self._start_task(await_sync())

@@ -10,6 +10,7 @@ import math
 
 import msgspec
 
+from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import NodeReport, Probe
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
@@ -91,6 +92,20 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         end_rank(ledger, run, node, "not_started")
     elif _must_stop(ledger, run):
         _advance_run(ledger, run)
+
+
+def apply_pending_exits(ledger: Ledger, run: Run) -> bool:
+    """End the ranks that only wait for their logs. Return whether that has decided the result of `run`."""
+    has_pending_exit, record = False, run.record
+    for node in [ledger.nodes[name] for name in run.ranks]:
+        if (report := node.report) and (pending := report.pending_exit) and report.epoch == node.state.epoch:
+            has_pending_exit = True
+            report = msgspec.structs.replace(
+                report, exit_code=pending.exit_code, output_error=truncate_text(pending.output_error)
+            )
+            apply_rank_report(ledger, run, node, report)
+    has_succeeded = has_pending_exit and record.spec.is_once and record.exit_codes[:1] == [0]
+    return has_succeeded or run.owner not in ledger.open_runs
 
 
 def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
