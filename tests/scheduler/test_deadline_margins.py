@@ -35,3 +35,11 @@ def test_nodes_stop_starting_the_command_before_the_deadline():
     [name] = cluster.get_run(cluster.request_urgent(1, deadline_s=30)).nodes
     deadline_at_s = cluster.scheduler.ledger.nodes[name].clock.convert_time(deadline_time_s)
     assert deadline_at_s - cluster.agents[name].grant.rank_command.start_by_s == pytest.approx(0.5, abs=0.01)
+
+
+def test_request_waits_for_a_walltime_that_ends_shortly_before_its_cutoff():
+    cluster = Cluster(2)
+    cluster.request_urgent(2, walltime_s=8)
+    run_id = cluster.request_urgent(2, deadline_s=10)
+    cluster.advance_time(9)
+    assert cluster.get_run(run_id).status == "granted"

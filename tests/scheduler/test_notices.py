@@ -1,7 +1,9 @@
 """Only the grace of a reclaim or of a drain shortens a pilot's notice period."""
 
 import pytest
+from msgspec.structs import replace
 
+from nodelease.config import Hook
 from nodelease.protocol.resources import NodeSelection, PilotResize
 from nodelease.scheduler.ownership.states import Fenced, Reclaiming
 from tests.scheduler.harness import Cluster
@@ -115,3 +117,16 @@ def test_request_gives_the_notice_that_fits_before_a_reservation(gap_s, notice_s
     cluster.send_report(node.name)
     cluster.advance_time(0.1)
     assert cluster.get_run(request_id).status == "granted"
+
+
+@pytest.mark.parametrize("gap_s", [20, 33])
+def test_grace_leaves_time_for_the_hooks_before_a_reservation(gap_s):
+    cluster = Cluster(1)
+    cluster.config = replace(cluster.config, hook=[Hook(name="a", command=("true",), timeout_s=10)])
+    cluster.elect_leader()
+    _, [node] = start_busy_pilot(cluster, 1, notice_s=30)
+    last_start_time_s = cluster.now_s + gap_s
+    create_reservation(cluster, 1, start_after_s=600 + gap_s)
+    cluster.request_urgent(1, deadline_s=120, walltime_s=600, grace_s=30)
+    cluster.advance_time(1)
+    assert cluster.now_s < node.state.kill_time_s <= last_start_time_s - 10

@@ -170,3 +170,58 @@ def test_request_that_waits_for_a_restarting_agent_keeps_its_other_nodes(change)
     else:
         with pytest.raises(RefusedError, match="a pending urgent request needs"):
             cluster.scheduler.resize_pilot(pilot, PilotResize(min_nodes=1), cluster.now_s, is_admin=True)
+
+
+@pytest.mark.parametrize("has_pending_request", [False, True])
+def test_request_on_its_users_gpu_reservation_leaves_that_of_another_user_whole(has_pending_request):
+    cluster = create_cluster(2, 4)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+    create_reservation(cluster, "other-gpu", 2, gpus=1, user="other")
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 2, gpus=0, start_after_s=301, user="third")
+    assert cluster.get_run(cluster.request_urgent(2, walltime_s=600)).status == "granted"
+    if has_pending_request:  # The second does not fit, so each plan tries other orders.
+        cluster.request_urgent(1, "other", gpus=1, start_after_s=30)
+        cluster.request_urgent(4, "fourth")
+    assert get_status(cluster, 1 if has_pending_request else 2, gpus=1, user="other") == "granted"
+    assert get_status(cluster, 1, gpus=0, user="fourth") == "refused"
+    assert get_status(cluster, 2, gpus=0) == "granted"
+
+
+def test_request_on_its_users_gpu_reservation_leaves_the_next_shift_whole():
+    cluster = create_cluster(2, 4)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 4, gpus=0, start_after_s=301, user="other")
+    assert cluster.get_run(cluster.request_urgent(2, walltime_s=600)).status == "granted"
+    run_id = cluster.request_urgent(4, "other", start_after_s=310, deadline_s=320, is_immediate=True)
+    cluster.advance_time(315)
+    assert cluster.get_run(run_id).status == "granted"
+
+
+def test_request_that_outlasts_the_plain_reservation_gets_optional_nodes_from_the_gpu_reservation():
+    cluster = create_cluster(3, 3)
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 2, gpus=0, start_after_s=301, user="other")
+    assert len(cluster.get_run(cluster.request_urgent(3, min_nodes=1, walltime_s=600)).nodes) == 3
+
+
+def test_request_on_its_users_gpu_reservation_displaces_no_admitted_request():
+    cluster = create_cluster(2, 4)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=300)
+    run_id = cluster.request_urgent(4, "other", start_after_s=310, deadline_s=320, is_immediate=True)
+    assert cluster.get_run(cluster.request_urgent(2, walltime_s=600)).status == "granted"
+    cluster.advance_time(315)
+    assert cluster.get_run(run_id).status == "granted"
+
+
+def test_request_on_its_users_gpu_reservation_can_be_extended():
+    cluster = create_cluster(3, 3)
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 3, gpus=0, start_after_s=300, user="other")
+    run_id = cluster.request_urgent(3, walltime_s=600)
+    extend_run(cluster, run_id, 700)
+    assert cluster.get_run(run_id).walltime_s == 700

@@ -44,7 +44,8 @@ class UrgentSchedule:
         self._reorder_budget, self._search_budget = MAX_REORDERED_BOOKING_COUNT, MAX_SEARCH_STEP_COUNT
         # A use counts against the user's first reservation that it suits, so the scarcest one is first.
         reservations.sort(key=lambda demand: self.timeline.count_possible_nodes(demand, self._now_s))
-        for reservation in reservations:
+        self._deferred_users = self.reservations.list_deferred_users(reservations)
+        for reservation in sorted(reservations, key=lambda demand: demand.user in self._deferred_users):
             self.reservations.book_reservation(reservation)
         self._admit_requests(requests)
 
@@ -72,10 +73,7 @@ class UrgentSchedule:
         for is_new, group in itertools.groupby(demands, key=lambda d: d.id not in self._ledger.handoffs):
             peers = list(group)
             for demand in peers:
-                if not self._admit_peer(demand, flexible_demands) and not (
-                    self.reservations.allow_all_reservations(demand)
-                    and self._admit_peer(demand, flexible_demands)
-                ):
+                if not self._admit_peer(demand, flexible_demands):
                     self.waiting_requests[demand] = self._book_lost_nodes(demand)
             for demand in () if is_new else peers:
                 if demand.min_node_count == demand.node_count:
@@ -102,7 +100,14 @@ class UrgentSchedule:
         return booking
 
     def _admit_peer(self, demand: Demand, flexible_demands: list[Demand]) -> bool:
-        return self._admit_again(demand) or self._admit_minimum(demand, flexible_demands)
+        """If `demand` does not fit, retry with outlasting requests counted against scarcer reservations."""
+        if self._admit_again(demand) or self._admit_minimum(demand, flexible_demands):
+            return True
+        reservations = self.reservations
+        is_changed = reservations.allow_all_reservations(demand.user, demand.id) or (
+            demand.id in self._ledger.handoffs and reservations.charge_outlasting_runs(self._deferred_users)
+        )
+        return is_changed and self._admit_peer(demand, flexible_demands)
 
     def _admit_again(self, demand: Demand) -> bool:
         """Book the optional nodes of the previous plan at once, so that no other request is put on them."""
@@ -260,6 +265,8 @@ class UrgentSchedule:
 
     def _replace_bookings(self, bookings: dict[Demand, Booking]) -> None:
         with contextlib.ExitStack() as stack:
+            for user in reversed(self._deferred_users):
+                stack.enter_context(self.reservations.lift_reservations(user))
             for demand in self.bookings:
                 stack.enter_context(self.lift_reservations(demand))
             if bookings:  # Any user's reservation may have moved to their nodes meanwhile.
@@ -308,6 +315,8 @@ class UrgentSchedule:
             else:
                 high_count = count - 1
             count = (low_count + high_count + 1) // 2
+        if low_count < demand.node_count and self.reservations.allow_all_reservations(demand.user, demand.id):
+            self._enlarge_booking(demand)
 
     def _book_substitutes(self, demand: Demand) -> None:
         """Book one more node for each that is late, if the admitted requests have time to wait for it."""

@@ -92,18 +92,43 @@ class ReservationBookings:
                 other_uses.append((use, count))
         return covering_constraints
 
-    def allow_all_reservations(self, request: Demand) -> bool:
-        """Let `request` use scarcer reservations if it outlasts its covering one. Return whether it does."""
-        if request.id not in self._outlasting_owners:
-            return False
-        self._covering_constraints[request.user].pop(request.id, None)
-        return True
+    def _get_covering_constraints(self, user: str) -> dict[str, Constraints]:
+        if user not in self._covering_constraints:
+            self._covering_constraints[user] = self._find_covering_constraints(user)
+        return self._covering_constraints[user]
+
+    def allow_all_reservations(self, user: str, owner: str) -> bool:
+        """Let `owner` use scarcer reservations if it outlasts its covering one. True if that is new."""
+        covering_constraints = self._get_covering_constraints(user)
+        return owner in self._outlasting_owners and covering_constraints.pop(owner, None) is not None
+
+    def charge_outlasting_runs(self, users: list[str]) -> bool:
+        """Apply `allow_all_reservations` to the running requests of `users`. Return whether any changed."""
+        is_changed = False
+        for user in users:
+            with self.lift_reservations(user):
+                for use in self._running_uses[user]:
+                    is_changed |= self.allow_all_reservations(user, use.owner)
+        return is_changed
+
+    def list_deferred_users(self, reservations: list[Demand]) -> list[str]:
+        """Return the users with a running request on nodes of a reservation that it does not count against.
+
+        Their reservations are booked last, so that no other user lacks the nodes that this request holds.
+        """
+        users = (
+            reservation.user
+            for reservation in reservations
+            for use in self._running_uses.get(reservation.user, ())
+            if reservation.start_time_s < use.end_time_s
+            and not self._may_use(use.owner, reservation)
+            and any(map(use.counts.get, self._list_pools(reservation, use.start_time_s)))
+        )
+        return list(dict.fromkeys(users))
 
     def _may_use(self, owner: str, reservation: Demand) -> bool:
         """A request that one reservation covers leaves the user's reservations of scarcer nodes whole."""
-        if (user := reservation.user) not in self._covering_constraints:
-            self._covering_constraints[user] = self._find_covering_constraints(user)
-        constraints = self._covering_constraints[user].get(owner)
+        constraints = self._get_covering_constraints(reservation.user).get(owner)
         return constraints is None or constraints.is_subset(reservation.constraints)
 
     def list_users(self) -> list[str]:

@@ -20,7 +20,7 @@ MIN_SUBSTITUTE_GRACE_S = 5.0  # For a victim that is named shortly before a plan
 IDLE_REPORT_WAIT_S = 0.1  # A new leader kills no task for this long while idle nodes have not reported.
 MAX_COST_WAIT_S = 2.0  # A new leader names no victim for this long while pilots have not sent their costs,
 COST_WAIT_FRACTION = 0.05  # or for this fraction of the time until the request's latest SIGKILL.
-EMPTYING_MARGIN_S = 5.0  # A shortened grace ends this long before the request would overlap the next booking.
+EMPTYING_MARGIN_S = 5.0  # A shortened grace leaves this long, plus `hook_timeout_s`, for the nodes to empty.
 
 
 class RequestPlanner:
@@ -164,9 +164,10 @@ class RequestPlanner:
 
     def _find_shorter_delay(self, booking: Booking, node_count: int, max_delay_s: float) -> float:
         """Return the part of `max_delay_s` for which the next booking on these nodes leaves time."""
+        margin_s = EMPTYING_MARGIN_S + self._ledger.config.hook_timeout_s
 
         def is_too_long(delay_s: int) -> bool:
-            quotas = self._count_quotas(booking, node_count, delay_s + EMPTYING_MARGIN_S)
+            quotas = self._count_quotas(booking, node_count, delay_s + margin_s)
             return sum(quotas.values()) < booking.node_count
 
         return bisect.bisect_left(range(1, math.ceil(max_delay_s)), True, key=is_too_long)
@@ -189,7 +190,8 @@ class RequestPlanner:
             min_grace_s = min(demand.grace_s, MIN_SUBSTITUTE_GRACE_S)
             kill_time_s = max(start_time_s, opened_time_s + demand.grace_s, self._now_s + min_grace_s)
         delay_s = max(0.0, min(kill_time_s, demand.last_kill_time_s) - booking.start_time_s)
-        quotas = self._count_quotas(booking, node_count, delay_s)
+        hook_delay_s = self._ledger.config.hook_timeout_s if delay_s else 0.0
+        quotas = self._count_quotas(booking, node_count, delay_s + hook_delay_s)
         if delay_s and sum(quotas.values()) < booking.node_count:
             delay_s = self._find_shorter_delay(booking, node_count, delay_s)
             kill_time_s = booking.start_time_s + delay_s if delay_s else start_time_s
@@ -242,10 +244,18 @@ class RequestPlanner:
         """Return whether `demand` may be admitted again when another request no longer needs substitutes."""
         return self._schedule.has_substitutes and demand.id in self._ledger.handoffs
 
+    def _fits_at_cutoff(self, demand: Demand) -> bool:
+        """Return whether known end times free enough usable nodes, if too late for an admission ahead."""
+        timeline, time_s, count = self._timeline, demand.cutoff_time_s, demand.min_node_count
+        free_counts = timeline.count_by_pool(
+            timeline.list_pools(demand, time_s), time_s, demand.end_time_s, count
+        )
+        return sum(timeline.choose_quotas(demand, time_s, free_counts, count).values()) >= count
+
     def _compute_refusal_time(self, demand: Demand, *, needs_lost_nodes: bool) -> float:
         """Return when a request that is not admitted stops waiting."""
         ledger, time_s = self._ledger, demand.refusal_time_s
-        if self._is_displaced(demand) or not self._schedule.is_exhaustive:
+        if self._is_displaced(demand) or not self._schedule.is_exhaustive or self._fits_at_cutoff(demand):
             return demand.cutoff_time_s
         if needs_lost_nodes:
             time_s = max(time_s, demand.rejoin_time_s)
