@@ -160,7 +160,8 @@ def test_success_waits_for_non_daemon_processes(executor, tmp_path):
 
 @pytest.mark.parametrize("argument_count", [2, 30_000])
 def test_worker_has_the_arguments_of_the_caller(executor, tmp_path, monkeypatch, argument_count):
-    monkeypatch.setattr(sys, "argv", ["program.py", *["5\udcb5m.tif"] * argument_count])
+    names = [f"{os.urandom(8).hex()}-5\udcb5m.tif" for _ in range(argument_count)]  # They compress poorly.
+    monkeypatch.setattr(sys, "argv", ["program.py", *names])
     with Executor("functions", payload_directory=tmp_path) as new_executor:
         assert new_executor.submit(lambda: sys.argv).result(TIMEOUT_S) == sys.argv
     assert not list(tmp_path.glob(".nodelease-call-*"))

@@ -64,3 +64,15 @@ def test_gzip_file_is_closed_at_the_end_of_the_pilot(executor, tmp_path):
         client.stop_pilot("functions")
         client.wait_for_pilot_end("functions")
     assert zlib.decompress(path.read_bytes(), wbits=31) == b"row"
+
+
+def test_memory_handler_is_flushed_before_the_result(executor, tmp_path):
+    def log_row(path):
+        import logging.handlers
+
+        logger = logging.getLogger("rows")
+        logger.addHandler(logging.handlers.MemoryHandler(100, target=logging.FileHandler(path, delay=True)))
+        logger.warning("row")
+
+    executor.submit(log_row, tmp_path / "rows").result(TIMEOUT_S)
+    assert (tmp_path / "rows").read_text() == "row\n"

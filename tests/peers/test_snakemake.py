@@ -344,3 +344,23 @@ rule add_row:
     subprocess.run([*COMMAND, "--force", "--retries=1"], check=True)
     assert (tmp_path / "rows").read_text() == "old\nnew\n"
     assert [task.exit_code for task in client.list_tasks("peers")] == [128 + signal.SIGKILL, 0]
+
+
+def test_next_run_does_not_skip_a_restored_update_of_its_target(client, tmp_path):
+    (tmp_path / "Snakefile").write_text(
+        """
+rule add_row:
+    output: update("rows")
+    shell: "echo new >> rows; [ -e fail ] || {{ touch tried; until [ -e fail ]; do sleep 0.1; done; false; }}"
+"""
+    )
+    (tmp_path / "rows").write_text("old\n")
+    with subprocess.Popen([*COMMAND, "--force", "--nolock"]) as workflow:
+        wait_until((tmp_path / "tried").exists, 120, "the first attempt")
+        workflow.kill()
+    (tmp_path / "fail").touch()
+    client.wait_for_tasks("peers")
+    assert subprocess.run(COMMAND).returncode == 1
+    for _ in range(2):
+        subprocess.run([*COMMAND, "--rerun-incomplete"], check=True)
+        assert (tmp_path / "rows").read_text() == "old\nnew\n"

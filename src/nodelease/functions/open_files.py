@@ -6,9 +6,11 @@ import gc
 import io
 import os
 import stat
+import sys
 import weakref
 
 _BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_UNFLUSHABLE_TYPE_NAMES = ("bz2.BZ2File", "lzma.LZMAFile")  # Only `close` empties their compressors.
 
 
 class OpenFiles:
@@ -27,15 +29,21 @@ class OpenFiles:
 
     def flush_files(self) -> None:
         """Flush the file objects of regular files and of the log, or raise OSError."""
+        _flush_memory_handlers()
         inodes = self._read_writable_inodes()
         files = [reference() for reference in self._files]
         if inodes != self._inodes or any(_get_descriptor(file) is None for file in files):
             objects = gc.get_objects() if inodes else []  # Too slow for each call.
-            files = [each for each in objects if issubclass(type(each), _BUFFERED_TYPES)]
+            file_types = _BUFFERED_TYPES + _get_imported_types("gzip.GzipFile", *_UNFLUSHABLE_TYPE_NAMES)
+            files = [each for each in objects if issubclass(type(each), file_types)]
         open_files = [file for file in files if file is not None and _get_descriptor(file) in inodes]
         self._inodes, self._files = inodes, [weakref.ref(file) for file in open_files]
         for file in open_files:
             file.flush()
+        for file in open_files:
+            if isinstance(file, _get_imported_types(*_UNFLUSHABLE_TYPE_NAMES)) and file.writable():
+                path = os.readlink(f"/proc/self/fd/{file.fileno()}")
+                raise OSError(f"the {type(file).__name__} of {path} loses data unless the call closes it")
 
     def _read_writable_inodes(self) -> dict[int, int]:
         inodes = {}
@@ -46,6 +54,20 @@ class OpenFiles:
                     if stat.S_ISREG(status.st_mode) or os.path.samestat(status, self._log_status):
                         inodes[descriptor] = status.st_ino
         return inodes
+
+
+def _flush_memory_handlers() -> None:
+    if handler_types := _get_imported_types("logging.handlers.MemoryHandler"):
+        for reference in sys.modules["logging"]._handlerList[::-1]:  # As `logging.shutdown` does.
+            # A subclass may discard records on purpose, as a ring buffer does.
+            if type(handler := reference()) in handler_types and handler.flushOnClose:
+                handler.flush()
+
+
+def _get_imported_types(*names: str) -> tuple[type, ...]:
+    parts = (name.rpartition(".") for name in names)
+    values = (getattr(sys.modules.get(module_name), name, None) for module_name, _, name in parts)
+    return tuple(value for value in values if isinstance(value, type))
 
 
 def _get_descriptor(file: io.IOBase | None) -> int | None:

@@ -69,15 +69,24 @@ def _unprotect_outputs(job: Any) -> str:
 
 def _list_updated_outputs(job: Any) -> list[UpdatedOutput]:
     files = (file for each in _list_members(job) for file in each.output if file.flags.get("update"))
-    return [UpdatedOutput(os.getcwd(), str(Path(file)), bool(file.is_storage)) for file in sorted(files)]
+    return [
+        UpdatedOutput(os.getcwd(), str(Path(file)), bool(file.is_storage), _list_logs_below(job, file))
+        for file in sorted(files)
+    ]
 
 
-def _refuse_repeated_update(job: Any, python_executable: str) -> str:
-    """Return a script's prefix that exits if an earlier attempt or run may have changed an output."""
+def _list_logs_below(job: Any, directory: str) -> tuple[str, ...]:
+    names = (os.path.relpath(log, directory) for each in _list_members(job) for log in each.log)
+    return tuple(sorted(name for name in names if not name.startswith("../")))
+
+
+def _refuse_repeated_update(job: Any, script: str, python_executable: str) -> str:
+    """Make `script` exit if an earlier attempt or run may have changed an output."""
     if not (outputs := _list_updated_outputs(job)):
-        return ""
+        return script
     arguments = ("-m", UpdatedOutput.__module__, msgspec.json.encode(outputs).decode())
-    return f"{shlex.join((python_executable, *arguments))} || exit; "
+    index = script.index(f"{python_executable} -m snakemake --snakefile")  # After `--precommand`.
+    return f"{script[:index]}{shlex.join((python_executable, *arguments))} && {script[index:]}"
 
 
 class Executor(RemoteExecutor):
@@ -110,9 +119,9 @@ class Executor(RemoteExecutor):
             self._cursor = self._client.read_task_results(self._pilot).next_cursor
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
-        asyncio.run(self._cancel_input_writers())
         # No public interface reports that a checkpoint has added jobs, and local jobs bypass the executor.
         self._original_postprocess = self.workflow.dag.postprocess
+        asyncio.run(self._rerun_interrupted_jobs())
         self.workflow.dag.postprocess = self._postprocess_dag
 
     def run_job(self, job: Any) -> None:
@@ -185,26 +194,43 @@ class Executor(RemoteExecutor):
 
     async def _postprocess_dag(self, *arguments: Any, **options: Any) -> None:
         await self._original_postprocess(*arguments, **options)
-        await self._cancel_input_writers()
+        await self._rerun_interrupted_jobs()
 
-    async def _cancel_input_writers(self) -> None:
+    async def _rerun_interrupted_jobs(self) -> None:
+        """Apply `--rerun-incomplete` to jobs that Snakemake misses, as after a checkpoint, or raise."""
+        dag = self.workflow.dag
+        self._cancel_input_writers()
+        if self.workflow.execution_settings.ignore_incomplete:
+            return
+        self.workflow.persistence.deactivate_cache()  # A task may have started since Snakemake's own check.
+        reused_jobs = [job for job in dag.jobs if not dag.needrun(job) and not dag.finished(job)]
+        jobs = [job for job in reused_jobs if await self._is_interrupted(job)]
+        if not (files := sorted({file for job in jobs for file in job.output})):
+            return
+        message = f"nodelease: a task of an earlier run has left {shlex.join(files)} incomplete; run again"
+        if not self.workflow.dag_settings.force_incomplete:
+            raise WorkflowError(f"{message} with --rerun-incomplete")
+        evaluated_checkpoints = [job for job in dag.jobs if job.is_checkpoint and not dag.needrun(job)]
+        dag.forcefiles.update(files)
+        await self._original_postprocess()
+        if any(map(dag.needrun, evaluated_checkpoints)):  # The DAG was built from their old outputs.
+            raise WorkflowError(f"{message} with --rerun-incomplete --forcerun {shlex.join(files)}")
+
+    async def _is_interrupted(self, job: Any) -> bool:
+        """A task's Snakemake records a job as complete even if it has restored the `update()` outputs."""
+        outputs = [output for output in _list_updated_outputs(job) if output.checksum_path.exists()]
+        if any(output.may_have_changed() for output in outputs):
+            raise WorkflowError(describe_interrupted_update(outputs))
+        has_checksum = any(output.read_checksum() for output in outputs)
+        return has_checksum or bool(await self.workflow.persistence.incomplete(job))
+
+    def _cancel_input_writers(self) -> None:
         """A killed run's task can be queued though its output is complete, if it finished within a notice."""
-        dag, persistence = self.workflow.dag, self.workflow.persistence
-        files = set(self._markers.list_marked_files(file for job in dag.jobs for file in job.input))
+        inputs = (file for job in self.workflow.dag.jobs for file in job.input)
         try:
-            self._markers.cancel_earlier_tasks(files)
+            self._markers.cancel_earlier_tasks(set(self._markers.list_marked_files(inputs)))
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: {error}") from None
-        if not files or self.workflow.execution_settings.ignore_incomplete:
-            return
-        persistence.deactivate_cache()
-        for job in dag.jobs:  # Such a task may have started since Snakemake's own check.
-            is_reused = not files.isdisjoint(job.output) and not dag.needrun(job)
-            if is_reused and await persistence.incomplete(job):
-                raise WorkflowError(
-                    f"nodelease: a task of an earlier run has left {job.output} incomplete; "
-                    "run again with --rerun-incomplete"
-                )
 
     def _submit_jobs(self, jobs: list[Any]) -> None:
         submit_tasks = partial(
@@ -234,8 +260,8 @@ class Executor(RemoteExecutor):
 
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
-        prefix = _unprotect_outputs(job) + _refuse_repeated_update(job, self.get_python_executable())
-        script = prefix + self.format_job_exec(job)
+        script = _refuse_repeated_update(job, self.format_job_exec(job), self.get_python_executable())
+        script = _unprotect_outputs(job) + script
         try:
             return create_spec(
                 TaskSpec,

@@ -7,7 +7,7 @@ the submitter has recorded the job's outcome, and any attempt in that time must 
 import hashlib
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from pathlib import Path
 
 import msgspec
@@ -17,12 +17,14 @@ from nodelease.integrations.snakemake_markers import hash_path
 
 BACKUP_DIRECTORY = ".snakemake/backups"  # Snakemake has a copy there while a job updates an existing output.
 REFUSED_UPDATE_EXIT_CODE = 78  # Snakemake does not use it.
+JOURNAL_SUFFIXES = ("-wal", "-journal", ".wal")  # SQLite and DuckDB keep part of a database in such files.
 
 
 class UpdatedOutput(msgspec.Struct, frozen=True):
     workflow_directory: str
     name: str
     is_storage: bool = False  # `path` is then a local copy, which shows no change of the stored object.
+    log_names: tuple[str, ...] = ()  # Relative to `path`. Snakemake deletes the logs before its backup.
 
     @property
     def path(self) -> Path:
@@ -40,38 +42,44 @@ class UpdatedOutput(msgspec.Struct, frozen=True):
         """Return whether an attempt without a recorded outcome may have changed the output."""
         if self.backup_path.exists():
             return True
-        checksum = self._read_checksum()
-        return bool(checksum) and (self.is_storage or checksum != _compute_checksum(self.path))
+        checksum = self.read_checksum()
+        return bool(checksum) and (self.is_storage or checksum != self._compute_checksum(self.path))
 
     def has_complete_backup(self) -> bool:
         """A link has none, because Snakemake would restore into whatever it now points to."""
-        return not self.path.is_symlink() and self._read_checksum() == _compute_checksum(self.backup_path)
+        return not self.path.is_symlink() and self.read_checksum() == self._compute_checksum(self.backup_path)
 
     def record_checksum(self) -> None:
-        if not self._read_checksum():
-            self.checksum_path.write_bytes(_compute_checksum(self.path))
+        if not self.read_checksum():
+            self.checksum_path.write_bytes(self._compute_checksum(self.path))
         for path in (self.checksum_path, *self.checksum_path.parents[:3]):
             sync_path(path)
 
     def delete_checksum(self) -> None:
         self.checksum_path.unlink(missing_ok=True)
 
-    def _read_checksum(self) -> bytes:
+    def read_checksum(self) -> bytes:
         self.checksum_path.parent.mkdir(parents=True, exist_ok=True)
         with self.checksum_path.open("a+b") as file:  # O_CREAT bypasses NFS's cache of absent names.
             file.seek(0)
             return file.read()
 
+    def _compute_checksum(self, path: Path) -> bytes:
+        """`path` is the output or its backup. Snakemake neither copies nor restores a database's journal."""
+        link_target = os.readlink(path) if path.is_symlink() else ""
+        hashes = [_hash_content(path, {path / name for name in self.log_names})]
+        for suffix in JOURNAL_SUFFIXES if path.is_file() else ():
+            journal_path = Path(os.path.realpath(self.path) + suffix)
+            if os.path.isfile(journal_path) and journal_path.stat().st_size:  # A reader creates it empty.
+                hashes.append(_hash_content(journal_path))
+        return os.fsencode(" ".join([*hashes, link_target]))
 
-def _compute_checksum(path: Path) -> bytes:
-    link_target = os.readlink(path) if path.is_symlink() else ""
-    return os.fsencode(f"{_hash_content(path)} {link_target}")
 
-
-def _hash_content(path: Path) -> str:
+def _hash_content(path: Path, excluded_paths: Container[Path] = ()) -> str:
     """Follow links and ignore timestamps, as Snakemake's backup and restore do."""
     if path.is_dir():
-        entries = [(entry.name, _hash_content(entry)) for entry in sorted(path.iterdir())]
+        paths = sorted(entry for entry in path.iterdir() if entry not in excluded_paths)
+        entries = [(entry.name, _hash_content(entry, excluded_paths)) for entry in paths]
         return "directory:" + hashlib.sha256(ascii(entries).encode()).hexdigest()
     if not path.is_file():
         return "none"
