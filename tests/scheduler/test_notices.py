@@ -130,3 +130,18 @@ def test_grace_leaves_time_for_the_hooks_before_a_reservation(gap_s):
     cluster.request_urgent(1, deadline_s=120, walltime_s=600, grace_s=30)
     cluster.advance_time(1)
     assert cluster.now_s < node.state.kill_time_s <= last_start_time_s - 10
+
+
+LOST_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a leader starts the notice")
+
+
+@pytest.mark.parametrize("outage_s", [10, pytest.param(40, marks=LOST_NOTICE)])
+def test_drain_gives_its_notice_after_a_scheduler_outage(outage_s):
+    cluster = Cluster(1)
+    _, [node] = start_busy_pilot(cluster, 1, notice_s=5)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=[node.name], grace_s=30), cluster.now_s)
+    cluster.advance_time(1)
+    cluster.now_s += outage_s
+    cluster.elect_leader()
+    cluster.advance_time(30)
+    assert list_notices_s(cluster.scheduler.ledger.nodes.values()) == [5]
