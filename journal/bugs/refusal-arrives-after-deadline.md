@@ -29,7 +29,8 @@ In the middle column, a refusal also used its new margin to probe nodes for 0.75
 remaining failure, the refusal came after 7.3 s and two replicas timed out, while other work loaded the machine too.
 
 **Cost.** Work that ends early, or a node that rejoins, between 3 s and 1 s before the deadline no longer serves the
-request. After one slow response, a client that is then cut from the leader needs up to 3 s to notice.
+request. Here the promise to wait until just before the deadline (URG-9) conflicts with the promise of an answer by the
+deadline. The answer comes first, and the difference is a known issue. After one slow response, a client that is then cut from the leader needs up to 3 s to notice.
 
 **Not changed.** With a deadline of 5 s or less, a request that waits for lost nodes is still refused at its cutoff.
 

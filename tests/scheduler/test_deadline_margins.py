@@ -43,3 +43,20 @@ def test_request_waits_for_a_walltime_that_ends_shortly_before_its_cutoff():
     run_id = cluster.request_urgent(2, deadline_s=10)
     cluster.advance_time(9)
     assert cluster.get_run(run_id).status == "granted"
+
+
+@pytest.mark.parametrize(
+    "end_s",
+    [
+        116,
+        pytest.param(118, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="URG-9")),
+    ],
+)
+def test_request_gets_nodes_whose_work_ends_early(end_s):
+    cluster = Cluster(2)
+    holder_id = cluster.request_urgent(2, walltime_s=600)
+    run_id = cluster.request_urgent(2, deadline_s=120)
+    cluster.advance_time(end_s)
+    cluster.finish_run(holder_id)
+    cluster.advance_time(120 - end_s)
+    assert cluster.get_run(run_id).status == "granted"
