@@ -9,5 +9,7 @@
   everyone who logs to a file. A flush at the worker's end cannot run in a reclaim without notice.
 - **Cost:** One listing of the descriptors for each call. Still open: what only `close` or an `atexit` handler writes,
   such as the end of a gzip file or the records of a `MemoryHandler`, and the buffers of C libraries.
+  An independent test found calls 6 times slower if each leaves a new log file open with pandas imported, because each
+  then searches the heap. `call-loses-compressed-rows.md` has a later fix for compressors and `MemoryHandler`.
 - **Tests:** `tests/reproductions/clients/call_loses_buffered_rows.py`,
   `tests/reproductions/clients/idle_writer_thread_loses_rows.py`, `tests/functions/test_open_files.py`.

@@ -15,5 +15,8 @@ Snakemake's restore changes them. The outputs are only read.
 failure. If a killed Snakemake's task has succeeded, or the output was edited after Ctrl-C, the job is refused until the
 user moves the checksum. An output in remote storage counts as changed once its task has started; no test covers that.
 
+An independent test also reports that `--retries` no longer repeats a job whose new `update()` output is in remote storage
+or is kept by `--keep-incomplete`.
+
 **Test.** `tests/reproductions/clients/snakemake_next_run_updates_partial_new_output.py`,
 `tests/peers/test_snakemake.py`.
