@@ -27,6 +27,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 QUEUE_ATTRIBUTE = "user.nodelease.queue"  # Of an attempt's directory: its queue id.
+GENERATION_ATTRIBUTE = "user.nodelease.generation"  # The generation base of its epoch, unless that is 0.
 STALE_RETRY_DURATION_S = 1.0
 WRAPPER_ARGUMENT_COUNT = 4
 

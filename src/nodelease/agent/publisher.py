@@ -16,6 +16,7 @@ from nodelease.files import sync_path
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import (
+    GENERATION_ATTRIBUTE,
     QUEUE_ATTRIBUTE,
     list_staged_task_ids,
     move_directory,
@@ -49,6 +50,8 @@ def _restore_results(request: PublicationRequest, reply: PublicationReply) -> No
         with contextlib.suppress(OSError):
             if os.getxattr(path, QUEUE_ATTRIBUTE) == request.queue_id.encode():
                 reply.inodes[path] = os.lstat(path).st_ino
+                is_set = GENERATION_ATTRIBUTE in os.listxattr(path)
+                reply.generation_bases[path] = int(os.getxattr(path, GENERATION_ATTRIBUTE)) if is_set else 0
     for path, target, inode in request.moves:
         if not os.path.lexists(target) and os.lstat(path).st_ino == inode:
             move_directory(Path(path), Path(target))

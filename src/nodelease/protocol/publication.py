@@ -31,6 +31,7 @@ class PublicationReply(Struct):
     staging_names: list[str] = []  # In `restored_directory`.
     result_names: list[str] = []  # In its parent.
     inodes: dict[str, int] = {}  # Of the `inspected_paths` that an attempt of `queue_id` has created.
+    generation_bases: dict[str, int] = {}  # Of the attempts that have created the paths of `inodes`.
     staged_task_ids: dict[str, list[int]] = {}  # By listed directory.
     errors: list[str] = []
     settled_task_ids: set[int] = set()  # Of `attempts`: published and synced.

@@ -8,8 +8,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
+from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Command
-from nodelease.result_directories import QUEUE_ATTRIBUTE, get_attempt_directory, move_directory
+from nodelease.result_directories import (
+    GENERATION_ATTRIBUTE,
+    QUEUE_ATTRIBUTE,
+    get_attempt_directory,
+    move_directory,
+)
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
@@ -41,6 +47,8 @@ def create_attempt_directory(
         shutil.rmtree(path)
         _create_directories(path, umask)
     with contextlib.suppress(OSError):  # NFSv3 has no extended attributes.
+        if generation_base := get_generation_base(int(command.environment["NODELEASE_EPOCH"])):
+            os.setxattr(path, GENERATION_ATTRIBUTE, b"%d" % generation_base)
         os.setxattr(path, QUEUE_ATTRIBUTE, queue_id.encode())
     if not queue_path.exists():
         with contextlib.suppress(FileExistsError):  # Another node's earlier time must stay.
