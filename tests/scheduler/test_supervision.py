@@ -5,6 +5,7 @@ import pytest
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.node import NodeReport, PendingExit, Revoke
+from nodelease.scheduler.nodes import disconnect_agent
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
 
@@ -209,6 +210,19 @@ def test_cancel_keeps_the_result_of_a_run_that_waits_for_its_logs(
         0,
         "in progress",
     )
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_silent_node_keeps_its_pending_exit(cluster, restarts, is_disconnected):
+    run_id, [name] = cluster.start_run("job", 1, restarts=restarts)
+    report = cluster.agents[name].build_report(cluster.now_s)
+    report.pending_exit, cluster.agents[name].is_muted = PendingExit(0, "in progress"), True
+    cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    if is_disconnected:
+        disconnect_agent(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
+    cluster.run_for(TIMEOUTS.node_timeout_s + 1)
+    assert cluster.get_states(run_id) == ("succeeded", ["exited"])
 
 
 def test_faulty_report_of_an_earlier_epoch_loses_no_stopping_rank(cluster):

@@ -13,7 +13,12 @@ from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.pilots import derive_credential, fence_pilot_node
 from nodelease.scheduler.owners.runs import add_run_terms
-from nodelease.scheduler.owners.supervision import apply_rank_report, apply_stop_report, record_rank_loss
+from nodelease.scheduler.owners.supervision import (
+    apply_rank_report,
+    apply_stop_report,
+    end_exited_ranks,
+    record_rank_loss,
+)
 from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     LOST_COMMAND,
@@ -79,6 +84,8 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
 
 
 def disconnect_agent(ledger: Ledger, node: Node) -> None:
+    if node.owner and isinstance(run := ledger.owners[node.owner], Run):
+        end_exited_ranks(ledger, run, [node.name])
     node.boot_id = node.report = node.sent_version = None
     ledger.availability.mark_node_dirty(node)  # The report was part of its cost.
     if node.is_clean:

@@ -96,16 +96,22 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
 
 def apply_pending_exits(ledger: Ledger, run: Run) -> bool:
     """End the ranks that only wait for their logs. Return whether that has decided the result of `run`."""
-    has_pending_exit, record = False, run.record
-    for node in [ledger.nodes[name] for name in run.ranks]:
+    has_pending_exit, record = end_exited_ranks(ledger, run, list(run.ranks)), run.record
+    has_succeeded = has_pending_exit and record.spec.is_once and record.exit_codes[:1] == [0]
+    return has_succeeded or run.owner not in ledger.open_runs
+
+
+def end_exited_ranks(ledger: Ledger, run: Run, names: list[str]) -> bool:
+    """Apply the `pending_exit` of the open ranks on `names`, and return whether there was one."""
+    has_pending_exit = False
+    for node in [ledger.nodes[name] for name in names if name in run.ranks]:
         if (report := node.report) and (pending := report.pending_exit) and report.epoch == node.state.epoch:
             has_pending_exit = True
             report = msgspec.structs.replace(
                 report, exit_code=pending.exit_code, output_error=truncate_text(pending.output_error)
             )
             apply_rank_report(ledger, run, node, report)
-    has_succeeded = has_pending_exit and record.spec.is_once and record.exit_codes[:1] == [0]
-    return has_succeeded or run.owner not in ledger.open_runs
+    return has_pending_exit
 
 
 def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
@@ -323,6 +329,9 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     now_s, timeouts = ledger.now_s, ledger.timeouts
     since_times_s = {name: _get_silence_start(ledger, name) for name in run.ranks | run.stopping_ranks}
     silent_names = [name for name, s in since_times_s.items() if s + timeouts.node_timeout_s <= now_s]
+    _set_silence_timer(ledger, run, now_s)  # For the other ranks, if the next line ends one.
+    if end_exited_ranks(ledger, run, silent_names):
+        return
     are_all_silent = len(silent_names) == len(since_times_s)
     lost_times_s = {name: since_s + timeouts.node_timeout_s for name, since_s in since_times_s.items()}
     is_supervised = _is_coupled(run) or run.record.restart_count < run.record.spec.restarts
