@@ -8,6 +8,7 @@ import os
 import stat
 import sys
 import weakref
+from typing import Any
 
 _BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _UNFLUSHABLE_TYPE_NAMES = ("bz2.BZ2File", "lzma.LZMAFile")  # Only `close` empties their compressors.
@@ -38,10 +39,10 @@ class OpenFiles:
             files = [each for each in objects if issubclass(type(each), file_types)]
         open_files = [file for file in files if file is not None and _get_descriptor(file) in inodes]
         self._inodes, self._files = inodes, [weakref.ref(file) for file in open_files]
+        _flush_file_objects(open_files)
+        unflushable_types = _get_imported_types(*_UNFLUSHABLE_TYPE_NAMES)
         for file in open_files:
-            file.flush()
-        for file in open_files:
-            if isinstance(file, _get_imported_types(*_UNFLUSHABLE_TYPE_NAMES)) and file.writable():
+            if isinstance(file, unflushable_types) and file.writable() and file.tell():
                 path = os.readlink(f"/proc/self/fd/{file.fileno()}")
                 raise OSError(f"the {type(file).__name__} of {path} loses data unless the call closes it")
 
@@ -54,6 +55,23 @@ class OpenFiles:
                     if stat.S_ISREG(status.st_mode) or os.path.samestat(status, self._log_status):
                         inodes[descriptor] = status.st_ino
         return inodes
+
+
+def _flush_file_objects(files: list[Any]) -> None:
+    """Skip a `GzipFile` without data, whose header would corrupt what another process writes to its path."""
+    gzip_types = _get_imported_types("gzip.GzipFile")
+    gzip_files = [file for file in files if issubclass(type(file), gzip_types) and file.writable()]
+    underlying_files = [file.fileobj for file in gzip_files]  # Their buffers have the headers.
+    with contextlib.ExitStack() as stack:
+        for file in gzip_files:  # A `TextIOWrapper` cannot pass on its text without calling this method.
+            file.flush = lambda: None
+            stack.callback(delattr, file, "flush")
+        for file in files:
+            if file not in underlying_files:
+                file.flush()
+        nonempty_gzip_files = [file for file in gzip_files if file.tell()]
+    for file in nonempty_gzip_files:
+        file.flush()
 
 
 def _flush_memory_handlers() -> None:

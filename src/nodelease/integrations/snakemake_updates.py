@@ -7,7 +7,7 @@ the submitter has recorded the job's outcome, and any attempt in that time must 
 import hashlib
 import os
 import sys
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import msgspec
@@ -70,15 +70,30 @@ class UpdatedOutput(msgspec.Struct, frozen=True):
         hashes = [_hash_content(path, {path / name for name in self.log_names})]
         for suffix in JOURNAL_SUFFIXES if path.is_file() else ():
             journal_path = Path(os.path.realpath(self.path) + suffix)
-            if os.path.isfile(journal_path) and journal_path.stat().st_size:  # A reader creates it empty.
+            if _is_active_journal(journal_path):
                 hashes.append(_hash_content(journal_path))
         return os.fsencode(" ".join([*hashes, link_target]))
 
 
-def _hash_content(path: Path, excluded_paths: Container[Path] = ()) -> str:
+def _is_active_journal(path: Path) -> bool:
+    """A reader creates an empty journal, and SQLite ignores a `-journal` file whose first byte is zero."""
+    if not os.path.isfile(path) or not path.stat().st_size:
+        return False
+    with path.open("rb") as file:
+        return not path.name.endswith("-journal") or file.read(1) != b"\0"
+
+
+def _is_excluded(path: Path, excluded_paths: Collection[Path]) -> bool:
+    """Return whether `path` is in `excluded_paths`, or is an ancestor of one and contains nothing else."""
+    if any(path in each.parents for each in excluded_paths) and path.is_dir():
+        return all(_is_excluded(entry, excluded_paths) for entry in path.iterdir())
+    return path in excluded_paths
+
+
+def _hash_content(path: Path, excluded_paths: Collection[Path] = ()) -> str:
     """Follow links and ignore timestamps, as Snakemake's backup and restore do."""
     if path.is_dir():
-        paths = sorted(entry for entry in path.iterdir() if entry not in excluded_paths)
+        paths = sorted(entry for entry in path.iterdir() if not _is_excluded(entry, excluded_paths))
         entries = [(entry.name, _hash_content(entry, excluded_paths)) for entry in paths]
         return "directory:" + hashlib.sha256(ascii(entries).encode()).hexdigest()
     if not path.is_file():
