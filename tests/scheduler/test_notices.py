@@ -19,6 +19,13 @@ def start_busy_pilot(cluster, nodes, **fields):
     return pilot, list(pilot.nodes.values())
 
 
+def create_cluster_with_hook(node_count, timeout_s):
+    cluster = Cluster(node_count)
+    cluster.config = replace(cluster.config, hook=[Hook(name="a", command=("true",), timeout_s=timeout_s)])
+    cluster.elect_leader()
+    return cluster
+
+
 def list_notices_s(nodes):
     states = (node.state for node in nodes if isinstance(node.state, Fenced))
     return [pytest.approx(state.kill_time_s - state.signal_time_s, abs=0.2) for state in states]
@@ -121,9 +128,7 @@ def test_request_gives_the_notice_that_fits_before_a_reservation(gap_s, notice_s
 
 @pytest.mark.parametrize("gap_s", [20, 33])
 def test_grace_leaves_time_for_the_hooks_before_a_reservation(gap_s):
-    cluster = Cluster(1)
-    cluster.config = replace(cluster.config, hook=[Hook(name="a", command=("true",), timeout_s=10)])
-    cluster.elect_leader()
+    cluster = create_cluster_with_hook(1, timeout_s=10)
     _, [node] = start_busy_pilot(cluster, 1, notice_s=30)
     last_start_time_s = cluster.now_s + gap_s
     create_reservation(cluster, 1, start_after_s=600 + gap_s)
@@ -145,3 +150,24 @@ def test_drain_gives_its_notice_after_a_scheduler_outage(outage_s):
     cluster.elect_leader()
     cluster.advance_time(30)
     assert list_notices_s(cluster.scheduler.ledger.nodes.values()) == [5]
+
+
+@pytest.mark.parametrize("gap_s", [20, 60, 67])
+def test_long_hook_timeout_leaves_a_short_notice_before_a_reservation(gap_s):
+    cluster = create_cluster_with_hook(1, timeout_s=60)
+    _, [node] = start_busy_pilot(cluster, 1, notice_s=30)
+    create_reservation(cluster, 1, start_after_s=600 + gap_s)
+    request_time_s = cluster.now_s
+    cluster.request_urgent(1, deadline_s=120, walltime_s=600, grace_s=30)
+    cluster.advance_time(1)
+    assert 2 <= node.state.kill_time_s - request_time_s <= 6
+
+
+def test_no_task_is_killed_for_a_walltime_that_ends_too_late_for_the_hooks():
+    cluster = create_cluster_with_hook(3, timeout_s=10)
+    _, nodes = start_busy_pilot(cluster, 2)
+    cluster.request_urgent(1, walltime_s=8)
+    run_id = cluster.request_urgent(3, deadline_s=10)
+    cluster.advance_time(8.5)
+    assert cluster.get_run(run_id).status == "refused"
+    assert not any(isinstance(node.state, Fenced | Reclaiming) for node in nodes)

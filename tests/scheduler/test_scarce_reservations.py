@@ -225,3 +225,40 @@ def test_request_on_its_users_gpu_reservation_can_be_extended():
     run_id = cluster.request_urgent(3, walltime_s=600)
     extend_run(cluster, run_id, 700)
     assert cluster.get_run(run_id).walltime_s == 700
+
+
+def test_search_for_idle_nodes_leaves_an_admitted_request_its_booked_nodes():
+    cluster = create_cluster(4, 3)
+    cluster.start_pilot("a", 4)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "other", 2, gpus=0, user="other")
+    for node_count, user in (1, "user"), (2, "other"):
+        run_id = cluster.request_urgent(node_count, user, deadline_s=5, walltime_s=20)
+        cluster.advance_time(5 if user == "other" else 0.5)
+        assert cluster.get_run(run_id).status == "granted"
+
+
+def test_extension_leaves_its_users_later_gpu_reservation_whole():
+    cluster = create_cluster(2, 2)
+    cluster.start_pilot("a", 2)
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=40)
+    create_reservation(cluster, "gpu", 2, gpus=1, start_after_s=100)
+    run_id = cluster.request_urgent(2, walltime_s=60)
+    assert sorted(cluster.get_run(run_id).nodes) == cluster.gpu_names
+    with pytest.raises(ConflictError):
+        extend_run(cluster, run_id, 600)
+
+
+@pytest.mark.xfail(reason="open bug", raises=AssertionError, strict=True)
+def test_reserved_request_is_granted_before_another_users_gpu_reservation():
+    cluster = create_cluster(2, 3)
+    cluster.start_pilot("a", 2)
+    create_reservation(cluster, "gpu", 3, gpus=1, start_after_s=400)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "other", 2, gpus=0, user="other")
+    cluster.request_urgent(2, deadline_s=5, walltime_s=20)
+    cluster.advance_time(5)
+    run_id = cluster.request_urgent(2, "other", deadline_s=5, walltime_s=600)
+    cluster.advance_time(5)
+    assert cluster.get_run(run_id).status == "granted"

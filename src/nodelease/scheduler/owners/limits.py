@@ -242,7 +242,8 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
             ):
                 yield reservation
 
-    reservations.allow_all_reservations(run.record.user, run.owner)
+    if reservations.overlaps_scarcer_reservation(run.record.user, run.owner):
+        reservations.allow_all_reservations(run.record.user, run.owner)
     # A job does not use the reservations of its user.
     with reservations.lift_reservations(
         run.record.user, math.inf if run.record.urgent else -math.inf, run.owner

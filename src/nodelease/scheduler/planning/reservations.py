@@ -120,11 +120,25 @@ class ReservationBookings:
             reservation.user
             for reservation in reservations
             for use in self._running_uses.get(reservation.user, ())
-            if reservation.start_time_s < use.end_time_s
+            if self._has_uncounted_overlap(use, reservation)
+        )
+        return list(dict.fromkeys(users))
+
+    def overlaps_scarcer_reservation(self, user: str, owner: str) -> bool:
+        """Return whether `owner` already runs on nodes of a reservation that it does not count against."""
+        return any(
+            self._has_uncounted_overlap(use, reservation)
+            for use in self._running_uses.get(user, ())
+            if use.owner == owner
+            for reservation in self._bookings.get(user, ())
+        )
+
+    def _has_uncounted_overlap(self, use: _Use, reservation: Demand) -> bool:
+        return (
+            reservation.start_time_s < use.end_time_s
             and not self._may_use(use.owner, reservation)
             and any(map(use.counts.get, self._list_pools(reservation, use.start_time_s)))
         )
-        return list(dict.fromkeys(users))
 
     def _may_use(self, owner: str, reservation: Demand) -> bool:
         """A request that one reservation covers leaves the user's reservations of scarcer nodes whole."""

@@ -21,6 +21,7 @@ IDLE_REPORT_WAIT_S = 0.1  # A new leader kills no task for this long while idle 
 MAX_COST_WAIT_S = 2.0  # A new leader names no victim for this long while pilots have not sent their costs,
 COST_WAIT_FRACTION = 0.05  # or for this fraction of the time until the request's latest SIGKILL.
 EMPTYING_MARGIN_S = 5.0  # A shortened grace leaves this long, plus `hook_timeout_s`, for the nodes to empty.
+SHORT_GRACE_S = 5.0  # A grace of up to this long gets a smaller margin, so that tasks keep their notice.
 
 
 class RequestPlanner:
@@ -162,13 +163,21 @@ class RequestPlanner:
                     free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
-    def _find_shorter_delay(self, booking: Booking, node_count: int, max_delay_s: float) -> float:
+    def _fits_with_delay(self, booking: Booking, node_count: int, delay_s: float) -> bool:
+        return sum(self._count_quotas(booking, node_count, delay_s).values()) >= booking.node_count
+
+    def _find_shorter_delay(
+        self, booking: Booking, node_count: int, max_delay_s: float, grace_start_time_s: float
+    ) -> float:
         """Return the part of `max_delay_s` for which the next booking on these nodes leaves time."""
-        margin_s = EMPTYING_MARGIN_S + self._ledger.config.hook_timeout_s
+        hook_timeout_s, short_margin_s = self._ledger.config.hook_timeout_s, EMPTYING_MARGIN_S
+        if hook_timeout_s > short_margin_s and self._fits_with_delay(booking, node_count, hook_timeout_s):
+            short_margin_s = hook_timeout_s
 
         def is_too_long(delay_s: int) -> bool:
-            quotas = self._count_quotas(booking, node_count, delay_s + margin_s)
-            return sum(quotas.values()) < booking.node_count
+            is_short = booking.start_time_s + delay_s <= grace_start_time_s + SHORT_GRACE_S
+            margin_s = short_margin_s if is_short else EMPTYING_MARGIN_S + hook_timeout_s
+            return not self._fits_with_delay(booking, node_count, delay_s + margin_s)
 
         return bisect.bisect_left(range(1, math.ceil(max_delay_s)), True, key=is_too_long)
 
@@ -181,9 +190,12 @@ class RequestPlanner:
         if self._ledger.reservations:
             pools = self._timeline.list_pools(demand, booking.start_time_s)
             present_counts = self._schedule.count_present_nodes(demand)
+            shift_count = self._timeline.shift_count
             self._timeline.keep_idle_nodes(
                 demand, pools, present_counts, booking.start_time_s, booking.end_time_s
             )
+            if not self._fits_with_delay(booking, node_count, 0.0):  # A booking has moved onto its nodes.
+                self._timeline.undo_shifts(shift_count)
         kill_time_s = start_time_s + demand.grace_s
         if start_time_s > self._now_s:  # The grace counts from when the first victims were named.
             opened_time_s = handoff.opened_time_s if handoff else self._now_s
@@ -193,7 +205,7 @@ class RequestPlanner:
         hook_delay_s = self._ledger.config.hook_timeout_s if delay_s else 0.0
         quotas = self._count_quotas(booking, node_count, delay_s + hook_delay_s)
         if delay_s and sum(quotas.values()) < booking.node_count:
-            delay_s = self._find_shorter_delay(booking, node_count, delay_s)
+            delay_s = self._find_shorter_delay(booking, node_count, delay_s, start_time_s)
             kill_time_s = booking.start_time_s + delay_s if delay_s else start_time_s
             quotas = self._count_quotas(booking, node_count, delay_s)
         kill_time_s = max(self._now_s, min(kill_time_s, demand.last_kill_time_s))
@@ -246,7 +258,9 @@ class RequestPlanner:
 
     def _fits_at_cutoff(self, demand: Demand) -> bool:
         """Return whether known end times free enough usable nodes, if too late for an admission ahead."""
-        timeline, time_s, count = self._timeline, demand.cutoff_time_s, demand.min_node_count
+        timeline, count = self._timeline, demand.min_node_count
+        first_time_s = self._schedule.get_first_start_time(demand)
+        time_s = max(first_time_s, demand.cutoff_time_s - self._ledger.config.hook_timeout_s)
         free_counts = timeline.count_by_pool(
             timeline.list_pools(demand, time_s), time_s, demand.end_time_s, count
         )
