@@ -5,5 +5,7 @@
   Release 0.4.0 and Snakemake's local executor have the bug too.
 - **Cause:** Snakemake evaluates the incomplete checkpoint, and drops its job from the DAG because no input names its
   directory. The executor checks only the jobs of the DAG.
-- **Fix:** None was tried, and the bug is open. Checking each checkpoint before Snakemake evaluates it is left to try.
-- **Tests:** `tests/reproductions/clients/snakemake_reads_partial_second_checkpoint.py`, which is expected to fail.
+- **Fix:** The run fails if an evaluated checkpoint's output is marked incomplete, and tells the user to delete it.
+  A first version advised `--forcerun`, but Snakemake then still evaluated the partial output.
+- **Cost:** Such a workflow does not resume with `--rerun-incomplete` alone.
+- **Tests:** `tests/reproductions/clients/snakemake_reads_partial_second_checkpoint.py`.

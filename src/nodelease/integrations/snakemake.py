@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Optional
 
 import msgspec
@@ -203,6 +204,7 @@ class Executor(RemoteExecutor):
         if self.workflow.execution_settings.ignore_incomplete:
             return
         self.workflow.persistence.deactivate_cache()  # A task may have started since Snakemake's own check.
+        await self._require_complete_checkpoints()
         reused_jobs = [job for job in dag.jobs if not dag.needrun(job) and not dag.finished(job)]
         jobs = [job for job in reused_jobs if await self._is_interrupted(job)]
         if not (files := sorted({file for job in jobs for file in job.output})):
@@ -215,6 +217,14 @@ class Executor(RemoteExecutor):
         await self._original_postprocess()
         if any(map(dag.needrun, evaluated_checkpoints)):  # The DAG was built from their old outputs.
             raise WorkflowError(f"{message} with --rerun-incomplete --forcerun {shlex.join(files)}")
+
+    async def _require_complete_checkpoints(self) -> None:
+        """Snakemake may evaluate an incomplete checkpoint, and then drop its job from the DAG."""
+        checkpoints = SimpleNamespace(output=list(self.workflow.checkpoints.created_output))
+        if names := shlex.join(sorted(await self.workflow.persistence.incomplete(checkpoints))):
+            raise WorkflowError(
+                f"nodelease: the checkpoint outputs {names} are incomplete; delete them and run again"
+            )
 
     async def _is_interrupted(self, job: Any) -> bool:
         """A task's Snakemake records a job as complete even if it has restored the `update()` outputs."""
