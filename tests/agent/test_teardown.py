@@ -181,12 +181,15 @@ def start_tracer(victim, pidfd, timeout_s=60.0):
     os.waitpid(pid, 0)
 
 
+BLOCK_SIGTERM = "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])"
+START_THREAD = "import threading; threading.Thread(target=signal.pause, daemon=True).start()"
 RELEASE_CASES = {  # Test id: (statement, signal, exit code)
     "killed": ("", signal.SIGKILL, -signal.SIGKILL),
     "default_action": ("", signal.SIGTERM, -signal.SIGTERM),
     "exit_in_handler": ("signal.signal(signal.SIGTERM, lambda *_: os._exit(5))", signal.SIGTERM, 5),
+    # If the untraced thread took the signal, PTRACE_CONT could end the exit stop instead of the group stop.
     "threads": (
-        "import threading; threading.Thread(target=signal.pause, daemon=True).start()",
+        f"{BLOCK_SIGTERM}; {START_THREAD}; signal.pthread_sigmask(signal.SIG_SETMASK, [])",
         signal.SIGTERM,
         -signal.SIGTERM,
     ),
@@ -207,6 +210,37 @@ def test_release_precedes_the_exit_and_the_parent_sees_no_difference(statement, 
         os.kill(victim.pid, signal_number)
         os.kill(victim.pid, signal.SIGCONT)
         assert victim.wait() == exit_code
+        assert lines.readlines() == [b"released\n"] * 2
+
+
+@needs_release
+def test_release_follows_a_signal_that_an_untraced_thread_takes():
+    with (
+        start_victim(f"write_pages(); {START_THREAD}; {BLOCK_SIGTERM}") as (victim, pidfd),
+        start_tracer(victim, pidfd) as (_, lines),
+    ):
+        victim.terminate()
+        assert victim.wait() == -signal.SIGTERM
+        assert lines.readlines() == [b"released\n"] * 2
+
+
+@needs_release
+def test_tracer_survives_a_sigkill_between_a_group_stop_and_its_answer(monkeypatch):
+    call_ptrace = kernel.call_ptrace
+
+    def kill_before_listen(request, pid, data=0):
+        if request == kernel.PTRACE_LISTEN:
+            os.kill(pid, signal.SIGKILL)
+            while (
+                os.waitid(os.P_PID, pid, os.WSTOPPED | os.WNOWAIT).si_status >> 8 != kernel.PTRACE_EVENT_EXIT
+            ):
+                os.sched_yield()
+        call_ptrace(request, pid, data)
+
+    monkeypatch.setattr(kernel, "call_ptrace", kill_before_listen)
+    with start_victim("write_pages()") as (victim, pidfd), start_tracer(victim, pidfd) as (_, lines):
+        os.kill(victim.pid, signal.SIGSTOP)
+        assert victim.wait() == -signal.SIGKILL
         assert lines.readlines() == [b"released\n"] * 2
 
 

@@ -6,6 +6,7 @@ tracee at the start of its exit. The tracer passes every signal on, and never se
 """
 
 import contextlib
+import errno
 import os
 import signal
 import threading
@@ -64,9 +65,17 @@ def release_at_exit(victims: Mapping[int, tuple[int, int]], on_ready: Callable[[
             elif signal_number == signal.SIGTRAP:  # SIGCONT has ended a group stop.
                 kernel.call_ptrace(kernel.PTRACE_CONT, pid)
             else:
-                kernel.call_ptrace(kernel.PTRACE_LISTEN, pid)
+                _keep_group_stop(pid)
     for thread in threads:
         thread.join()
+
+
+def _keep_group_stop(pid: int) -> None:
+    try:
+        kernel.call_ptrace(kernel.PTRACE_LISTEN, pid)
+    except OSError as error:
+        if error.errno != errno.EIO:  # SIGKILL has moved the tracee on to its exit stop.
+            raise
 
 
 def _start_threads(pidfd: int, thread_count: int) -> list[threading.Thread]:
