@@ -24,6 +24,7 @@ from nodelease.store.process import create_membership_flags, get_peer_urls
 from tests.formats.create_fixture import LOCATION, QUEUED_JOB_OPTIONS, SAMPLE_TASKS, TIMEOUT_S, read_state
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+UPGRADE_PATHS = [path for path in ARCHIVE_PATHS if path.name >= "0.4.0"]
 
 
 @pytest.fixture
@@ -81,8 +82,8 @@ def client(stored_directory, patch_daemons, is_restored):
 
 @pytest.mark.parametrize(
     ("archive_path", "is_restored"),
-    [*((path, True) for path in ARCHIVE_PATHS), (ARCHIVE_PATHS[-1], False)],
-    ids=[*(path.name for path in ARCHIVE_PATHS), "upgrade"],
+    [*((path, True) for path in ARCHIVE_PATHS), *((path, False) for path in UPGRADE_PATHS)],
+    ids=[*(path.name for path in ARCHIVE_PATHS), *(f"upgrade-{path.name}" for path in UPGRADE_PATHS)],
 )
 def test_stored_cluster_resumes(stored_directory, client, is_restored):
     expected = remove_times(json.loads((stored_directory / "expected.json").read_text()))

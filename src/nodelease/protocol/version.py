@@ -1,3 +1,3 @@
 """The release. The package's metadata is built from it."""
 
-VERSION = "0.4.0"
+VERSION = "0.5.0"
