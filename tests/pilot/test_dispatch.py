@@ -264,6 +264,14 @@ def test_node_leases_are_renewed_until_the_outage_limit():
     assert list_outcomes(harness, 1) == ["lost"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node lease ends after outage_limit_s")
+def test_task_outlives_a_longer_outage_of_the_schedulers():
+    harness = start_harness(create_task(100))
+    harness.is_scheduler_available = False
+    harness.run_for(TIMEOUTS.outage_limit_s + TIMEOUTS.node_lease_s + 1)
+    assert list_outcomes(harness, 1) == ["running"]
+
+
 def test_reclaimed_node_is_released_when_it_has_drained():
     harness = start_harness(create_task(2, 100), node_count=1)
     harness.reclaim("n0", 30, is_drained=True)

@@ -253,6 +253,20 @@ async def test_recover_starts_a_member_when_another_is_lost(store):
     assert not (store.directory / "a/gate-override").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STORE-3: the gate waits for the lost member")
+async def test_majority_of_intact_members_resumes_by_itself(store):
+    store.kill_members("c")
+    await write_keys(store, 0, 10)
+    store.kill_members("a")
+    store.start_members("a")
+
+    async def has_decided():
+        return store.is_etcd("a") or "nodelease store recover" in store.read_log("a")
+
+    await wait_until(has_decided)
+    assert store.is_etcd("a")
+
+
 def test_second_process_on_a_data_directory_is_rejected(single_store):
     result = single_store.run_command("run", *single_store.get_member_options("a"))
     assert result.returncode == 2
