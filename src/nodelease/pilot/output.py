@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import sys
 from collections.abc import Sequence
 from functools import partial
@@ -55,6 +56,22 @@ async def explain_unreadable_output(outcome: Outcome, output_directory: str) -> 
     except NodeleaseError as error:
         return str(error)
     return None
+
+
+async def list_output_names(path: str, output_directory: str, scheduler_names: Sequence[str]) -> set[str]:
+    """Return the file names in the directory of the output file `path`."""
+    directory = _locate_file(path, output_directory).parent
+
+    def list_names() -> set[str]:
+        try:
+            return set(os.listdir(directory))
+        except FileNotFoundError:
+            _require_mount(output_directory, scheduler_names, f"list {directory}")
+            return set()
+        except OSError as error:
+            raise NodeleaseError(f"cannot list {directory}: {error.strerror}") from None
+
+    return await _file_calls.run_call(list_names)
 
 
 async def delete_outputs(paths: list[str], output_directory: str, scheduler_names: Sequence[str]) -> None:

@@ -135,6 +135,7 @@ class TaskRoutes:
         limit: Annotated[int, Meta(ge=1)] = DEFAULT_PAGE_SIZE,
         state: TaskState | None = None,
     ) -> TaskPage:
+        await self._tasks.check_restored_output()
         async with self._tasks.read_queue() as dispatcher:
             return await views.list_tasks(dispatcher.queue, after, min(limit, MAX_PAGE_SIZE), state)
 

@@ -17,6 +17,7 @@ from nodelease.pilot.queue.node_sizes import find_oversized_task
 from nodelease.pilot.queue.records import CallLimited
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
+from nodelease.pilot.restored_output import MissingOutputScanner
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
@@ -45,6 +46,7 @@ class TaskService:
         self._store_client = store_client
         self._scheduler_names = [replica.name for replica in config.scheduler]
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
+        self._output_scanner = MissingOutputScanner(config.output_directory, self._scheduler_names)
 
     async def wait_for_user(self) -> str:
         """Return the user who owns the queue, once it is recovered."""
@@ -60,6 +62,9 @@ class TaskService:
             yield dispatcher
         finally:
             await self._service.wait_for_commit()
+
+    async def check_restored_output(self) -> None:
+        await self._output_scanner.wait_for_scan(self._service.get_dispatcher().queue)
 
     async def summarize_tasks(self) -> TaskSummary:
         async with self.read_queue() as dispatcher:
@@ -134,11 +139,13 @@ class TaskService:
             return views.summarize_tasks(dispatcher)
 
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
+        await self.check_restored_output()
         counts = self._service.get_dispatcher().queue.counts
         await self._service.wait_until(lambda: not counts["queued"] and not counts["running"], timeout_s)
         return self._add_publication_error(await self.summarize_tasks(), TaskSelection())
 
     async def wait_for_selection(self, selection: TaskSelection, timeout_s: float) -> TaskSummary:
+        await self.check_restored_output()
         async with self.read_queue() as dispatcher:
             await self._service.wait_until(
                 selections.create_finish_check(dispatcher.queue, selection), timeout_s
@@ -195,6 +202,8 @@ class TaskService:
         async with self.read_queue() as dispatcher:
             task = await views.explain_task(dispatcher, task_id)
             if task_id >= dispatcher.queue.restored_stop_id or task.state not in ("succeeded", "failed"):
+                return task
+            if task_id in dispatcher.queue.missing_output_ids:
                 return task
             outcome = (await views.load_status(dispatcher.queue, task_id)).history[-1].outcome
         if not outcome.output_error and (

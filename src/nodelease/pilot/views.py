@@ -23,6 +23,7 @@ from nodelease.protocol.tasks import (
 MAX_RESULT_COUNT = 1_000  # For one page.
 MAX_RESULT_BYTES = 16 * 2**20  # Of inline output in one page.
 SCAN_ID_COUNT = 2**20  # For one step of a listing.
+MISSING_OUTPUT_ERROR = "an output file was deleted, and the restore of a backup does not bring it back"
 
 _MASKS: dict[TaskState | None, bytes] = {
     None: states.IS_UNPURGED,
@@ -36,7 +37,8 @@ _MASKS: dict[TaskState | None, bytes] = {
 
 def summarize_tasks(dispatcher: Dispatcher) -> TaskSummary:
     queue = dispatcher.queue
-    summary = TaskSummary(dict(queue.counts), dispatcher.is_active, len(queue.incomplete_output_ids))
+    incomplete_count = len(queue.incomplete_output_ids) + len(queue.missing_output_ids)
+    summary = TaskSummary(dict(queue.counts), dispatcher.is_active, incomplete_count)
     summary.wait_reason = explain_backlog(dispatcher) or None
     return summary
 
@@ -170,7 +172,8 @@ def _describe_status(queue: TaskQueue, status: TaskStatus) -> Task:
             task.reason = f"killed at its time limit of {entry.spec.time_limit_s:g} s"
         elif outcome.kind != "exited" or outcome.node_error:
             task.reason = explain_exhausted_attempts(status)
-        if error := outcome.output_error:
+        is_missing = status.id in queue.missing_output_ids
+        if error := MISSING_OUTPUT_ERROR if is_missing else outcome.output_error:
             task.reason = "; ".join(filter(None, (task.reason, f"its output is incomplete: {error}")))
     return task
 

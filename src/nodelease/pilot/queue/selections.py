@@ -115,9 +115,8 @@ def summarize_selection(queue: TaskQueue, selection: TaskSelection, *, is_pilot_
     running_ids = (task.id for task in queue.unfinished_tasks.values() if task.phase == "running")
     running_count = len(filter_task_ids(queue, selection, running_ids))
     counts |= {"queued": counts["queued"] - running_count, "running": running_count}
-    summary = TaskSummary(
-        counts, is_pilot_active, len(filter_task_ids(queue, selection, queue.incomplete_output_ids))
-    )
+    incomplete_ids = queue.incomplete_output_ids | queue.missing_output_ids
+    summary = TaskSummary(counts, is_pilot_active, len(filter_task_ids(queue, selection, incomplete_ids)))
     if selection.id_ranges is not None:
         summary.purged_count = sum(last - first + 1 for first, last in id_ranges) - sum(counts.values())
     return summary

@@ -82,6 +82,8 @@ class TaskQueue:
         self.unfinished_tasks: dict[int, TaskStatus] = {}
         self.unsaved_tasks: list[TaskStatus] = []  # Finished since the latest snapshot.
         self.incomplete_output_ids: set[int] = set()  # Unpurged tasks whose result has an `output_error`.
+        # Other unpurged tasks whose result lacks an output file. `MissingOutputScanner` derives it.
+        self.missing_output_ids: set[int] = set()
         self.unlocated_task_ids: set[int] = set()  # From `SessionClosed`, while they stay admitted.
         self.staging_errors: dict[int, str] = {}  # By id of a staged task: why its publication has failed.
         # By task id: unpublished successes of log format versions 1 to 3. `Publisher` derives it.
@@ -487,6 +489,7 @@ class TaskQueue:
                 self.counts[state] -= self.states.count_ids(range(first, last + 1), mask)
             self.states.translate_range(range(first, last + 1), _PURGE_TABLE)
         self.incomplete_output_ids = set(filter(self.get_state, self.incomplete_output_ids))
+        self.missing_output_ids = set(filter(self.get_state, self.missing_output_ids))
 
 
 def _run_slice(jobs: deque[Job]) -> None:
