@@ -6,6 +6,6 @@
 - **Fix:** It also flushes each `GzipFile` and `MemoryHandler`. `BZ2File` and `LZMAFile` cannot be flushed, so a call
   that leaves one open for writing fails. Closing the file and exiting was rejected without a trial, because the next
   worker would truncate a file of mode `w`.
-- **Cost:** Such a call fails even if a later one would close the file. Still open: the trailer of a gzip file, without
-  which readers report an error, and whatever else only `close` or an `atexit` handler writes.
+- **Cost:** Such a call fails even if a later one would close the file. `open-gzip-file-lacks-trailer.md` has a later fix,
+  and what is still open.
 - **Tests:** `tests/reproductions/clients/call_loses_compressed_rows.py`, `tests/functions/test_open_files.py`.

@@ -1,5 +1,6 @@
 """The state that a call shares with its caller and with later calls."""
 
+import dataclasses
 import enum
 import importlib
 import multiprocessing
@@ -76,6 +77,31 @@ def test_only_variables_set_by_import_persist(executor, tmp_path):
     assert list(executor.map(read_variables, range(2), timeout=TIMEOUT_S)) == [("0", "3"), ("1", "3")]
 
 
+def test_import_does_not_override_later_state_of_caller(executor, tmp_path, monkeypatch):
+    (tmp_path / "beamline.py").write_text(
+        "import os, sys\n"
+        "os.environ.update(SAMPLE='default', HOSTNAME='imported')\n"
+        "os.chdir('/')\n"
+        "os.umask(0o077)\n"
+        "sys.path.insert(0, '/defaults')\n"
+        "def get_state():\n"
+        "    paths = [path for path in sys.path if path in ('/defaults', '/overrides')]\n"
+        "    return os.getenv('SAMPLE'), os.getenv('HOSTNAME'), os.getcwd(), os.umask(0o022), paths[0]\n"
+    )
+    program = """
+import os, sys, beamline, nodelease
+os.environ["SAMPLE"] = "quartz"
+os.chdir(sys.path[1])
+os.umask(0o022)
+sys.path.insert(0, "/overrides")
+with nodelease.Executor("functions") as executor:
+    for _ in range(2):
+        assert (state := executor.submit(beamline.get_state).result()) == beamline.get_state(), state
+"""
+    (tmp_path / "program.py").write_text(program)
+    subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=TIMEOUT_S)
+
+
 def test_call_has_environment_of_its_submit(executor, monkeypatch):
     futures = []
     with executor._condition:  # The sending thread sees the calls only after the last change.
@@ -134,6 +160,20 @@ def test_exception_with_zero_length_is_raised(executor):
 
     with pytest.raises(EmptyError):
         executor.submit(raise_error).result(TIMEOUT_S)
+
+
+@pytest.mark.parametrize("has_slots", [False, True])
+def test_frozen_exception_keeps_its_type(executor, has_slots):
+    @dataclasses.dataclass(frozen=True, slots=has_slots)
+    class FitError(Exception):
+        sample: str
+
+    def raise_error():
+        raise FitError(sample="quartz")
+
+    error = executor.submit(raise_error).exception(TIMEOUT_S)
+    assert (type(error), error) == (FitError, FitError("quartz"))
+    assert "raise_error" in str(error.__cause__)
 
 
 def test_closed_stream_does_not_fail_later_calls(executor):

@@ -1,10 +1,14 @@
 """The files that a call leaves open."""
 
+import atexit
+import fcntl
 import gzip
+import importlib
 import os
+import signal
+import subprocess
 import sys
 import zlib
-from pathlib import Path
 
 import pytest
 
@@ -52,18 +56,101 @@ def test_reopened_stderr_is_the_log_of_each_call(executor):
             assert client.read_task_logs("functions", task_id, stream="stderr") == b"%d\n" % task_id
 
 
-@pytest.mark.xfail(strict=True, raises=zlib.error, reason="an idle worker is killed, and closes no file")
-def test_gzip_file_is_closed_at_the_end_of_the_pilot(executor, tmp_path):
-    def write_row(path):
-        sys.row_file = gzip.open(path, "wt")  # noqa: SIM115
-        sys.row_file.write("row")
+@pytest.fixture
+def write_gzip_row():
+    def write_row(path, mode, row):  # A local function is pickled by value.
+        if not hasattr(sys, "row_file"):
+            sys.row_file = gzip.open(path, mode)  # noqa: SIM115
+        sys.row_file.write(row)
 
-    executor.submit(write_row, path := Path(tmp_path, "rows.gz")).result(TIMEOUT_S)
+    return write_row
+
+
+def test_gzip_file_is_complete_after_each_call(executor, tmp_path, write_gzip_row):
+    path, rows = tmp_path / "rows.gz", ["row", "", os.urandom(100_000).hex(), "row"]
+    for count, row in enumerate(rows, 1):
+        executor.submit(write_gzip_row, path, "wt", row).result(TIMEOUT_S)
+        assert gzip.decompress(path.read_bytes()).decode() == "".join(rows[:count])
+    executor.submit(lambda: sys.row_file.close()).result(TIMEOUT_S)
+    assert zlib.decompress(path.read_bytes(), wbits=31) == gzip.decompress(path.read_bytes())  # One member.
+
+
+def test_several_processes_append_to_a_gzip_file(executor, tmp_path, write_gzip_row):
+    path, expected_text = tmp_path / "rows.gz", ""
+    for row in ("row " * 9, "", "row " * 9):
+        executor.submit(write_gzip_row, path, "at", row).result(TIMEOUT_S)
+        with gzip.open(path, "at") as file:
+            file.write("caller")
+        expected_text += f"{row}caller"
+        assert gzip.decompress(path.read_bytes()).decode() == expected_text
+    executor.submit(lambda: sys.row_file.close()).result(TIMEOUT_S)
+    assert gzip.decompress(path.read_bytes()).decode() == expected_text
+
+
+def test_later_call_does_not_rewrite_a_gzip_trailer(executor, tmp_path, write_gzip_row):
+    executor.submit(write_gzip_row, path := tmp_path / "rows.gz", "wt", "row").result(TIMEOUT_S)
+    path.write_text("replaced")
+    executor.submit(abs, 0).result(TIMEOUT_S)
+    assert path.read_text() == "replaced"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker is killed")
+def test_atexit_handler_runs_at_the_end_of_the_pilot(executor, tmp_path):
+    executor.submit(lambda: atexit.register((tmp_path / "summary").touch)).result(TIMEOUT_S)
     executor.shutdown()
     with Client() as client:
         client.stop_pilot("functions")
         client.wait_for_pilot_end("functions")
-    assert zlib.decompress(path.read_bytes(), wbits=31) == b"row"
+    assert (tmp_path / "summary").exists()
+
+
+def test_pipe_of_a_child_is_flushed(executor, tmp_path):
+    def write_row(path):
+        with open(path, "w") as file:
+            sys.child = subprocess.Popen(["sort"], stdin=subprocess.PIPE, stdout=file, text=True)
+        sys.child.stdin.write("row")
+
+    executor.submit(write_row, tmp_path / "rows").result(TIMEOUT_S)
+    assert (tmp_path / "rows").read_text() == "row\n"
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_fifo_is_flushed(executor, tmp_path, is_compressed):
+    def write_row():
+        if not hasattr(sys, "row_file"):
+            sys.row_file = (gzip.open if is_compressed else open)(path, "wt")
+        sys.row_file.write("row")
+
+    os.mkfifo(path := tmp_path / "fifo")
+    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as reader:
+        for _ in range(2):
+            executor.submit(write_row).result(TIMEOUT_S)
+            assert (gzip.decompress if is_compressed else bytes)(reader.read(1000) or b"") == b"row"
+    with pytest.raises(BrokenPipeError):
+        executor.submit(write_row).result(TIMEOUT_S)
+
+
+def test_pipe_of_a_terminated_child_does_not_fail_the_call(executor):
+    def terminate_child():
+        sys.child = subprocess.Popen(["sleep", "1000"], stdin=subprocess.PIPE)
+        sys.child.stdin.write(b"row")
+        sys.child.terminate()
+        return sys.child.wait()
+
+    assert executor.submit(terminate_child).result(TIMEOUT_S) == -signal.SIGTERM
+
+
+def test_full_pipe_fails_only_its_call(executor):
+    def fill_pipe():
+        importlib.import_module("nodelease.functions.open_files").PIPE_TIMEOUT_S = 0.1
+        _, descriptor = os.pipe()
+        os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))
+        sys.row_file = open(descriptor, "w")  # noqa: SIM115
+        sys.row_file.write("row")
+
+    with pytest.raises(TimeoutError, match="reader"):
+        executor.submit(fill_pipe).result(TIMEOUT_S)
+    assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
 
 
 def test_memory_handler_is_flushed_before_the_result(executor, tmp_path):

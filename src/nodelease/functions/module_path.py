@@ -40,6 +40,16 @@ def restore_python_path() -> None:
         os.environ.pop("PYTHONPATH", None)
 
 
+def restore_path_order(original_path: list[str]) -> None:
+    """Remove from `sys.path` each entry that an import has added in front, though `original_path` has it."""
+    original_directories = set(map(os.path.abspath, original_path))
+    added_count = len(sys.path) - len(original_path)
+    for index in range(1, added_count + 1):
+        if sys.path[index : index + len(original_path)] == original_path:
+            sys.path[:index] = [p for p in sys.path[:index] if os.path.abspath(p) not in original_directories]
+            return
+
+
 def add_program_directories(environment: Mapping[str, str] | None) -> dict[str, str]:
     """Return the environment of another system's worker: `sys.path` without the interpreter's libraries.
 

@@ -7,8 +7,13 @@ import io
 import os
 import stat
 import sys
+import threading
 import weakref
 from typing import Any
+
+from nodelease.functions.gzip_trailers import flush_with_trailer
+
+PIPE_TIMEOUT_S = 30.0
 
 _BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _UNFLUSHABLE_TYPE_NAMES = ("bz2.BZ2File", "lzma.LZMAFile")  # Only `close` empties their compressors.
@@ -28,10 +33,11 @@ class OpenFiles:
                     os.dup2(log_descriptor, descriptor, os.get_inheritable(descriptor))
         self._log_status = os.fstat(log_descriptor)
 
-    def flush_files(self) -> None:
-        """Flush the file objects of regular files and of the log, or raise OSError."""
+    def flush_files(self, result_descriptor: int) -> None:
+        """Flush the file objects of regular files, of pipes and of the log, or raise OSError."""
         _flush_memory_handlers()
-        inodes = self._read_writable_inodes()
+        statuses = self._read_writable_statuses(result_descriptor)
+        inodes = {descriptor: status.st_ino for descriptor, status in statuses.items()}
         files = [reference() for reference in self._files]
         if inodes != self._inodes or any(_get_descriptor(file) is None for file in files):
             objects = gc.get_objects() if inodes else []  # Too slow for each call.
@@ -39,22 +45,55 @@ class OpenFiles:
             files = [each for each in objects if issubclass(type(each), file_types)]
         open_files = [file for file in files if file is not None and _get_descriptor(file) in inodes]
         self._inodes, self._files = inodes, [weakref.ref(file) for file in open_files]
-        _flush_file_objects(open_files)
+        pipe_descriptors = [
+            descriptor
+            for descriptor, status in statuses.items()
+            if stat.S_ISFIFO(status.st_mode) and not os.path.samestat(status, self._log_status)
+        ]
+        _flush_file_objects([file for file in open_files if _get_descriptor(file) not in pipe_descriptors])
+        for descriptor in pipe_descriptors:
+            if pipe_files := [file for file in open_files if _get_descriptor(file) == descriptor]:
+                _flush_pipe(descriptor, pipe_files)
         unflushable_types = _get_imported_types(*_UNFLUSHABLE_TYPE_NAMES)
         for file in open_files:
             if isinstance(file, unflushable_types) and file.writable() and file.tell():
                 path = os.readlink(f"/proc/self/fd/{file.fileno()}")
                 raise OSError(f"the {type(file).__name__} of {path} loses data unless the call closes it")
 
-    def _read_writable_inodes(self) -> dict[int, int]:
-        inodes = {}
-        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2}:
+    def _read_writable_statuses(self, result_descriptor: int) -> dict[int, os.stat_result]:
+        statuses = {}
+        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, result_descriptor}:
             with contextlib.suppress(OSError):  # The listing's own descriptor is closed.
                 if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                     status = os.fstat(descriptor)
-                    if stat.S_ISREG(status.st_mode) or os.path.samestat(status, self._log_status):
-                        inodes[descriptor] = status.st_ino
-        return inodes
+                    is_file_or_pipe = stat.S_ISREG(status.st_mode) or stat.S_ISFIFO(status.st_mode)
+                    if is_file_or_pipe or os.path.samestat(status, self._log_status):
+                        statuses[descriptor] = status
+        return statuses
+
+
+def _flush_pipe(descriptor: int, files: list[Any]) -> None:
+    """Use a thread, because no signal ends the wait for the lock of a file that another thread writes."""
+    errors: list[Exception] = []
+
+    def flush_files() -> None:
+        try:
+            _flush_file_objects(files)
+        except Exception as error:
+            errors.append(error)
+
+    try:
+        path = os.readlink(f"/proc/self/fd/{descriptor}")
+    except FileNotFoundError:  # A daemon thread has closed it.
+        return
+    (thread := threading.Thread(target=flush_files, daemon=True)).start()
+    thread.join(PIPE_TIMEOUT_S)
+    if thread.is_alive():
+        raise TimeoutError(f"the reader of {path} has not read the buffered data in {PIPE_TIMEOUT_S:g} s")
+    # As `Popen.communicate` does, ignore that the call's own child has exited.
+    is_expected = errors and isinstance(errors[0], BrokenPipeError) and path.startswith("pipe:")
+    if errors and not is_expected and _get_descriptor(files[0]) is not None:
+        raise errors[0]
 
 
 def _flush_file_objects(files: list[Any]) -> None:
@@ -71,7 +110,10 @@ def _flush_file_objects(files: list[Any]) -> None:
                 file.flush()
         nonempty_gzip_files = [file for file in gzip_files if file.tell()]
     for file in nonempty_gzip_files:
-        file.flush()
+        if type(file) in gzip_types:
+            flush_with_trailer(file)
+        else:  # A subclass may have another compressor.
+            file.flush()
 
 
 def _flush_memory_handlers() -> None:

@@ -44,7 +44,7 @@ def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path])
     return _FILE_CALL + os.fsencode(path) + excerpts, path
 
 
-def run_call(request: bytes) -> tuple[bytes, int]:
+def run_call(request: bytes, load_call: Callable[[bytes], Any] = pickle.loads) -> tuple[bytes, int]:
     """Return the encoded result and the attempt's exit code."""
     try:
         kind, data = request[:1], request[1:]
@@ -52,7 +52,7 @@ def run_call(request: bytes) -> tuple[bytes, int]:
             data = Path(os.fsdecode(data.partition(b"\0")[0])).read_bytes()
         elif kind != _INLINE_CALL:
             raise ValueError(f"the request has the unknown {kind=}; use one nodelease version on all hosts")
-        function, args, kwargs = pickle.loads(data)
+        function, args, kwargs = load_call(data)
         try:
             value, exit_code = function(*args, **kwargs), 0
         except FailureValue as failure:
@@ -92,5 +92,6 @@ def decode_exception(result: bytes) -> BaseException | None:
         error = unpickle_result(pickled_error)
     except Exception:
         error = RuntimeError(f"the function raised an exception that cannot be pickled: {summary}")
-    error.__cause__ = RemoteTraceback(f"\n{traceback_text}")
+    # The class may be frozen.
+    object.__setattr__(error, "__cause__", RemoteTraceback(f"\n{traceback_text}"))
     return error

@@ -13,6 +13,7 @@ An idle worker keeps its memory until another worker replaces it or the pilot lo
 
 import ctypes
 import os
+import pickle
 import posix
 import socket
 import sys
@@ -21,8 +22,13 @@ import traceback
 from multiprocessing import active_children
 from typing import Any
 
-from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
-from nodelease.functions.module_path import restore_python_path
+from nodelease.functions.caller_state import (
+    DIRECTORY_VARIABLE,
+    NAMES_VARIABLE,
+    decode_strings,
+    restore_arguments,
+)
+from nodelease.functions.module_path import restore_path_order, restore_python_path
 from nodelease.functions.open_files import OpenFiles
 from nodelease.functions.payloads import encode_exception, run_call
 from nodelease.functions.thread_shutdown import finish_threads, stop_progress_monitors
@@ -41,9 +47,24 @@ def serve_requests() -> None:
     restore_python_path()
     restore_arguments()
     working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
+    inherited_names = set(map(os.fsencode, decode_strings(os.environ.pop(NAMES_VARIABLE, ""))))
     worker_pid, environment, open_files = os.getpid(), dict(os.environb), OpenFiles()
     umask = os.umask(0o077)
     _track_import_variables(environment)
+
+    def load_call(data: bytes) -> Any:
+        """The caller has imported the same modules before `submit`, so its state overrides their changes."""
+        module_count, original_environment, original_path = len(sys.modules), environment.copy(), sys.path[:]
+        try:
+            return pickle.loads(data)
+        finally:
+            if len(sys.modules) != module_count:
+                for name in inherited_names & original_environment.keys():
+                    os.environb[name] = environment[name] = original_environment[name]
+                restore_path_order(original_path)
+                os.chdir(working_directory)
+                os.umask(umask)
+
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
         if not message:
@@ -57,7 +78,7 @@ def serve_requests() -> None:
         _set_environment(environment | parse_variables(header))
         os.chdir(working_directory)
         os.umask(umask)
-        result, exit_code = run_call(request)
+        result, exit_code = run_call(request, load_call)
         stop_progress_monitors()
         has_threads = threading.active_count() > 1  # Only the exit of the process stops a daemon thread.
         needs_shutdown = has_threads or bool(active_children())  # An `atexit` handler joins those.
@@ -68,7 +89,7 @@ def serve_requests() -> None:
                 result, exit_code = encode_exception(error), 1
         try:
             if os.getpid() == worker_pid:  # A forked child has copies of the buffers.
-                open_files.flush_files()
+                open_files.flush_files(result_descriptor)
         except Exception as error:
             needs_shutdown = True  # The unwritten buffer would fail each later call.
             if exit_code == 0:

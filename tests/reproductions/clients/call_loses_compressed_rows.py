@@ -9,9 +9,9 @@ Cause: functions/open_files.py flushes only the file below the compressor, and t
 """
 
 import bz2
+import gzip
 import importlib
 import sys
-import zlib
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -47,7 +47,7 @@ def check_compressed_files():
         sys.path.insert(0, str(Path.cwd()))
         require_control(check_rows(cluster, "io", bytes))
         results = [
-            check_rows(cluster, "gzip", zlib.decompressobj(wbits=31).decompress),
+            check_rows(cluster, "gzip", gzip.decompress),
             check_rows(cluster, "bz2", bz2.BZ2Decompressor().decompress),
         ]
         return Result(all(each.is_correct for each in results), "; ".join(each.message for each in results))
