@@ -7,11 +7,14 @@ could do: it reads that owner's files, and unlinks the directory's own entries. 
 
 import contextlib
 import os
+import re
 import stat
 from collections.abc import Iterator
 from pathlib import Path
 
 from nodelease.protocol.errors import NodeleaseError
+
+RUN_LOG_PATTERN = re.compile(r"[0-9]+(\.restart[0-9]+)?\.log")
 
 _OPEN_FLAGS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 

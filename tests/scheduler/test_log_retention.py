@@ -2,7 +2,11 @@
 
 import os
 
+import pytest
+
+from nodelease import Client, NodeleaseError
 from nodelease.scheduler.service.cleanup import delete_old_logs
+from nodelease.verify.waiting import wait_until
 
 OLD_TIME, LIMIT_TIME = 1000.0, 2000.0
 
@@ -30,3 +34,25 @@ def test_only_the_logs_of_runs_that_are_wholly_old_are_deleted(tmp_path):
 
     assert [name for name in old_paths + kept_paths if (tmp_path / name).exists()] == kept_paths
     assert not (runs / "job-old-1").exists()
+
+
+@pytest.mark.parametrize("retention_s", [0, 3])
+def test_deleted_log_of_a_cancelled_job_is_an_error(start_cluster, retention_s):
+    policy = {"run_log_retention_s": retention_s, "urgent_headroom_nodes": 0}
+    cluster = start_cluster(2, 1, replicas=1, policy=policy)
+
+    def list_logs():
+        return sorted(cluster.state_directory.glob("**/runs/*/*.log"))
+
+    with Client(cluster.client_config_path) as client:
+        client.submit_job(["sh", "-c", "echo line; exec sleep 600"], nodes=2, walltime_s=600, id="job")
+        wait_until(lambda: [path.read_text() for path in list_logs()] == ["line\n"] * 2, 120, "the logs")
+        client.cancel_job("job")
+        if retention_s:
+            wait_until(lambda: not any(cluster.state_directory.glob("**/runs/*")), 120, "the deletion")
+        else:
+            list_logs()[0].unlink()  # As if that rank had not started, which must not hide the other log.
+            assert client.read_job_log_chunks("job", {0: 0, 1: 0}) == {1: b"line\n"}
+            list_logs()[0].unlink()
+        with pytest.raises(NodeleaseError, match="run_log_retention_s=3" if retention_s else "has no log"):
+            client.read_job_logs("job")

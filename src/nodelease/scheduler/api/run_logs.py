@@ -1,5 +1,6 @@
 """The endpoints that read the output of urgent requests and jobs."""
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -7,11 +8,17 @@ from typing import NamedTuple, TypeVar
 from nodelease.api.endpoints import Index
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import require_mounted_directory
-from nodelease.output_files import format_loss_notice, get_latest_started_restart, read_output_file
+from nodelease.output_files import (
+    RUN_LOG_PATTERN,
+    format_loss_notice,
+    get_latest_started_restart,
+    read_output_file,
+)
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.resources import OPEN_RANK_STATES, LogChunk, LogOffsets
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Run
+from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.runs import get_output_path
 
 MAX_LOG_CHUNK_BYTES = 2**20  # Of one response.
@@ -25,15 +32,28 @@ class _LogFile(NamedTuple):
     path: Path
     notice: bytes  # Follows its content.
     must_exist: bool
+    # If not empty, a missing file is this error unless its directory has another log of the run.
+    deletion_error: str = ""
 
     def read_chunk(self, config: SiteConfig, offset: int, max_bytes: int) -> bytes:
         try:
             return read_output_file(self.path, offset, max_bytes, self.notice)
         except OSError as error:
-            if isinstance(error, FileNotFoundError | NotADirectoryError) and not self.must_exist:
+            cause = error.strerror
+            if isinstance(error, FileNotFoundError | NotADirectoryError):
                 self._require_mount(config)
-                return self.notice[offset:]
-            raise NodeleaseError(f"cannot read the output file {self.path}: {error.strerror}") from None
+                if self.deletion_error and self._lacks_all_logs():
+                    cause = self.deletion_error
+                elif not self.must_exist:
+                    return self.notice[offset:]
+            raise NodeleaseError(f"cannot read the output file {self.path}: {cause}") from None
+
+    def _lacks_all_logs(self) -> bool:
+        try:
+            with os.scandir(self.path.parent) as entries:
+                return not any(RUN_LOG_PATTERN.fullmatch(entry.name) for entry in entries)
+        except OSError as error:  # An account other than root may be unable to list the user's directory.
+            return isinstance(error, FileNotFoundError | NotADirectoryError)
 
     def _require_mount(self, config: SiteConfig) -> None:
         try:
@@ -53,12 +73,28 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
         raise NotFoundError(
             f"$restart does not exist: {run.owner} has {record.restart_count} restarts", restart=restart
         )
-    path = Path(get_output_path(call.scheduler.ledger, run, rank, restart))
+    ledger = call.scheduler.ledger
+    path = Path(get_output_path(ledger, run, rank, restart))
+    if is_former:
+        return _LogFile(path, b"", False, _explain_missing_logs(ledger, run, has_notice=False))
     # The file of an open rank can still grow, which would move the notice.
-    if is_former or not record.rank_states or record.rank_states[rank] in OPEN_RANK_STATES:
+    if not record.rank_states or (state := record.rank_states[rank]) in OPEN_RANK_STATES:
         return _LogFile(path, b"", must_exist=False)
     notice = format_loss_notice(record.output_errors.get(rank, ""))
-    return _LogFile(path, notice, must_exist=record.rank_states[rank] == "exited" and not notice)
+    if state == "not_started":
+        return _LogFile(path, notice, must_exist=False)
+    deletion_error = _explain_missing_logs(ledger, run, has_notice=bool(notice))
+    return _LogFile(path, notice, state == "exited" and not notice, deletion_error)
+
+
+def _explain_missing_logs(ledger: Ledger, run: Run, *, has_notice: bool) -> str:
+    """Return "" if a log of `run` may still appear, or if the notice of its loss explains its absence."""
+    if run.owner in ledger.open_runs or run.stopping_ranks:
+        return ""
+    retention_s = ledger.policy.run_log_retention_s
+    if 0 < retention_s <= ledger.now_s - (run.record.end_time_s or 0.0):
+        return f"the logs of {run.owner} have expired after run_log_retention_s={retention_s:g}"
+    return "" if has_notice else f"{run.owner} has no logs; they were deleted, or no node has written one"
 
 
 async def _read_in_thread(call: Call, read: Callable[[], ValueT]) -> ValueT:

@@ -14,7 +14,7 @@ from pathlib import Path
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import start_file_call
-from nodelease.output_files import delete_output_directory
+from nodelease.output_files import RUN_LOG_PATTERN, delete_output_directory
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
@@ -131,9 +131,7 @@ def _delete_run_directory(path: Path, oldest_time: float) -> None:
         entries = list(os.scandir(descriptor))
         if any(entry.stat(follow_symlinks=False).st_mtime > oldest_time for entry in entries):
             return
-        log_names = [
-            entry.name for entry in entries if re.fullmatch(r"[0-9]+(\.restart[0-9]+)?\.log", entry.name)
-        ]
+        log_names = [entry.name for entry in entries if RUN_LOG_PATTERN.fullmatch(entry.name)]
         for name in log_names:
             os.unlink(name, dir_fd=descriptor)
     finally:
