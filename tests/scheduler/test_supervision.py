@@ -425,3 +425,42 @@ def test_walltime_shortens_no_timeout_of_a_silent_rank(cluster, kind, is_outage,
         cluster.report_fields(name, is_muted=False, exit_code=0)
     cluster.run_for(2)
     assert cluster.get_states(run_id) == (("succeeded", ["exited"]) if does_return else ("failed", ["lost"]))
+
+
+def lose_rank(cluster, kind, name):
+    """Return the id of a run of all nodes that has failed because `name` was silent. Its command runs on."""
+    run_id, nodes = cluster.start_run(kind, len(cluster.agents))
+    agent = cluster.agents[name]
+    agent.is_muted = True
+    for other_name in set(nodes) - {name}:
+        cluster.report_fields(other_name, exit_code=0)
+    cluster.run_for(TIMEOUTS.node_lease_s + 1)
+    assert cluster.get_states(run_id)[1][nodes.index(name)] == "lost"
+    agent.is_muted, agent.has_unkillable_process = False, True
+    cluster.connect_agent(name)
+    cluster.run_for(1)
+    assert agent.revocations[-1].kill_at_s > cluster.now_s + 3000
+    return run_id
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_cancellation_kills_a_command_that_was_declared_lost(cluster, kind, has_failover):
+    run_id = lose_rank(cluster, kind, "n01")
+    if has_failover:
+        cluster.elect_leader()
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run(kind, run_id), cluster.now_s)
+    cluster.run_for(1)
+    revocation = cluster.agents["n01"].revocations[-1]
+    assert revocation.signal_at_s <= cluster.now_s < revocation.kill_at_s <= cluster.now_s + 2
+    cluster.report_fields("n01", has_unkillable_process=False)
+    assert cluster.get_run(run_id).state == "failed"
+    assert "n01" in cluster.start_run("urgent", 5)[1]
+
+
+def test_cancellation_spares_the_lost_command_of_a_later_run(cluster):
+    first_id = lose_rank(cluster, "job", "n01")
+    cluster.report_fields("n01", has_unkillable_process=False)
+    lose_rank(cluster, "job", "n01")
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", first_id), cluster.now_s)
+    cluster.run_for(1)
+    assert cluster.agents["n01"].revocations[-1].kill_at_s > cluster.now_s + 3000

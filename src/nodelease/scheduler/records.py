@@ -194,6 +194,7 @@ class RunRecord(StoredRecord):
     generation_base: int = 0  # At its submission. A restore by 0.4.0 repeats values of `sequence`.
     start_generation_bases: dict[int, int] = {}  # By restart, of the starts that followed a restore.
     epoch: int = 0  # Of its latest start. Up to 0.4.0 it is 0.
+    lost_epochs: dict[str, int] = {}  # By node, of the fences that let a lost rank run until the walltime.
 
     @property
     def kind(self) -> OwnerKind:

@@ -4,6 +4,7 @@ from nodelease.protocol.resources import RankState, RunState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_history import archive_run
+from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.ownership.transitions import fence_node
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import RankFailure, RunRecord
@@ -23,6 +24,15 @@ def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
     run.unconfirmed_names.clear()
     ledger.mark_run(run)
     return nodes
+
+
+def kill_lost_ranks(ledger: Ledger, run: Run) -> None:
+    """End the commands that may still run on the nodes that `run` has lost, as soon as those are reached."""
+    kill_time_s = ledger.now_s + CANCEL_NOTICE_S
+    for name, epoch in run.record.lost_epochs.items():
+        node = ledger.nodes.get(name)
+        if node and isinstance(node.state, Fenced) and node.state.epoch == epoch:
+            fence_node(ledger, node, min(kill_time_s, node.state.kill_time_s))
 
 
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:

@@ -358,6 +358,8 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         )
         for node in lost_nodes:
             fence_node(ledger, node, now_s if is_killed else node.end_time_s, has_notice=False)
+            if not is_killed:
+                run.record.lost_epochs[node.name] = node.state.epoch
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")
     for name in lost_names:
         run.unconfirmed_names.discard(name)
