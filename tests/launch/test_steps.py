@@ -312,3 +312,19 @@ def test_step_fails_if_its_filter_times_out_with_an_open_file(client, tmp_path):
 def test_last_lines_of_ranks_that_share_a_log_stay_apart(client):
     _, output = run_request(client, ["printf", "12"], 1, ranks_per_node=2)
     assert output == "12\n12\n"
+
+
+@pytest.mark.parametrize("name", ["CUDA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK"])
+def test_step_gets_the_devices_that_its_caller_has_selected(client, name):
+    request, output = run_script(client, f"{name}=1 nodelease exec -- nodelease exec -- printenv {name}")
+    assert (request.state, output) == ("succeeded", "1\n" * 9)
+
+
+@pytest.mark.parametrize("wrapper", ["timeout 600", "setsid"])
+def test_failed_step_kills_the_other_process_groups_of_its_ranks(client, wrapper):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 2, walltime_s=10 * TIMEOUT_S)
+    script = f"test $NODELEASE_RANK = 0 || {wrapper} flock lock sh -c 'touch started; sleep 600'; "
+    script += "until test -e started; do sleep 0.05; done; kill -9 $PPID"  # The first node's step server.
+    result = client.run_step(client.get_urgent_access(request.id), ["sh", "-c", script], all_nodes=True)
+    assert f"the connection to {request.nodes[0]} has closed" in result.failure
+    assert subprocess.run(["flock", "-w", str(TIMEOUT_S // 3), "lock", "true"]).returncode == 0

@@ -22,6 +22,7 @@ import msgspec
 from nodelease import linux
 from nodelease.agent.containment.channel import AgentToInit, AttemptEnded, InitToAgent, RankStarted
 from nodelease.agent.effects import StartProcess
+from nodelease.agent.gpus import select_device_variables
 from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.ranks import RankGroup
 from nodelease.launch import control
@@ -30,6 +31,7 @@ from nodelease.launch.environment import (
     OPEN_MPI_HOSTFILE_SUFFIX,
     SOCKET_VARIABLE,
     TOKEN_VARIABLE,
+    create_device_defaults,
     create_run_variables,
 )
 from nodelease.launch.layout import COMMAND_STEP_ID, RunContext, Step, expand_node_list, read_cores
@@ -122,6 +124,7 @@ class Launcher:
         names = (*_NODE_VARIABLES, "CUDA_VISIBLE_DEVICES") if self._gpu_count else _NODE_VARIABLES
         variables = {name: value for name in names if (value := start.command.environment.get(name))}
         variables |= create_run_variables(secret, step, self._listeners.hostfile_path, is_once=rank.is_once)
+        variables |= create_device_defaults(select_device_variables(os.environ))
         variables[SOCKET_VARIABLE] = self._listeners.local_name
         variables["NODELEASE_RESTART_COUNT"] = str(rank.restart_count)
         variables["NODELEASE_END_TIME"] = str(int(time.time() + grant.end_by_s - read_clock_s()))

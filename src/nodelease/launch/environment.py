@@ -23,6 +23,11 @@ _MPI_DEFAULTS = {
 }
 # A step's caller may replace them. Each also gets its original value under `_DEFAULT_PREFIX`.
 _REPLACEABLE_NAMES = ("MASTER_ADDR", "MASTER_PORT", "CUDA_VISIBLE_DEVICES")
+# These select devices. Their original values are those of the agent's environment, if it has any.
+_DEVICE_NAMES = (
+    *("CUDA_VISIBLE_DEVICES", "NVIDIA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES"),
+    *("GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK"),
+)
 _DEFAULT_PREFIX = "NODELEASE_DEFAULT_"
 _HANDSHAKE_TIMEOUT_S = "600"  # After it, Open MPI 5 would continue as a singleton.
 
@@ -52,9 +57,17 @@ def is_external_process(secret: bytes) -> bool:
 
 def get_changed_variables() -> dict[str, str]:
     """Return the replaceable variables whose values in this process are not those that the run has set."""
-    variables = {name: os.environ[name] for name in _REPLACEABLE_NAMES if name in os.environ}
+    names = [name for name in _REPLACEABLE_NAMES if _DEFAULT_PREFIX + name in os.environ]
+    if RUN_DIGEST_VARIABLE in os.environ:  # An agent up to release 0.4.0 passes no original value.
+        names += _DEVICE_NAMES
+    variables = {name: os.environ[name] for name in names if name in os.environ}
+    return {name: value for name, value in variables.items() if os.getenv(_DEFAULT_PREFIX + name) != value}
+
+
+def create_device_defaults(device_variables: dict[str, str]) -> dict[str, str]:
+    """Return the variables by which a step's client tells the node's `device_variables` from a selection."""
     return {
-        name: value for name, value in variables.items() if os.getenv(_DEFAULT_PREFIX + name, value) != value
+        _DEFAULT_PREFIX + name: value for name, value in device_variables.items() if name in _DEVICE_NAMES
     }
 
 

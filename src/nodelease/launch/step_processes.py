@@ -105,9 +105,11 @@ class StepProcesses:
             self._input_descriptor = None
 
     def _signal_ranks(self, signal_number: int) -> None:
-        for pid in self._pids:
+        # A launcher, such as `timeout` or torchrun, cannot pass SIGKILL on to the groups that it has created.
+        other_group_ids = _list_descendant_groups(self._pids) if signal_number == signal.SIGKILL else set()
+        for group_id in (*self._pids, *other_group_ids - self._pids):
             with contextlib.suppress(OSError):
-                os.killpg(pid, signal_number)
+                os.killpg(group_id, signal_number)
 
     def _handle_world_failure(self, world: World) -> None:
         self._channel.send(StepFailed(world.cause or "", world.get_cause_exit_code(), is_world=True))
@@ -250,6 +252,25 @@ class StepProcesses:
         if data:
             self._channel.send(Output(local_rank, stream, data))
         return bool(data)
+
+
+def _list_descendant_groups(child_pids: set[int]) -> set[int]:
+    """Return the process groups of the descendants of `child_pids`. /proc may be an outer namespace's."""
+    if not child_pids:
+        return set()
+    depth = len(_read_ids("self", b"NSpid")) - 1
+    group_ids = {
+        group_id
+        for child in linux.list_children(int(os.readlink("/proc/self")))
+        if child_pids.intersection(_read_ids(child, b"NSpid")[depth : depth + 1])
+        for descendant in linux.iterate_descendants(child)
+        for group_id in _read_ids(descendant, b"NSpgid")[depth : depth + 1]
+    }
+    return group_ids - {0, 1, os.getpgrp()}  # killpg would signal this process, or all others.
+
+
+def _read_ids(proc_pid: int | str, field: bytes) -> list[int]:
+    return list(map(int, linux.get_status_field(linux.read_proc_file(f"{proc_pid}/status"), field)))
 
 
 def _call_init(request: DirectoryRequest) -> DirectoryReply:
