@@ -84,6 +84,20 @@ def test_retry_of_a_start_does_not_restart_a_pilot_whose_walltime_has_passed():
     assert start_pilot("second").record.state == "queued"
 
 
+def test_force_deletes_a_stopping_pilot_only_once_its_attempts_have_ended():
+    cluster = Cluster(1)
+    pilot, timeouts = cluster.start_pilot("tomo", 1), cluster.scheduler.ledger.timeouts
+    cluster.scheduler.stop_pilot(pilot, cluster.now_s)
+    cluster.advance_time(timeouts.node_lease_s)
+    with pytest.raises(ConflictError, match="with force in"):
+        cluster.scheduler.delete_pilot(pilot, cluster.now_s, force=True)
+    cluster.advance_time(pilot.record.spec.notice_s + timeouts.lease_margin_s + 1)
+    with pytest.raises(ConflictError, match="is stopping"):
+        cluster.scheduler.delete_pilot(pilot, cluster.now_s)
+    cluster.scheduler.delete_pilot(pilot, cluster.now_s, force=True)
+    assert pilot.record.is_deleted and pilot.record.state == "ended"
+
+
 def test_name_of_a_deleted_pilot_gets_a_new_queue_and_no_former_incarnation():
     cluster = Cluster(1)
     with pytest.raises(ConflictError, match="stop it"):

@@ -29,7 +29,7 @@ from nodelease.protocol.allocation import (
 )
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, MAX_LAUNCH_USAGE_FRACTION
 from nodelease.store.client import StoreClient
@@ -39,6 +39,7 @@ from nodelease.transport.tls import Identity, create_context
 
 OUTPUT_TIMEOUT_S = 10.0
 CLIENT_IDLE_S = 60.0
+RECOVERY_ERROR_DURATION_S = 2.0  # A process that cannot recover its queue answers with the cause, then exits.
 # After a longer `_advance`, as with thousands of shapes, calls and commits get as much time before the next.
 LONG_ADVANCE_S = 0.05
 
@@ -54,6 +55,7 @@ class PilotService(PilotDriver):
     ) -> None:
         super().__init__(config, name, incarnation, read_clock_s)
         self.renewal: LeaseRenewed | None = None  # The latest.
+        self.recovery_error = ""
         self._config = config
         self._incarnation = incarnation
         self._store_client = store_client
@@ -194,7 +196,13 @@ class PilotService(PilotDriver):
             [replica.name for replica in self._config.scheduler],
         )
         log = QueueLog(storage, allocation.queue_id)
-        queue = await retry_call(log.recover_queue)
+        try:
+            queue = await retry_call(log.recover_queue)
+        except NodeleaseError as error:
+            if not isinstance(error, FencedError):
+                self.recovery_error = str(error)
+                await asyncio.sleep(RECOVERY_ERROR_DURATION_S)
+            raise
         process = PublisherPool(allocation.user)
         restorer = ResultRestorer(queue, allocation.queue_id, storage, process)
         await restorer.restore_results(get_generation_base(self._incarnation))

@@ -50,9 +50,14 @@ class TaskService:
 
     async def wait_for_user(self) -> str:
         """Return the user who owns the queue, once it is recovered."""
-        await self._service.wait_until(lambda: self._service.core.dispatcher is not None, RECOVERY_WAIT_S)
-        self._service.get_dispatcher()
-        return self._service.get_allocation().user
+        service = self._service
+        await service.wait_until(
+            lambda: service.core.dispatcher is not None or bool(service.recovery_error), RECOVERY_WAIT_S
+        )
+        if service.recovery_error:
+            raise UnavailableError(f"pilot {service.name} cannot recover its queue: {service.recovery_error}")
+        service.get_dispatcher()
+        return service.get_allocation().user
 
     @contextlib.asynccontextmanager
     async def read_queue(self) -> AsyncIterator[Dispatcher]:

@@ -157,7 +157,7 @@ def apply_service_report(ledger: Ledger, host: ServiceHost, report: ServiceRepor
             if current.boot_id != host.boot_id:
                 end_incarnation(ledger, pilot, f"service host {host.name} restarted", is_dead=True)
             elif PilotProcess(pilot.name, current.number) in report.exited:
-                if pilot.renewed_time_s < current.since_time_s:
+                if pilot.reported_time_s < current.since_time_s:  # It has not recovered its queue.
                     pilot.host_failure_times_s[host.name] = ledger.now_s
                 end_incarnation(ledger, pilot, "the process exited", is_dead=True)
         leases = record.lease_timeouts or ledger.timeouts.lease_timeouts

@@ -5,6 +5,7 @@ deletes its data, and deletes the record.
 """
 
 import contextlib
+import math
 
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, UnavailableError
@@ -26,8 +27,14 @@ def delete_pilot(ledger: Ledger, pilot: Pilot, *, force: bool) -> Seal | None:
     record = pilot.record
     if record.is_deleted:
         return None
+    if force and record.state == "stopping" and ledger.now_s >= _compute_stop_deadline(ledger, pilot):
+        record.state = "ended"  # Its process may be unable to recover the queue, which a stop needs.
     if record.state != "ended":
-        raise ConflictError(f"pilot {pilot.name!r} is {record.state}; stop it, and wait until it has ended")
+        message = f"pilot {pilot.name!r} is {record.state}; stop it, and wait until it has ended"
+        if record.state == "stopping":
+            remaining_s = max(0, math.ceil(_compute_stop_deadline(ledger, pilot) - ledger.now_s))
+            message += f", or delete it with force in {remaining_s} s"
+        raise ConflictError(message)
     if not force:
         if not _has_exact_counts(pilot):
             open_pilot(ledger, pilot)
@@ -37,6 +44,13 @@ def delete_pilot(ledger: Ledger, pilot: Pilot, *, force: bool) -> Seal | None:
         require_finished_tasks(pilot, _count_unfinished_tasks(pilot))
     _mark_deleted(ledger, pilot)
     return None
+
+
+def _compute_stop_deadline(ledger: Ledger, pilot: Pilot) -> float:
+    """Return the time by which the attempts of a stopping pilot have ended, also on a silent node."""
+    record = pilot.record
+    leases = record.lease_timeouts or ledger.timeouts.lease_timeouts
+    return (record.end_time_s or 0.0) + record.spec.notice_s + leases.node_lease_s + leases.lease_margin_s
 
 
 def require_finished_tasks(pilot: Pilot, unfinished_count: int) -> None:
