@@ -15,11 +15,14 @@ from nodelease.directory_markers import create_marker
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler import pacing
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.nodes import disconnect_agent
+from nodelease.scheduler.owners.pilot_deletion import remove_pilot
 from nodelease.scheduler.owners.pilots import stop_pilot
 from nodelease.scheduler.records import decode_records
 from tests.scheduler import harness
@@ -313,25 +316,28 @@ UNCHARGED_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason=
 
 
 @pytest.mark.parametrize(
-    ("exit_delay_s", "expected_s", "has_failover"),
+    ("exit_delay_s", "expected_s", "failover"),
     [
-        (0, 0, False),
-        (10, 10, False),
-        (100, 20, False),
-        pytest.param(0.8, 0.8, False, marks=UNCHARGED_NOTICE),
-        pytest.param(10, 10, True, marks=UNCHARGED_NOTICE),
+        (0, 0, None),
+        (10, 10, None),
+        (100, 20, None),
+        (10, 10, "before_exit"),
+        pytest.param(0.8, 0.8, None, marks=UNCHARGED_NOTICE),
+        pytest.param(10, 10, "before_proof", marks=UNCHARGED_NOTICE),
     ],
 )
-def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s, has_failover):
+def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s, failover):
     cluster = LoggedCluster(monkeypatch, None)
     pilot = cluster.start_pilot("tomo", 1, notice_s=20)
     [name], stop_time_s = pilot.nodes, cluster.now_s
     cluster.agents[name].has_unkillable_process = True
     stop_pilot(cluster.scheduler.ledger, pilot, "test")
     cluster.advance_time(exit_delay_s)
-    if has_failover:
+    if failover == "before_exit":
         cluster.start_term()
     cluster.agents[name].has_unkillable_process = False
+    if failover == "before_proof":
+        cluster.start_term()
     cluster.send_report(name)
     cluster.advance_time(5)
     cluster.start_term()  # The proof that it gets adds nothing.
@@ -341,11 +347,13 @@ def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected
     assert usage.node_s == pytest.approx(ownership.end_time - ownership.start_time, abs=0.01)
 
 
-LONG_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends beyond the lookahead")
+LONG_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its length is deleted too")
 
 
-@pytest.mark.parametrize("notice_s", [200, pytest.param(1500, marks=LONG_NOTICE)])
-def test_usage_has_an_interval_inside_a_notice(monkeypatch, notice_s):
+@pytest.mark.parametrize(
+    ("notice_s", "is_deleted"), [(200, True), (1500, False), pytest.param(1500, True, marks=LONG_NOTICE)]
+)
+def test_usage_has_an_interval_inside_a_notice(monkeypatch, notice_s, is_deleted):
     cluster = LoggedCluster(monkeypatch, None)
     pilot = cluster.start_pilot("tomo", 1, notice_s=notice_s)
     [name], stop_time_s = pilot.nodes, cluster.now_s
@@ -357,5 +365,23 @@ def test_usage_has_an_interval_inside_a_notice(monkeypatch, notice_s):
     cluster.agents[name].has_unkillable_process = False
     cluster.send_report(name)
     cluster.advance_time(5)
+    if is_deleted:
+        remove_pilot(cluster.scheduler.ledger, pilot)
     report = asyncio.run(cluster.log.get_usage(stop_time_s + 5, stop_time_s + 9, None))
     assert sum(usage.node_s for usage in report.users) == pytest.approx(4, abs=0.01)
+
+
+def test_removed_node_keeps_its_archived_owners(monkeypatch, tmp_path):
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    for _ in range(3):
+        cluster.finish_run(cluster.request_urgent(6))
+    expected = asyncio.run(cluster.log.get_node_history("n00", None)).ownerships
+    disconnect_agent(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes["n00"])
+    del cluster.agents["n00"]
+    cluster.scheduler.remove_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    cluster.advance_time(0)
+    cluster.run_requests(10)
+    assert len(expected) == 3
+    assert asyncio.run(cluster.log.get_node_history("n00", None)).ownerships == expected
+    with pytest.raises(NotFoundError):
+        asyncio.run(cluster.log.get_node_history("unknown", None))

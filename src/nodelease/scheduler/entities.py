@@ -25,7 +25,7 @@ class Node:
     name: str
     description: NodeDescription
     state: OwnershipState  # Only `ownership/transitions.py` writes it.
-    notice_epoch: int | None = None  # Of a fence in this term that began a notice period, until its proof.
+    notice_epoch: int | None = None  # Of a fence that may have begun a notice period, until its proof.
     # Only `Ledger` writes the next four.
     quarantine: Quarantine | None = DISCONNECTED
     may_rejoin: bool = False  # Its quarantine is younger than `REJOIN_WAIT_S`.

@@ -158,6 +158,8 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     apply_leave_time(ledger, node, report)
     was_clean, previous_empty_time_s = node.is_clean, node.expected_empty_time_s
     if isinstance(node.state, Revoked):
+        if heard_time_s == -math.inf and report.epoch and report.state != "clean":
+            node.notice_epoch = node.state.epoch  # A notice that began in an earlier term may not have ended.
         _apply_proof(ledger, node, report)
     node.expected_empty_time_s = (
         -math.inf if report.exit_estimate_s is None else ledger.now_s + report.exit_estimate_s

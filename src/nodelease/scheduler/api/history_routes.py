@@ -68,15 +68,10 @@ class HistoryRoutes:
         else:
             events = call.view.list_events(after, limit, node)
         is_known = node is None or node in call.scheduler.ledger.nodes
-        if (
-            after is None
-            and len(events) < limit
-            and with_archive
-            and is_known
-            and call.replica.event_log.has_archive
-        ):
+        if after is None and len(events) < limit and with_archive and call.replica.event_log.has_archive:
             async with self._lock_event_log(call) as event_log:
-                events = await event_log.list_newest_events(limit, node)
+                if node is None or await event_log.knows_node(node):
+                    events = await event_log.list_newest_events(limit, node)
         if events:
             return events
         if not is_known:

@@ -35,7 +35,7 @@ FIRST_WORK_DELAY_S = 10.0  # From an election until those events, so that the pi
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
 SEGMENT_NODE_NAME_COUNT = 200_000
 EXPIRY_LOOKAHEAD_S = 60.0  # After an outage, the next leader ends the expired grants within this time.
-NOTICE_LOOKAHEAD_S = 900.0  # How far after an interval's bound `usage` searches for the end of a notice.
+NOTICE_LOOKAHEAD_S = 900.0  # `usage` searches at least this far after a bound for the end of a notice.
 HISTORY_EVENT_COUNT = 100  # The newest events of a node, which its history covers at least.
 
 ValueDecoder = Callable[[Mapping[str, bytes]], list[Record]]
@@ -225,26 +225,48 @@ class EventLog:
 
     async def _replay_events(self, unix_time: float | None, view: LedgerView) -> History:
         history, events = await self._open_log_at(unix_time, view)
-        stop_time = math.inf
+        stop_time, lookahead_s = math.inf, NOTICE_LOOKAHEAD_S
         regranted_names: set[str] = set()
         async for event in events:
             if unix_time is None or (event.time <= unix_time and stop_time == math.inf):
                 history.apply_event(event)
                 continue
+            if stop_time == math.inf:
+                lookahead_s = max(lookahead_s, self._get_remaining_notice_s(history, unix_time))
             if event.kind in GRANT_KINDS:
                 regranted_names.update(event.nodes)
             elif event.kind == "emptied":
                 history.extend_ownerships(event, set(event.nodes) - regranted_names, unix_time)
             if event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
                 history.apply_expiries(event, unix_time)
-            elif event.time > unix_time + NOTICE_LOOKAHEAD_S:
+            elif event.time > unix_time + lookahead_s:
                 break
         return history
+
+    def _get_remaining_notice_s(self, history: History, unix_time: float) -> float:
+        """Return how long after `unix_time` the proof of a notice that has begun by then may follow."""
+        notices_s = {
+            pilot.owner: pilot.record.spec.notice_s + EXPIRY_LOOKAHEAD_S
+            for pilot in self._ledger.pilots.values()
+        }
+        end_times = (
+            ownership.end_time + notices_s.get(ownership.owner, 0.0)
+            for ownership in history.ownerships.values()
+            if ownership.end_time is not None
+        )
+        return max(end_times, default=unix_time) - unix_time
 
     @property
     def has_archive(self) -> bool:
         """Whether older events than the ledger's may exist."""
         return bool(self._checkpoint) and self.is_sealed(0)
+
+    async def knows_node(self, name: str) -> bool:
+        """Return whether the node exists, or a search of the archive would find an owner of a removed one."""
+        if name in self._ledger.nodes:
+            return True
+        history, _ = await self._open_log(None)
+        return name in history.ownerships
 
     def is_sealed(self, after: int) -> bool:
         """Return whether events that follow sequence number `after` may be in the archive."""
@@ -281,7 +303,7 @@ class EventLog:
         self, node: str, at: float | None, *, with_archive: bool = True
     ) -> NodeHistory:
         """Return the ownerships of the newest events, or the last that started by `at` and the next."""
-        is_searched = at is None and with_archive and self.has_archive and node in self._ledger.nodes
+        is_searched = at is None and with_archive and self.has_archive and await self.knows_node(node)
         if is_searched and (newest := await self.list_newest_events(HISTORY_EVENT_COUNT, node)):
             is_needed = partial(_is_after, newest[0].sequence - 1)
             history, events = await self._open_log(is_needed, skips_gaps=True)
