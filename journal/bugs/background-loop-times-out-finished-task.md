@@ -11,7 +11,7 @@ as `timed_out` if its time limit fell within the next 10 s.
 still counts as a filter, but only until it starts its third pipeline. One that was seen to read a pipe itself, or a
 named pipe in a descendant, stays a filter.
 
-**Cost.** A loop that is examined at that instant counts as a filter for up to two more iterations, and at most 10 s. A
+**Cost.** A loop that is examined at that instant counts as a filter for up to two more iterations, and runs for 10 s. A
 subshell whose input was never seen can be taken for a loop; see filter-killed-at-third-pipeline.md.
 
 **Tests.** `tests/reproductions/usage/background_loop_times_out_finished_task.py`, `tests/agent/test_output_filters.py`.

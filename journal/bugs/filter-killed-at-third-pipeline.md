@@ -10,7 +10,10 @@
 
 **Cost.** A loop whose readers all change their arguments in each iteration can count as a filter for the whole 10 s.
 
-**Open.** A subshell that runs its first reader three times looks like a loop, and is killed without a report. Without that
-rule, tasks with a monitoring loop would fail, which succeed in 0.4.0. The script needs `wait`.
+**Second fix.** A subshell that ran its first reader three times still looked like a loop, and was killed at once. It now gets
+the 10 s too, and a task's `reason` names it if it is then killed. That kill changes no result, because tasks with a monitoring
+loop would otherwise fail. Such a loop can now delay the end of its command by 10 s instead of two iterations.
+
+**Open.** Beside a filter, whose pipe it may hold open, a loop is still killed at once. The script needs `wait`.
 
 **Tests.** `tests/reproductions/tasks/filter_killed_at_third_pipeline.py`, `tests/agent/test_output_filters.py`.

@@ -8,9 +8,11 @@ import pytest
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
 from nodelease.protocol.attempts import AttemptId, Cancel, Output
+from nodelease.protocol.node import NodeReport
 from tests.agent.harness import open_patched_site
 from tests.agent.test_containment import DAEMON, LOCK, WAIT_FOR, is_alive, with_agent
 from tests.agent.test_notice import STALLED_NOTICE_SCRIPT
+from tests.agent.test_rank_exits import grant_command
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 from tests.agent.test_starvation import reclaim_task
 
@@ -20,6 +22,17 @@ nodelease.launch.output_filters.FILTER_TIMEOUT_S = 0.2
 """
 # The filter creates `eof` once the main process has exited.
 ENDLESS_FILTER_SCRIPT = LOCK.format("filter") + "exec > >(cat; touch eof; exec sleep 600); echo result"
+SLEEPER_SCRIPT = "sleep 600 & until grep -q '(sleep) S' /proc/$!/stat; do :; done"
+# Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
+LATE_EXIT_STATUS_SCRIPT = """
+import time
+from nodelease.agent.containment import process_table, supervisor
+def may_succeed(proc_pid):
+    while not process_table.has_ended(proc_pid):  # /proc hides a signal during its delivery.
+        time.sleep(0.01)
+    return True
+supervisor.may_succeed = may_succeed
+"""
 # The orphan's first thread exits. Its second one creates `reaped` once the main process is gone.
 EXITING_ORPHAN_PROGRAM = """
 import ctypes, os, pathlib, threading, time
@@ -122,13 +135,32 @@ async def test_subshell_finishes_after_its_pipeline_and_a_loop_of_pipelines_is_k
     ):
         script = f"rm -f ready; ({subshell}) & until [ -e ready ]; do sleep 0.05; done"
         pilot.launch(task_id, ("bash", "-c", script))
-        assert (await pilot.receive_outcome(task_id)).stdout == expected_output
+        outcome = await pilot.receive_outcome(task_id)
+        assert outcome.stdout == expected_output
+        assert (outcome.exit_code, "'bash'" in outcome.kill_reason) == (0, expected_output is None)
 
 
 @pytest.mark.parametrize(
-    "later_reader",
-    ["tr a a", pytest.param("sh reader", marks=pytest.mark.xfail(reason="it looks like a loop"))],
+    ("ending", "expected_reason"),
+    [
+        ("exit 0", "background processes were killed at its exit: 'sleep'"),
+        ("exit 3", ""),
+        ("kill $!; wait", ""),
+    ],
 )
+def test_success_names_the_processes_that_were_killed(ending, expected_reason):
+    outcome = run_script("", f"{SLEEPER_SCRIPT}; {ending}")
+    assert (outcome.kill_reason, outcome.output_error) == (expected_reason, "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rank's report has no field for the note")
+@with_agent
+async def test_rank_names_the_processes_that_were_killed(site):
+    grant_command(site, SLEEPER_SCRIPT)
+    assert "sleep" in repr(await site.scheduler.receive(NodeReport, exit_code=0))
+
+
+@pytest.mark.parametrize("later_reader", ["tr a a", "sh reader"])
 def test_subshell_finishes_its_later_pipelines(later_reader):
     script = f"""
     echo "cat; touch ready; while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 0.5" >reader
@@ -173,10 +205,21 @@ def test_revoke_does_not_repeat_a_task_whose_orphan_is_exiting():
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the init looks for filters before it sends SIGKILL")
 def test_exit_just_before_the_kill_is_no_success_if_a_filter_is_killed():
     script = "exec > >(sleep 600); echo $$ >pid; touch ready; until [ -e finish ]; do sleep 0.01; done"
     assert (
         reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT + STALLED_NOTICE_SCRIPT, ("bash", "-c", script), "ready").kind
         == "reclaimed"
     )
+
+
+def test_exit_just_before_the_kill_is_a_success_without_a_filter():
+    script = "echo $$ >pid; touch ready; until [ -e finish ]; do sleep 0.01; done"
+    outcome = reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT + STALLED_NOTICE_SCRIPT, ("bash", "-c", script), "ready")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+
+
+def test_filters_of_a_killed_process_are_not_examined():
+    script = "exec > >(sleep 600); touch ready; exec sleep 600"
+    outcome = reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT + LATE_EXIT_STATUS_SCRIPT, ("bash", "-c", script), "ready")
+    assert (outcome.kind, outcome.exit_code, outcome.output_error) == ("reclaimed", -9, "")

@@ -2,14 +2,15 @@
 
 A *filter* is an orphan that reads a named pipe, or whose standard input is a pipe, as in `exec > >(tee log)`.
 A shell does not wait for it, so it may still hold output that the command has already written. An orphan with
-such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself
-or keeps repeating that pipeline.
+such a descendant is one too, as in `(cat fifo | gzip > log) &`, unless it feeds that pipe itself.
+One that keeps repeating that pipeline is a *loop*. It gets the same time, but its kill fails no command.
 """
 
 import contextlib
 import os
 import signal
 import stat
+from collections.abc import Iterable
 
 from nodelease.linux import (
     STAT_FLAGS,
@@ -33,7 +34,7 @@ UNFINISHED_FILTER_ERROR = (
     "its files may be incomplete; make the command wait for it or kill it"
 )
 
-_PF_EXITING = 0x4
+_PF_EXITING, _PF_SIGNALED = 0x4, 0x400
 _STAT_STATE, _STAT_USER_TICKS, _STAT_SYSTEM_TICKS, _STAT_PENDING_SIGNALS = 0, 11, 12, 28
 _MAX_STARTUP_TICK_COUNT = 2
 _DESCENDANT_STARTUP_TIMEOUT_S = 0.5  # A loop in the background starts processes forever.
@@ -41,10 +42,14 @@ _LOOP_PIPELINE_COUNT = 3  # An orphan that runs its first pipeline this often is
 
 
 class FilterWait:
-    """`input_pipe` is the command's own standard input as /proc names it, whose readers are no filters."""
+    """`input_pipe` is the command's own standard input as /proc names it, whose readers are no filters.
 
-    def __init__(self, *, is_failed_rank: bool, input_pipe: str = "") -> None:
+    `unreaped_pid` is that of a main process that is certain to exit, and is passed as an orphan.
+    """
+
+    def __init__(self, *, is_failed_rank: bool, input_pipe: str = "", unreaped_pid: int = 0) -> None:
         self.is_ended = False
+        self.killed_names: set[str] = set()  # Of the orphans that are killed as no filters.
         self.error = ""  # Why output may be missing.
         self.has_timed_out = False  # A process that reads a pipe has outlasted the timeout.
         self.has_unfinished_file = False  # Such a process has a regular file open for writing.
@@ -53,6 +58,8 @@ class FilterWait:
         )
         self._startup_end_s = read_clock_s() + _DESCENDANT_STARTUP_TIMEOUT_S
         self._input_pipe = input_pipe
+        self._unreaped_pid = unreaped_pid
+        self._loops: dict[int, int] = {}  # The pid in /proc by pid.
         self._filter_pids: set[int] = set()  # One that closes its input stays a filter.
         self._reader_pids: set[int] = set()  # Filters whose input is known to come from elsewhere.
         # By orphan, the pipes and the readers' command lines of each of its pipelines.
@@ -69,7 +76,8 @@ class FilterWait:
         self._filter_pids &= {pid for pid, _ in orphans}
         self._reader_pids &= self._filter_pids
         self._has_pending_filter = False
-        other_pids = []
+        self._loops.clear()
+        other_orphans = {}
         for pid, proc_pid in orphans:
             # In this order, no filter is missed that opens its input or exits between two reads.
             is_starting = _is_starting(proc_pid) or (
@@ -77,24 +85,34 @@ class FilterWait:
             )
             is_filter = self._is_filter(pid, proc_pid)
             self._filter_pids.discard(pid)
-            if is_exiting(proc_pid):
+            if pid == self._unreaped_pid or is_exiting(proc_pid):
                 self._has_pending_filter |= self._has_filter_child(proc_pid)
             elif is_filter:
                 self._filter_pids.add(pid)
+            elif self._is_loop(pid):
+                self._loops[pid] = proc_pid
             elif is_starting:
                 self._has_pending_filter |= self._is_starting_reader(proc_pid)
             else:
-                other_pids.append(pid)
-        if len(other_pids) == len(orphans) or read_clock_s() >= self._end_at_s:
+                other_orphans[pid] = proc_pid
+        if self.has_filter:
+            other_orphans |= self._loops
+        self._record_names(other_orphans.values())
+        if len(other_orphans) == len(orphans) or read_clock_s() >= self._end_at_s:
             self.end_wait()
             self._examine_remaining_filters(orphans)
         elif may_kill:
-            for pid in other_pids:  # They may keep a filter's pipe open.
+            for pid in other_orphans:  # They may keep a filter's pipe open.
                 with contextlib.suppress(OSError):
                     os.kill(pid, signal.SIGKILL)
 
     def end_wait(self) -> None:
         self.is_ended, self.error = True, KILLED_FILTER_ERROR if self.has_filter else ""
+        self._record_names(self._loops.values())
+
+    def _record_names(self, proc_pids: Iterable[int]) -> None:
+        names = (read_proc_file(f"{proc_pid}/comm").strip() for proc_pid in proc_pids)
+        self.killed_names.update(name.decode(errors="replace") for name in names if name)
 
     def _examine_remaining_filters(self, orphans: list[tuple[int, int]]) -> None:
         for pid, proc_pid in orphans:
@@ -129,10 +147,12 @@ class FilterWait:
                 pipelines.append((set(), set()))
             pipelines[-1][0].update(pipes)
             pipelines[-1][1].update(_read_reader_commands(proc_pid, pipes))
+        return not self._is_loop(pid) and (pid in self._filter_pids or not pipes <= fed_pipes)
+
+    def _is_loop(self, pid: int) -> bool:
         # The readers of the first pipeline may have exited before their command lines were read.
-        known_commands = [commands for _, commands in pipelines if commands]
-        repeat_count = sum(bool(commands & known_commands[0]) for commands in known_commands)
-        return repeat_count < _LOOP_PIPELINE_COUNT and (pid in self._filter_pids or not pipes <= fed_pipes)
+        known_commands = [commands for _, commands in self._pipelines[pid] if commands]
+        return sum(bool(commands & known_commands[0]) for commands in known_commands) >= _LOOP_PIPELINE_COUNT
 
     def _has_filter_child(self, proc_pid: int) -> bool:
         for child in list_children(proc_pid):
@@ -252,8 +272,14 @@ def _is_starting(proc_pid: int) -> bool:
 def is_exiting(proc_pid: int) -> bool:
     """Its children, which may be filters, become orphans only afterwards."""
     fields = read_process_stat(str(proc_pid))
-    if not fields or int(fields[STAT_FLAGS]) & _PF_EXITING:
-        return True
-    return bool(
-        int(fields[_STAT_PENDING_SIGNALS]) >> (signal.SIGKILL - 1) & 1
-    )  # Also by another thread's exit.
+    return not fields or bool(int(fields[STAT_FLAGS]) & _PF_EXITING) or _has_fatal_signal(fields)
+
+
+def is_killed(proc_pid: int) -> bool:
+    """Return whether a signal, or the exit of another thread, is ending the process's first thread."""
+    return bool(fields := read_process_stat(str(proc_pid))) and _has_fatal_signal(fields)
+
+
+def _has_fatal_signal(fields: list[bytes]) -> bool:
+    is_pending = int(fields[_STAT_PENDING_SIGNALS]) >> (signal.SIGKILL - 1) & 1
+    return bool(is_pending or int(fields[STAT_FLAGS]) & _PF_SIGNALED)

@@ -128,7 +128,9 @@ class Outcome(Part, frozen=True):
     is_directory_missing: bool = (
         False  # The `node_error` is that the working or the result directory is absent.
     )
-    kill_reason: str = ""  # Why the kernel has killed it, such as its `memory_mb`. `exit_code` is -9.
+    # With `exit_code` -9, why the kernel has killed it, such as its `memory_mb`. With 0, the processes that
+    # it has left running.
+    kill_reason: str = ""
     marker_suffix: str = ""  # That of the `ResultTarget`, if the node has created a marker.
 
     @property

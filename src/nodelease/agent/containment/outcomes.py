@@ -17,6 +17,8 @@ from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
 from nodelease.result_directories import get_attempt_directory
 
+_MAX_KILLED_NAME_COUNT = 4
+
 _logger = logging.getLogger(__name__)
 
 
@@ -90,13 +92,19 @@ class OutcomeWriter:
             attempt.exit_code = exit_code or LOST_FILES_EXIT_CODE
 
     def _check_filters(self, attempt: Attempt) -> None:
-        """Fail an attempt whose killed filter may not have finished a file or the result directory."""
+        """Fail an attempt whose killed filter may not have finished a file or the result directory.
+
+        Other killed processes cannot be told from daemons, so a success only names them.
+        """
         wait = attempt.filter_wait
-        if attempt.exit_code != 0 or wait is None or not wait.has_timed_out:
+        if attempt.exit_code != 0 or wait is None:
             return
-        if wait.has_unfinished_file or get_attempt_directory(attempt.start.command):
+        if wait.has_timed_out and (wait.has_unfinished_file or get_attempt_directory(attempt.start.command)):
             self._pipes.write_error(attempt, f"nodelease: {UNFINISHED_FILTER_ERROR}\n")
             attempt.exit_code = LOST_FILES_EXIT_CODE
+        elif wait.killed_names:
+            names = ", ".join(map(repr, sorted(wait.killed_names)[:_MAX_KILLED_NAME_COUNT]))
+            attempt.kill_reason = f"background processes were killed at its exit: {names}"
 
     def publish_outcomes(self, attempts: list[Attempt]) -> None:
         for attempt, record in zip(attempts, self.spool_outcomes(attempts), strict=True):

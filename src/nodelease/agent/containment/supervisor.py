@@ -24,7 +24,7 @@ from nodelease.agent.containment.process_table import (
 )
 from nodelease.agent.containment.workers import Worker, WorkerCache
 from nodelease.agent.spool import Spool
-from nodelease.launch.output_filters import FilterWait, is_exiting
+from nodelease.launch.output_filters import FilterWait, is_exiting, is_killed
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
@@ -143,11 +143,10 @@ class Supervisor:
         if attempt.pid in self.running:
             if not attempt.kill_kind and attempt.start.run_command is None:
                 proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
-                if is_exiting(proc_pid) and may_succeed(proc_pid):  # It cannot be reaped yet.
-                    attempt.filter_wait = FilterWait(is_failed_rank=False)
-                    self._end_filter_wait(attempt, kind, (attempt.pid, proc_pid))
+                self._kill_main_process(attempt, kind, proc_pid)
+            else:
+                send_signal(attempt.pid, signal.SIGKILL)
             attempt.kill_kind = attempt.kill_kind or kind
-            send_signal(attempt.pid, signal.SIGKILL)
         elif attempt.is_starting and not attempt.pid:
             attempt.kill_kind, attempt.exit_code, attempt.is_starting = kind, None, False
             if attempt.spawn is not None:
@@ -260,6 +259,18 @@ class Supervisor:
 
     def _list_orphans(self) -> list[tuple[int, int]]:
         return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
+
+    def _kill_main_process(self, attempt: Attempt, kind: OutcomeKind, proc_pid: int) -> None:
+        """Only after the SIGKILL is it certain whether the process has exited first, and has left filters."""
+        was_exiting = is_exiting(proc_pid)
+        send_signal(attempt.pid, signal.SIGKILL)
+        if not may_succeed(proc_pid):
+            return
+        if was_exiting or not is_killed(proc_pid):
+            attempt.filter_wait = FilterWait(is_failed_rank=False, unreaped_pid=attempt.pid)
+            self._end_filter_wait(attempt, kind, (attempt.pid, proc_pid))
+        else:  # Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
+            attempt.signal_kind = attempt.signal_kind or kind
 
     def _end_filter_wait(self, attempt: Attempt, kind: OutcomeKind, *unreaped: tuple[int, int]) -> None:
         """A filter that is cut short may leave a truncated result, so the attempt is no success."""
