@@ -176,6 +176,13 @@ def test_frozen_exception_keeps_its_type(executor, has_slots):
     assert "raise_error" in str(error.__cause__)
 
 
+def test_callback_that_raises_system_exit_does_not_break_executor(executor):
+    with executor._condition:  # The call is not sent before it has the callback.
+        executor.submit(sys.exit, 2).add_done_callback(lambda future: future.result())
+    for _ in range(2):
+        assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
+
+
 def test_closed_stream_does_not_fail_later_calls(executor):
     def use_streams():
         print("text", file=sys.stderr)

@@ -349,7 +349,7 @@ class Executor(concurrent.futures.Executor):
 
     def _fail_call(self, call: _Call, error: BaseException) -> None:
         self._payload_files.delete_file(call.payload_path)
-        call.future.set_exception(error)
+        _complete_future(call.future.set_exception, error)
 
     def _take_call(self, task_id: int) -> _Call | None:
         with self._condition:
@@ -393,7 +393,7 @@ class Executor(concurrent.futures.Executor):
             self._fail_call(call, error)
         else:
             self._payload_files.delete_file(call.payload_path)
-            call.future.set_result(value)
+            _complete_future(call.future.set_result, value)
 
     def _create_error(self, result: TaskResult) -> TaskFailedError:
         task = result.task
@@ -410,6 +410,14 @@ class Executor(concurrent.futures.Executor):
         ):
             output += chunk
         return bytes(output)
+
+
+def _complete_future(set_outcome: Callable[[ValueT], None], outcome: ValueT) -> None:
+    """A future catches only an `Exception` of its callbacks, but `result` can raise a call's `SystemExit`."""
+    try:
+        set_outcome(outcome)
+    except BaseException:
+        logging.getLogger(__name__).exception("a callback of a future has raised")
 
 
 def get_function_name(function: Callable[..., Any]) -> str:

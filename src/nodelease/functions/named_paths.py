@@ -2,7 +2,9 @@
 
 import io
 import os
+import pkgutil
 import re
+import sys
 from collections import ChainMap
 from pathlib import PosixPath, PurePosixPath
 from typing import Any
@@ -19,6 +21,13 @@ _ENTRY_PATTERN = re.compile(
     rb"(?:[^/\0\x80-\xff]|[\xc2-\xdf][\x80-\xbf]|[\xe0-\xef][\x80-\xbf]{2}|[\xf0-\xf4][\x80-\xbf]{3}){1,255}"
 )
 _CONTEXT_BYTES = 2  # By the preceding bytes, the node tells a path from the suffix of another.
+# `from os import environ` and `from random import random` put them among a function's globals.
+_PROCESS_STATE_NAMES = (
+    ("os", "environ"),
+    ("os", "environb"),
+    ("random", "_inst"),
+    ("numpy.random.mtrand", "_rand"),
+)
 
 
 def _reduce_path(path: PurePosixPath) -> tuple[type, tuple[str]]:
@@ -26,11 +35,24 @@ def _reduce_path(path: PurePosixPath) -> tuple[type, tuple[str]]:
 
 
 class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Pickles a path as one string. Before Python 3.13, the default is its parts."""
+    """Pickles the state of the process by reference, and a path as one string rather than as its parts."""
 
     dispatch_table = ChainMap(
         dict.fromkeys((PosixPath, PurePosixPath), _reduce_path), cloudpickle.Pickler.dispatch_table
     )
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self._names_by_id = {
+            id(value): f"{module_name}:{name}"
+            for module_name, name in _PROCESS_STATE_NAMES
+            if (value := getattr(sys.modules.get(module_name), name, None)) is not None
+        }
+
+    def reducer_override(self, obj: Any) -> Any:
+        if name := self._names_by_id.get(id(obj)):
+            return pkgutil.resolve_name, (name,)
+        return super().reducer_override(obj)
 
 
 def pickle_with_paths(value: Any) -> bytes:

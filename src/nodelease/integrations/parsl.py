@@ -13,7 +13,7 @@ from functools import partial
 from typing import Any
 
 import parsl
-from parsl.app.errors import RemoteExceptionWrapper
+from parsl.app.errors import AppException, RemoteExceptionWrapper
 from parsl.errors import NoDataFlowKernelError
 from parsl.executors.base import ParslExecutor
 from parsl.executors.errors import InvalidResourceSpecification
@@ -36,7 +36,12 @@ RetryHandler = Callable[[Exception, Any], float]
 
 def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     """Parsl's wrapper of an app returns its exception as a value, which would count as a success."""
-    result = function(*args, **kwargs)
+    try:
+        result = function(*args, **kwargs)
+    except Exception:
+        raise
+    except BaseException as error:  # Parsl would never finish the app's future.
+        raise AppException(f"the app has raised {error!r}") from error
     if isinstance(result, RemoteExceptionWrapper):
         traceback.print_exception(result.get_exception())
         raise FailureValue(result)
@@ -86,11 +91,13 @@ class NodeleaseExecutor(ParslExecutor):
         self.pilot = pilot
         self._config_path = config_path
         self._options = options
+        self.working_dir: str | None = None  # For Parsl's file staging.
         self._executor: _WatchedExecutor | None = None
 
     def start(self) -> None:
         # Parsl submits an app some time after its call, so the directory at `submit` would be arbitrary.
         working_directory = resolve_directory(self._options.get("working_directory"))
+        self.working_dir = working_directory if self._options.get("working_directory") else None
         options = self._options | {"working_directory": working_directory}
         self._executor = _WatchedExecutor(self.pilot, self._config_path, **options)
 

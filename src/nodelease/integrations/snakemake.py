@@ -87,7 +87,8 @@ def _refuse_repeated_update(job: Any, script: str, python_executable: str) -> st
         return script
     arguments = ("-m", UpdatedOutput.__module__, msgspec.json.encode(outputs).decode())
     index = script.index(f"{python_executable} -m snakemake --snakefile")  # After `--precommand`.
-    return f"{script[:index]}{shlex.join((python_executable, *arguments))} && {script[index:]}"
+    command = script[index:].replace("-m snakemake", "-m nodelease.integrations.snakemake_restore", 1)
+    return f"{script[:index]}{shlex.join((python_executable, *arguments))} && {command}"
 
 
 class Executor(RemoteExecutor):

@@ -1,12 +1,15 @@
-"""Keeps a Snakemake job from applying its change to an `update()` output twice. It only reads the outputs.
+"""Keeps a Snakemake job from applying its change to an `update()` output twice.
 
 A task runs this module before its job, to record a checksum of each such output. The checksum stays until
 the submitter has recorded the job's outcome, and any attempt in that time must start from the same content.
 """
 
+import contextlib
+import fcntl
 import hashlib
 import os
 import sys
+import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -17,6 +20,7 @@ from nodelease.integrations.snakemake_markers import hash_path
 
 BACKUP_DIRECTORY = ".snakemake/backups"  # Snakemake has a copy there while a job updates an existing output.
 REFUSED_UPDATE_EXIT_CODE = 78  # Snakemake does not use it.
+LOCK_TIMEOUT_S = 1.0  # For a signalled process of the job to exit.
 JOURNAL_SUFFIXES = ("-wal", "-journal", ".wal")  # SQLite and DuckDB keep part of a database in such files.
 
 
@@ -64,15 +68,40 @@ class UpdatedOutput(msgspec.Struct, frozen=True):
             file.seek(0)
             return file.read()
 
+    def delete_new_journals(self) -> None:
+        """Prepare the restore of the backup, which the journal of a later content would corrupt."""
+        if not (self.backup_path.is_file() and self.path.is_file() and (checksum := self.read_checksum())):
+            return
+        had_journal = checksum.partition(b" ")[2] != os.fsencode(_read_link_target(self.path))
+        if not had_journal and (paths := self._list_active_journals()) and not _is_locked(self.path):
+            for path in paths:
+                path.unlink()
+
+    def _list_active_journals(self) -> list[Path]:
+        paths = (Path(os.path.realpath(self.path) + suffix) for suffix in JOURNAL_SUFFIXES)
+        return list(filter(_is_active_journal, paths))
+
     def _compute_checksum(self, path: Path) -> bytes:
         """`path` is the output or its backup. Snakemake neither copies nor restores a database's journal."""
-        link_target = os.readlink(path) if path.is_symlink() else ""
         hashes = [_hash_content(path, {path / name for name in self.log_names})]
-        for suffix in JOURNAL_SUFFIXES if path.is_file() else ():
-            journal_path = Path(os.path.realpath(self.path) + suffix)
-            if _is_active_journal(journal_path):
-                hashes.append(_hash_content(journal_path))
-        return os.fsencode(" ".join([*hashes, link_target]))
+        hashes += map(_hash_content, self._list_active_journals() if path.is_file() else ())
+        return os.fsencode(" ".join([*hashes, _read_link_target(path)]))
+
+
+def _read_link_target(path: Path) -> str:
+    return os.readlink(path) if path.is_symlink() else ""
+
+
+def _is_locked(path: Path) -> bool:
+    """A connection locks the database for as long as it uses the journal."""
+    deadline_s = time.monotonic() + LOCK_TIMEOUT_S
+    while True:
+        with contextlib.suppress(OSError), path.open("r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return False
+        if time.monotonic() > deadline_s:
+            return True
+        time.sleep(0.02)
 
 
 def _is_active_journal(path: Path) -> bool:
@@ -106,8 +135,9 @@ def describe_interrupted_update(outputs: Sequence[UpdatedOutput]) -> str:
     paths = [path for output in outputs for path in (output.backup_path, output.checksum_path)]
     return (
         "nodelease: an interrupted job may have changed the update() outputs "
-        f"{[output.name for output in outputs]}; check or restore them, move their checksums and copies "
-        f"(which may be incomplete) {[str(path) for path in paths if path.exists()]} out of "
+        f"{[output.name for output in outputs]}; check them or restore them without their journals, move "
+        "their checksums and copies (which may be incomplete) "
+        f"{[str(path) for path in paths if path.exists()]} out of "
         f"{BACKUP_DIRECTORY}, and run again with --rerun-incomplete"
     )
 

@@ -1,0 +1,9 @@
+# A call read a copy of its caller's variables
+
+- **Found by:** An independent test of the clients and connectors.
+- **Symptom:** After `from os import environ` in the main script, a call saw neither the executor's `environment` nor
+  its task's variables.
+- **Cause:** `os.environ` was pickled by value with the function's globals.
+- **Fix:** It is pickled by reference.
+- **Cost:** As an argument, it is the worker's too. `dict(os.environ)` passes a copy.
+- **Tests:** `tests/reproductions/clients/imported_environ_is_callers_copy.py`.
