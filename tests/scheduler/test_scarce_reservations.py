@@ -250,15 +250,38 @@ def test_extension_leaves_its_users_later_gpu_reservation_whole():
         extend_run(cluster, run_id, 600)
 
 
-@pytest.mark.xfail(reason="open bug", raises=AssertionError, strict=True)
-def test_reserved_request_is_granted_before_another_users_gpu_reservation():
+@pytest.mark.parametrize("has_pilot", [False, True])
+def test_reserved_request_is_granted_before_another_users_gpu_reservation(has_pilot):
     cluster = create_cluster(2, 3)
-    cluster.start_pilot("a", 2)
+    if has_pilot:
+        cluster.start_pilot("a", 2)
     create_reservation(cluster, "gpu", 3, gpus=1, start_after_s=400)
     create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
     create_reservation(cluster, "other", 2, gpus=0, user="other")
     cluster.request_urgent(2, deadline_s=5, walltime_s=20)
     cluster.advance_time(5)
     run_id = cluster.request_urgent(2, "other", deadline_s=5, walltime_s=600)
+    cluster.advance_time(5)
+    assert cluster.get_run(run_id).status == "granted"
+
+
+def test_reserved_request_is_granted_across_the_end_of_another_users_gpu_reservation():
+    cluster = create_cluster(2, 2)
+    create_reservation(cluster, "next", 1, gpus=0, start_after_s=301, user="third")
+    create_reservation(cluster, "plain", 2, gpus=0)
+    create_reservation(cluster, "gpu", 2, gpus=1, duration_s=300, user="other")
+    assert cluster.get_run(cluster.request_urgent(2, walltime_s=600)).status == "granted"
+
+
+@pytest.mark.xfail(
+    reason="a request can use each of its user's reservations", raises=AssertionError, strict=True
+)
+def test_short_request_leaves_the_lasting_nodes_to_its_users_longer_reservation():
+    cluster = create_cluster(3, 3)
+    create_reservation(cluster, "gpu", 3, gpus=1, start_after_s=400, user="other")
+    create_reservation(cluster, "long", 2, gpus=0)
+    create_reservation(cluster, "short", 3, gpus=0, duration_s=300)
+    cluster.request_urgent(3, walltime_s=200)
+    run_id = cluster.request_urgent(2, deadline_s=5, walltime_s=900)
     cluster.advance_time(5)
     assert cluster.get_run(run_id).status == "granted"

@@ -1,5 +1,6 @@
 """Computes a plan from the ledger and the demands. The ledger's handoffs are the previous plan."""
 
+import heapq
 import math
 from collections.abc import Collection
 
@@ -14,6 +15,8 @@ from nodelease.scheduler.planning.pools import get_partition
 from nodelease.scheduler.planning.reclaims import SurplusBalancer, plan_drains, plan_limits
 from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, Plan, Scope
 from nodelease.scheduler.planning.urgent import RequestPlanner
+
+MAX_LATER_RESERVATION_COUNT = 20  # That start after every request. It bounds the time of an urgent plan.
 
 
 def create_schedule(
@@ -32,6 +35,7 @@ def create_schedule(
     )
     all_reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
     reservations = [demand for demand in all_reservations if demand.start_time_s <= horizon_s]
+    reservations += _list_later_scarcer_reservations(reservations, all_reservations, horizon_s)
     first_demands = [
         *all_reservations,
         *sorted(requests, key=lambda demand: demand.queue_position),
@@ -50,11 +54,34 @@ def create_schedule(
         label_keys += ledger.plan.partition.label_keys
     schedule = UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations)
     # These are booked after the requests, so that every scope gives a request the same nodes.
+    booked_reservations, last_start_time_s = (
+        set(reservations),
+        end_time_s + ledger.timeouts.substitution_timeout_s,
+    )
     for demand in all_reservations:
-        if horizon_s < demand.start_time_s <= end_time_s + ledger.timeouts.substitution_timeout_s:
+        if demand not in booked_reservations and demand.start_time_s <= last_start_time_s:
             schedule.timeline.split_reservations(horizon_s)
             schedule.reservations.book_reservation(demand)
     return schedule
+
+
+def _list_later_scarcer_reservations(
+    current: list[Demand], reservations: list[Demand], horizon_s: float
+) -> list[Demand]:
+    """Return those after `horizon_s` that restrict the nodes on which one of `current` can last."""
+    end_times_s = {
+        demand.constraints: demand.end_time_s for demand in sorted(current, key=lambda d: d.end_time_s)
+    }
+    later = (
+        demand
+        for demand in reservations
+        if horizon_s < demand.start_time_s
+        and any(
+            demand.start_time_s < end_time_s and not constraints.is_subset(demand.constraints)
+            for constraints, end_time_s in end_times_s.items()
+        )
+    )
+    return heapq.nsmallest(MAX_LATER_RESERVATION_COUNT, later, key=lambda demand: demand.start_time_s)
 
 
 def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] = ()) -> Plan:

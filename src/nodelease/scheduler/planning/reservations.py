@@ -159,8 +159,10 @@ class ReservationBookings:
         pools = self._list_pools(reservation, start_time_s)
         uses = list(self._iterate_uses(reservation, pools))
         times_s = {t for start_s, end_s, _ in uses for t in (start_s, end_s) if start_time_s < t < end_time_s}
-        free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, reservation.node_count)
-        if sum(free_counts.values()) < reservation.node_count:  # It gets each node when that becomes free.
+        # A request keeps its nodes, so the reservation needs the same ones throughout.
+        timeline.align_free_nodes(pools, reservation.node_count, start_time_s, end_time_s)
+        lasting_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, reservation.node_count)
+        if sum(lasting_counts.values()) < reservation.node_count:  # It gets each node when that becomes free.
             times_s |= timeline.list_gain_times(pools, start_time_s, end_time_s)
         bookings = self._bookings[reservation.user][reservation] = []
         shortages = self._shortages[reservation] = []
@@ -171,7 +173,7 @@ class ReservationBookings:
             if (shortage := count - sum(free_counts.values())) > 0 and timeline.make_room(pools, shortage):
                 free_counts = timeline.count_by_pool(pools, start_s, end_s, count)
             # So that the same nodes stay free for other users, it adds those that owners have released since.
-            preferred_counts = Counter(bookings[-1].counts if bookings else {})
+            preferred_counts = Counter(bookings[-1].counts if bookings else lasting_counts)
             for pool in free_counts if bookings else ():
                 released_count = timeline.count_released_nodes(pool, bookings[-1].start_time_s)
                 preferred_counts[pool] += timeline.count_released_nodes(pool, start_s) - released_count

@@ -152,6 +152,25 @@ class ShiftableTimeline(Timeline):
                 has_moved |= self.make_room([pool], missing_count, _Need(counts, start_time_s, end_time_s))
         return has_moved
 
+    def align_free_nodes(self, pools: list[Pool], count: int, start_time_s: float, end_time_s: float) -> None:
+        """If `count` nodes are free at all times, but in changing `pools`, try to free the same ones."""
+        interval = start_time_s, end_time_s
+        free_counts = Counter(self.count_by_pool(pools, *interval, count))
+        if len(pools) < 2 or free_counts.total() >= count:
+            return
+        if any(total < count for total in self.iterate_total_counts(pools, *interval)):
+            return
+        for pool in pools:
+            shift_count, previous_count = self.shift_count, free_counts.total()
+            if previous_count < count and self.keep_free_nodes(
+                free_counts + Counter({pool: count - previous_count}), *interval
+            ):
+                counts = Counter(self.count_by_pool(pools, *interval, count))
+                if counts.total() > previous_count:
+                    free_counts = counts
+                else:
+                    self.undo_shifts(shift_count)
+
     @property
     def shift_count(self) -> int:
         return len(self._shifts)
