@@ -42,7 +42,7 @@ from nodelease.protocol.attempts import (
     create_uncollected_outcome,
 )
 from nodelease.protocol.message import Command, LeaderAnnouncement
-from nodelease.protocol.node import Grant, NodeDescription, Probe, RankCommand, RenewNode, Revoke
+from nodelease.protocol.node import Grant, NodeDescription, Probe, RankCommand, RenewNode, Revoke, RevokedLog
 from tests.hypothesis_settings import UNTIMED_SETTINGS
 
 EMPTY, TIMER, DISCONNECT, SHUTDOWN = "empty", "timer", "disconnect", "shutdown"
@@ -522,3 +522,16 @@ def test_revoke_does_not_wait_for_the_log_and_reports_that_it_is_pending():
         driver.apply_event(event)
     report = driver.select_effects(SendReport)[0].report
     assert (report.state, report.exit_code, "in progress" in report.output_error) == ("clean", 3, True)
+
+
+def test_result_of_a_revoked_log_is_reported_under_the_next_grant():
+    driver = Driver([RANK_GRANT, True])
+    driver.fence.begin_log_sync(99.0)
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), REVOKE, EMPTY):
+        driver.apply_event(event)
+    assert driver.select_effects(SendReport)[0].report.revoked_log == RevokedLog(5, True, "")
+    driver.apply_event(replace(RANK_GRANT, epoch=7))
+    driver.effects = driver.fence.handle_log_sync(5, "no space", 2.0)
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.epoch, report.output_error) == (7, "")
+    assert report.revoked_log == RevokedLog(5, False, "no space")

@@ -56,12 +56,8 @@ def test_job_forms_one_world_for_each_program_of_its_script(client, mpi, program
     ("action", "cause"), [("crash", "killed by signal 9"), ("abort", "MPI_Abort with code 7")]
 )
 def test_failed_rank_ends_the_world_and_is_named_first(client, mpi, program, action, cause):
-    request, _ = run_request(client, [program, action], 3, environment=mpi.environment)
-    wait_until(  # See journal/bugs/failed-world-does-not-wait-for-logs.md.
-        lambda: select_world_lines("".join(read_logs(client, request))) == list_expected_lines(3, 1),
-        TIMEOUT_S,
-        "the line of each rank",
-    )
+    request, output = run_request(client, [program, action], 3, environment=mpi.environment)
+    assert select_world_lines(output) == list_expected_lines(3, 1)
     assert request.state == "failed"
     assert request.reason.startswith(f"rank 1 on {request.nodes[1]}: {cause}")
     assert "timed_out" not in [rank.state for rank in request.ranks]

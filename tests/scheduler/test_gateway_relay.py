@@ -21,6 +21,7 @@ from nodelease.protocol.node import (
     RankCommand,
     RenewNode,
     Revoke,
+    RevokedLog,
 )
 from nodelease.scheduler.service.gateways import process
 from nodelease.scheduler.service.gateways.messages import (
@@ -38,7 +39,12 @@ from nodelease.transport.tls import Identity
 REPORT = NodeReport(7, "owned", 100.0, lease_until_s=130.0, term=1)
 HEARTBEAT = replace(REPORT, clock_s=104.0, lease_until_s=134.0)
 CHANGED_VALUES = {bool: True, int: 9, float: 9.5, str: "text", type(None): 9}
-CHANGED_FIELDS = {"state": "ended", "end_reason": "end_time", "pending_exit": PendingExit(0, "")}
+CHANGED_FIELDS = {
+    "state": "ended",
+    "end_reason": "end_time",
+    "revoked_log": RevokedLog(1, True, ""),
+    "pending_exit": PendingExit(0, ""),
+}
 
 
 class QueueConnection:

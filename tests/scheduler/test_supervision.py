@@ -4,7 +4,7 @@ import pytest
 
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
-from nodelease.protocol.node import NodeReport, PendingExit, Revoke
+from nodelease.protocol.node import NodeReport, PendingExit, Revoke, RevokedLog
 from nodelease.scheduler.nodes import disconnect_agent
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
@@ -17,7 +17,8 @@ class RankAgent(ModelAgent):
 
     is_world = False
     failure = ""
-    command_epoch = failed_at_s = None
+    command_epoch = failed_at_s = revoked_log = None
+    output_error = ""
 
     def apply_message(self, message):
         exit_code = self.exit_code
@@ -31,6 +32,7 @@ class RankAgent(ModelAgent):
         report = super().build_report(now_s)
         report.is_world, report.failure = self.is_world, self.failure
         report.command_epoch, report.failed_at_s = self.command_epoch, self.failed_at_s
+        report.revoked_log, report.output_error = self.revoked_log, self.output_error
         return report
 
 
@@ -464,3 +466,30 @@ def test_cancellation_spares_the_lost_command_of_a_later_run(cluster):
     cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", first_id), cluster.now_s)
     cluster.run_for(1)
     assert cluster.agents["n01"].revocations[-1].kill_at_s > cluster.now_s + 3000
+
+
+@pytest.mark.parametrize(
+    ("ending", "expected_error"),
+    [("sync", None), ("sync", "no space"), *((end, "pending") for end in ("timeout", "cancel", "failover"))],
+)
+def test_failed_run_waits_for_a_log_without_holding_its_node(cluster, kind, ending, expected_error):
+    run_id, nodes = cluster.start_run(kind, 2, kill_on_failure=True)
+    run = cluster.scheduler.get_run(kind, run_id)
+    log = RevokedLog(run.record.epoch, True, "")
+    vars(cluster.agents[nodes[1]]).update(revoked_log=log, output_error="pending")
+    cluster.report_fields(nodes[0], exit_code=1)
+    cluster.report_fields(nodes[1], output_error="")
+    assert nodes[1] in cluster.start_run("urgent", 5)[1]
+    assert cluster.get_states(run_id) == ("running", ["exited", "killed"])
+    if ending == "sync":
+        cluster.report_fields(nodes[1], revoked_log=RevokedLog(log.epoch, False, expected_error or ""))
+    elif ending == "timeout":
+        cluster.run_for(12)
+    elif ending == "cancel":
+        cluster.scheduler.cancel_run(run, cluster.now_s)
+    else:
+        cluster.elect_leader()
+    assert cluster.get_states(run_id) == ("failed", ["exited", "killed"])
+    cluster.advance_time(0)
+    cluster.elect_leader()
+    assert cluster.get_run(run_id).ranks[1].output_error == expected_error

@@ -46,6 +46,7 @@ from nodelease.protocol.attempts import (
     RenewLease,
     create_uncollected_outcome,
 )
+from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import (
     AgentState,
     EndReason,
@@ -54,6 +55,7 @@ from nodelease.protocol.node import (
     NodeReport,
     RenewNode,
     Revoke,
+    RevokedLog,
     SchedulerToAgent,
 )
 
@@ -82,6 +84,7 @@ class Fence:
         self._description = description
         self._timeouts = timeouts
         self._ownership: Ownership | None = None  # Of the latest applied Grant.
+        self._log_ownership: Ownership | None = None  # That of `NodeReport.revoked_log`.
         self._suspended_at_s: float | None = None
         self._delivery = OutcomeDelivery(spooled_outcomes)
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
@@ -110,6 +113,10 @@ class Fence:
     def active_grant(self) -> Grant | None:
         """The latest Grant, until it ends or is revoked."""
         return self._ownership.grant if self._ownership is not None and self._ownership.is_active else None
+
+    @property
+    def is_revoked(self) -> bool:
+        return self._ownership is not None and self._ownership.is_revoked
 
     @property
     def init_extension_end_s(self) -> float:
@@ -237,10 +244,11 @@ class Fence:
 
     def handle_log_sync(self, epoch: int, error: str, now_s: float) -> list[Effect]:
         """The sync of a `begin_log_sync` in the grant of `epoch` has ended, or has timed out."""
-        if (ownership := self._ownership) is not None and ownership.grant.epoch == epoch:
-            ownership.log_sync_count -= 1
-            ownership.output_error = ownership.output_error or error
-            self._request_report()
+        for ownership in {self._ownership, self._log_ownership}:
+            if ownership is not None and ownership.grant.epoch == epoch:
+                ownership.log_sync_count -= 1
+                ownership.output_error = ownership.output_error or error
+                self._request_report()
         return self._finish_step(now_s)
 
     def handle_suspension(self, now_s: float) -> list[Effect]:
@@ -556,5 +564,10 @@ class Fence:
             self._ownership.complete_report(report, now_s)
             if report.end_reason is not None and self._is_timeout_unproven(self._ownership):
                 report.end_reason, report.detail = "containment_lost", STALLED_INIT_DETAIL  # Not empty yet.
+            if self._ownership.is_revoked and self._ownership.log_sync_count:
+                self._log_ownership = self._ownership
+        if (former := self._log_ownership) is not None:
+            output_error = truncate_text(former.output_error)
+            report.revoked_log = RevokedLog(former.grant.epoch, former.log_sync_count > 0, output_error)
         report.detail = self._hook_error or report.detail
         return report

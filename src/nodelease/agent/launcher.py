@@ -186,7 +186,7 @@ class Launcher:
         return [message for message in messages if isinstance(message, AttemptEnded)]
 
     def _create_ending(self, outcome: Outcome) -> AttemptEnded:
-        return AttemptEnded(outcome, self._unsaved_log if outcome.kind == "exited" else None)
+        return AttemptEnded(outcome, self._unsaved_log if outcome.kind in ("exited", "reclaimed") else None)
 
     def handle_containment_end(self) -> None:
         if self._group is not None:

@@ -33,6 +33,7 @@ from nodelease.scheduler.outbox import Outbox, PeerRole
 from nodelease.scheduler.owners import (
     incarnations,
     limits,
+    log_syncs,
     offers,
     pilot_deletion,
     pilots,
@@ -297,6 +298,7 @@ class Scheduler:
     def cancel_run(self, run: Run, now_s: float) -> None:
         ledger = self._set_time(now_s)
         run_ends.kill_lost_ranks(ledger, run)
+        log_syncs.end_log_wait(ledger, run)
         if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)

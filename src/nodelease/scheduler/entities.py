@@ -141,6 +141,7 @@ class Run:
     nodes: dict[str, Node] = field(default_factory=dict)
     ranks: dict[str, int] = field(default_factory=dict)  # Of each node whose command has not ended.
     stopping_ranks: dict[str, int] = field(default_factory=dict)  # Fenced, and not yet proven ended.
+    syncing_ranks: dict[str, int] = field(default_factory=dict)  # Stopped ranks whose logs are awaited.
     unconfirmed_names: set[str] = field(default_factory=set)  # Of the nodes that lack the latest extension.
     starting_rank_count: int = 0
     node_list: str = ""

@@ -11,6 +11,7 @@ from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, r
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
 from nodelease.scheduler.node_sizes import add_node_size
+from nodelease.scheduler.owners.log_syncs import apply_log_report
 from nodelease.scheduler.owners.pilots import derive_credential, fence_pilot_node
 from nodelease.scheduler.owners.runs import add_run_terms
 from nodelease.scheduler.owners.supervision import (
@@ -176,6 +177,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.set_quarantine(node, None)
     if report.health_error or node.drain:
         apply_health_report(ledger, node, report.health_error)
+    apply_log_report(ledger, node, report)
     apply_stop_report(ledger, node, report, heard_time_s)
     if report.epoch > node.state.epoch:
         ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)

@@ -450,7 +450,9 @@ async def _list_jobs(call: Call) -> list[resources.Job]:
 async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
     run, open_runs = call.get_run(is_read=True), call.scheduler.ledger.open_runs
     await call.leader.wait_until(
-        run.owner, lambda: run.owner not in open_runs and not run.stopping_ranks, timeout_s
+        run.owner,
+        lambda: run.owner not in open_runs and not (run.stopping_ranks or run.syncing_ranks),
+        timeout_s,
     )
     return run
 

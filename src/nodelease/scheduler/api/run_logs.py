@@ -80,6 +80,8 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
     # The file of an open rank can still grow, which would move the notice.
     if not record.rank_states or (state := record.rank_states[rank]) in OPEN_RANK_STATES:
         return _LogFile(path, b"", must_exist=False)
+    if record.nodes[rank] in run.syncing_ranks:
+        return _LogFile(path, b"", must_exist=False)
     notice = format_loss_notice(record.output_errors.get(rank, ""))
     if state == "not_started":
         return _LogFile(path, notice, must_exist=False)
@@ -89,7 +91,7 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
 
 def _explain_missing_logs(ledger: Ledger, run: Run, *, has_notice: bool) -> str:
     """Return "" if a log of `run` may still appear, or if the notice of its loss explains its absence."""
-    if run.owner in ledger.open_runs or run.stopping_ranks:
+    if run.owner in ledger.open_runs or run.stopping_ranks or run.syncing_ranks:
         return ""
     retention_s = ledger.policy.run_log_retention_s
     if 0 < retention_s <= ledger.now_s - (run.record.end_time_s or 0.0):

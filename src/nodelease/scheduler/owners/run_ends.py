@@ -3,6 +3,7 @@
 from nodelease.protocol.resources import RankState, RunState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.log_syncs import end_log_wait
 from nodelease.scheduler.owners.run_history import archive_run
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.ownership.transitions import fence_node
@@ -72,6 +73,7 @@ def finish_run(ledger: Ledger, run: Run) -> None:
 def _restart_run(ledger: Ledger, run: Run) -> None:
     """Make `run` a demand again. Its `nodes` remain those of its latest start, and it has no ranks."""
     record, failure = run.record, run.record.first_failure
+    end_log_wait(ledger, run)
     stop_ranks(ledger, run, 0.0)  # Finished nodes that have not gone back yet.
     ledger.timers.cancel(f"return/{run.owner}")
     lost_names = [

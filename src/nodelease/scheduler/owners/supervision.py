@@ -15,6 +15,7 @@ from nodelease.protocol.node import NodeReport, Probe
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.log_syncs import start_log_wait
 from nodelease.scheduler.owners.run_ends import describe_rank_end, finish_run, stop_ranks
 from nodelease.scheduler.ownership.transitions import fence_node, resend_terms
 from nodelease.scheduler.records import RankFailure
@@ -140,6 +141,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
     if report.exit_code is not None and is_own_command:
         record.exit_codes[index] = report.exit_code
         _record_errors(ledger, run, node, index, report)
+        start_log_wait(ledger, run, node, report)
         end_rank(ledger, run, node, "exited")
     elif report.epoch == 0:  # The agent has restarted.
         record_rank_loss(ledger, run, node, heard_time_s)
@@ -147,6 +149,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         is_started = record.rank_states[index] == "running" or (is_own_command and report.is_started)
         if record.urgent and not is_started and (index == 0 or not record.spec.is_once):
             record.urgent.unconfirmed_start_count += 1
+        start_log_wait(ledger, run, node, report)
         end_rank(ledger, run, node, "killed")
     elif report.state == "faulty" and report.epoch == node.state.epoch:
         _close_rank(ledger, run, node.name, "lost", ledger.now_s)
