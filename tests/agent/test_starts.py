@@ -2,16 +2,19 @@
 
 import asyncio
 import os
+import signal
 import sys
 
 import pytest
 
 from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
+from nodelease.agent.containment.process_table import read_thread_states
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand, Revoke
-from tests.agent.harness import CURRENT_USER, open_patched_site, open_site
+from tests.agent.harness import CURRENT_USER, open_patched_site, open_site, wait_until
+from tests.agent.test_containment import find_containment
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 # A lookup waits while the file `hung` exists, and fails while the file `failed` does.
@@ -336,3 +339,42 @@ def test_command_that_starts_late_gets_its_whole_time_limit(delay_s):
             assert outcome.kind == "timed_out" and outcome.duration_s >= 1
 
     asyncio.run(run_task())
+
+
+@pytest.mark.parametrize("paused_role", ["agent", "init"])
+def test_task_that_is_cancelled_during_a_pause_never_starts(paused_role):
+    async def run_tasks():
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "touch started; exec sleep 600")
+            await site.wait_for_files("started")
+            paused_pid = site.process.pid if paused_role == "agent" else find_containment(site)["init"]
+            os.kill(paused_pid, signal.SIGSTOP)
+            await wait_until(lambda: read_thread_states(paused_pid) == {b"T"})
+            pilot.launch(2, ("/bin/sleep", "600"))
+            pilot.launch(3, ("/bin/true",))
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(2, 1)))
+            await asyncio.sleep(0.1)  # The connection writes in the next iteration of the loop.
+            os.kill(site.process.pid, signal.SIGCONT)
+            return [await pilot.receive_outcome(task_id) for task_id in (2, 3)]
+
+    outcomes = asyncio.run(run_tasks())
+    assert [(each.kind, each.exit_code) for each in outcomes] == [("cancelled", None), ("exited", 0)]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the pilot confirms a cancellation without the node")
+def test_slow_start_does_not_overtake_a_delayed_cancellation():
+    async def run_task():
+        async with open_patched_site(LOOKUP_SCRIPT) as site:
+            (hung_path := site.directory / "run/hung").touch()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("/bin/sleep", "600"))
+            await asyncio.sleep(0.5)
+            os.kill(site.process.pid, signal.SIGSTOP)
+            pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
+            hung_path.unlink()
+            await asyncio.sleep(0.5)
+            os.kill(site.process.pid, signal.SIGCONT)
+            return await pilot.receive_outcome(1)
+
+    assert asyncio.run(run_task()).exit_code is None

@@ -220,6 +220,8 @@ class _Init:
             self._supervisor.reap_children()
             self._supervisor.finish_attempts(may_postpone=True)
         match command:
+            case StartProcess() if self._is_cancelled_task(command):
+                self._starter.add_attempt(command)  # The cancellation ends it without a process.
             case StartProcess():
                 self._starter.start_attempt(command)
             case OpenContainment():
@@ -253,6 +255,9 @@ class _Init:
                 self._accounts.look_up_early(command.user)
             case _:
                 assert_never(command)
+
+    def _is_cancelled_task(self, start: StartProcess) -> bool:
+        return bool(start.queue_id) and KillAttempt(start.attempt_id, "cancelled") in self._commands
 
     def _close(self, kind: OutcomeKind) -> None:
         self._batch_end_s = read_clock_s() + CLOSE_BATCH_S

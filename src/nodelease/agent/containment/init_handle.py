@@ -103,15 +103,23 @@ class Containment:
             self._early_commands.append(command)
             return
         self._channel.enqueue(command)
-        if self._keeper is not None and isinstance(command, KillAttempt | SignalProcesses | CloseContainment):
-            self._keeper.resume_init()  # Only the init can tell which attempts have already exited.
-        if isinstance(command, OpenContainment | CheckExits) or (
+        if isinstance(command, KillAttempt):
+            # The init starts none of the attempts whose cancellations it reads together with their starts.
+            self._loop.call_soon(self._flush_and_resume_init)
+        elif isinstance(command, SignalProcesses | CloseContainment):
+            self._flush_and_resume_init()
+        elif isinstance(command, OpenContainment | CheckExits) or (
             isinstance(command, StartProcess) and command.start_by_s is None
         ):
             # A Grant with its command, or the launches of one frame, wake the init once.
             self._loop.call_soon(self._flush_commands)
         else:
             self._flush_commands()
+
+    def _flush_and_resume_init(self) -> None:
+        self._flush_commands()
+        if self._channel is not None and self._keeper is not None:
+            self._keeper.resume_init()  # Only the init can tell which attempts have already exited.
 
     def set_kill_timer(self, kill_at_s: float, extension_end_s: float = -math.inf) -> None:
         """A starved init is spared from `kill_at_s` until `extension_end_s`; see close_timeout.py."""

@@ -49,12 +49,16 @@ class Starter:
             self._accounts.require_account(grant.user, lambda _: None)
 
     def start_attempt(self, start: StartProcess) -> None:
+        attempt = self.add_attempt(start)
+        self._accounts.require_account(self._grant.user, partial(self._spawn_command, attempt))
+
+    def add_attempt(self, start: StartProcess) -> Attempt:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
         self._supervisor.attempts[start.attempt_id] = attempt
         self._supervisor.time_out_at_s = min(self._supervisor.time_out_at_s, start.time_out_at_s)
         if start.start_by_s is not None:
             self.timed_starts.append(attempt)
-        self._accounts.require_account(self._grant.user, partial(self._spawn_command, attempt))
+        return attempt
 
     def apply_deadlines(self, now_s: float) -> list[float]:
         """End each start whose `start_by_s` has passed, and return that time of the others."""
