@@ -1,6 +1,7 @@
 """Who gets the signal of a notice, and which attempts count as reclaimed, on a real agent."""
 
 import asyncio
+import signal
 import sys
 
 import pytest
@@ -11,6 +12,7 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport, Probe, Revoke
 from tests.agent.harness import list_children, open_patched_site, wait_until
 from tests.agent.test_containment import find_containment
+from tests.agent.test_rank_exits import grant_command
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 # Its handler is slow, so that a signalled helper or wrapper has died before the checkpoint is written.
@@ -52,6 +54,21 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
         FUSE_SCRIPT, "all", marks=pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
     ),
 }
+# SIGUSR2 makes the agent send the walltime's warning, at its next step.
+WARNING_SCRIPT = """
+import math, signal
+from nodelease.agent.ownership import Ownership
+signal.signal(signal.SIGUSR2, lambda *_: setattr(Ownership, "signal_at_s", -math.inf))
+"""
+READER_PROGRAM = """
+import pathlib, signal, sys
+signal.signal(signal.SIGTERM, lambda *_: pathlib.Path("warned").touch())
+first_line = (file := open(sys.argv[1])).readline()
+pathlib.Path("ready").touch()
+pathlib.Path("result").write_text(first_line + file.read())
+"""
+# It does not fork, because a shell then blocks signals, and looks like a handler.
+WRITER_SCRIPT = "echo first; until [ -e warned ]; do :; done; echo last"
 IGNORED_CLOSE_SCRIPT = """
 from nodelease.agent import ownership
 ownership.CLOSE_TIMEOUT_S = 600
@@ -163,3 +180,33 @@ def test_exit_that_outlasts_the_init_keeps_its_result_while_the_node_drains(tmp_
 
 def is_any_task_exiting(site):
     return any(map(has_ended, list_children(find_containment(site)["init"])))
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_text"),
+    [
+        ("exec $PYTHON reader /dev/stdin < <(sh writer)", "first\nlast\n"),
+        ("exec $PYTHON reader <(sh writer | cat)", "first\nlast\n"),
+        ("mkfifo pipe; sh writer >pipe & exec $PYTHON reader pipe", "first\nlast\n"),
+        # A shell runs its trap only after the command in the foreground has ended.
+        ("trap 'echo saved >result; exit 0' TERM; text=$(touch ready; exec sleep 600)", "saved\n"),
+        (
+            "exec $PYTHON reader <(trap 'echo saved; exit' TERM; sh -c 'echo first; exec sleep 600')",
+            "first\nsaved\n",
+        ),
+    ],
+    ids=["standard_input", "argument", "named_pipe", "command_substitution", "writer_with_handler"],
+)
+def test_warning_does_not_truncate_the_input_of_a_handler(script, expected_text):
+    async def run_command():
+        async with open_patched_site(WARNING_SCRIPT) as site:
+            (site.work_directory / "reader").write_text(READER_PROGRAM)
+            (site.work_directory / "writer").write_text(WRITER_SCRIPT)
+            (site.work_directory / "script").write_text(f"PYTHON={sys.executable}; {script}")
+            grant_command(site, "exec bash script")
+            await site.wait_for_files("ready")
+            site.process.send_signal(signal.SIGUSR2)
+            await site.scheduler.receive(NodeReport, exit_code=0)
+            assert (site.work_directory / "result").read_text() == expected_text
+
+    asyncio.run(run_command())

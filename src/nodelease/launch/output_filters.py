@@ -122,16 +122,16 @@ class FilterWait:
             if pid in self._reader_pids or self._read_inputs(proc_pid)[1]:
                 self.has_timed_out = True
                 for each in (proc_pid, *iterate_descendants(proc_pid)):
-                    self.has_unfinished_file |= any(map(_is_output_file, _list_descriptor_paths(each)))
+                    self.has_unfinished_file |= any(map(_is_output_file, list_descriptor_paths(each)))
 
     def _has_only_own_input(self, proc_pid: int) -> bool:
         """Return whether its input is a descendant's output, and not the command's output."""
-        own_pipes = _find_input_pipes(_list_descriptor_paths(proc_pid)) - {self._input_pipe}
+        own_pipes = find_input_pipes(list_descriptor_paths(proc_pid)) - {self._input_pipe}
         paths = _list_descendant_descriptor_paths(proc_pid)
-        pipes = own_pipes | (_find_input_pipes(paths) - {self._input_pipe})
+        pipes = own_pipes | (find_input_pipes(paths) - {self._input_pipe})
         if not own_pipes or _has_named_pipe(pipes):
             return False
-        return pipes <= _find_written_targets(paths)
+        return pipes <= find_written_targets(paths)
 
     def _is_filter(self, pid: int, proc_pid: int) -> bool:
         if pid in self._reader_pids:
@@ -167,18 +167,18 @@ class FilterWait:
 
     def _is_starting_reader(self, proc_pid: int) -> bool:
         """A shell's child holds its input on another descriptor until it has redirected it."""
-        paths = _list_descriptor_paths(proc_pid) if _is_starting(proc_pid) else []
-        return bool(_find_input_pipes(paths, is_any_descriptor=True) - {self._input_pipe})
+        paths = list_descriptor_paths(proc_pid) if _is_starting(proc_pid) else []
+        return bool(find_input_pipes(paths, is_any_descriptor=True) - {self._input_pipe})
 
     def _read_inputs(self, proc_pid: int) -> tuple[bool, set[str], set[str]]:
         """Return whether the process has an input pipe or a descendant has a named one, the input pipes of
         the descendants, and the targets that any of them writes to."""
-        own_paths = _list_descriptor_paths(proc_pid)
-        if _find_input_pipes(own_paths) - {self._input_pipe}:
+        own_paths = list_descriptor_paths(proc_pid)
+        if find_input_pipes(own_paths) - {self._input_pipe}:
             return True, set(), set()
         paths = _list_descendant_descriptor_paths(proc_pid)
-        pipes = _find_input_pipes(paths) - {self._input_pipe}
-        return _has_named_pipe(pipes), pipes, _find_written_targets(own_paths + paths)
+        pipes = find_input_pipes(paths) - {self._input_pipe}
+        return _has_named_pipe(pipes), pipes, find_written_targets(own_paths + paths)
 
 
 def _has_named_pipe(pipes: set[str]) -> bool:
@@ -188,12 +188,12 @@ def _has_named_pipe(pipes: set[str]) -> bool:
 def _read_reader_commands(proc_pid: int, pipes: set[str]) -> set[bytes]:
     """Return the command lines of the descendants whose standard input is one of `pipes`."""
     pids = (
-        each for each in iterate_descendants(proc_pid) if _find_input_pipes([f"/proc/{each}/fd/0"]) & pipes
+        each for each in iterate_descendants(proc_pid) if find_input_pipes([f"/proc/{each}/fd/0"]) & pipes
     )
     return {read_proc_file(f"{each}/cmdline") for each in pids} - {b""}
 
 
-def _find_written_targets(paths: list[str]) -> set[str]:
+def find_written_targets(paths: list[str]) -> set[str]:
     targets = set()
     for path in paths:
         with contextlib.suppress(OSError):
@@ -203,10 +203,10 @@ def _find_written_targets(paths: list[str]) -> set[str]:
 
 
 def _list_descendant_descriptor_paths(proc_pid: int) -> list[str]:
-    return [path for each in iterate_descendants(proc_pid) for path in _list_descriptor_paths(each)]
+    return [path for each in iterate_descendants(proc_pid) for path in list_descriptor_paths(each)]
 
 
-def _list_descriptor_paths(proc_pid: int) -> list[str]:
+def list_descriptor_paths(proc_pid: int) -> list[str]:
     directory = f"/proc/{proc_pid}/fd"
     with contextlib.suppress(OSError):
         return [f"{directory}/{name}" for name in os.listdir(directory)]
@@ -229,7 +229,7 @@ def _is_output_file(path: str) -> bool:
     return False
 
 
-def _find_input_pipes(paths: list[str], *, is_any_descriptor: bool = False) -> set[str]:
+def find_input_pipes(paths: list[str], *, is_any_descriptor: bool = False) -> set[str]:
     """Many daemons hold anonymous pipes, so by default one of those counts only as the standard input."""
     pipes = set()
     for path in paths:

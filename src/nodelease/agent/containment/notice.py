@@ -2,10 +2,12 @@
 
 A handler needs its helpers to write a checkpoint, so even the target "all" spares two kinds: the server of a
 FUSE mount, such as that of a container's image, and a process without a handler that reads a handler's pipe.
+The exit code counts after a warning, so that also spares the processes that write a handler's input.
 """
 
 import contextlib
 import os
+import re
 import signal
 import stat
 
@@ -19,12 +21,15 @@ from nodelease.agent.containment.process_table import (
 )
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
+from nodelease.launch.output_filters import find_input_pipes, find_written_targets, list_descriptor_paths
+from nodelease.linux import read_proc_file
 from nodelease.protocol.attempts import OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 STOP_TIMEOUT_S = 0.1
 
 _FUSE_DEVICE = "/dev/fuse"
+_DESCRIPTOR_PATH_PATTERN = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
 
 
@@ -96,7 +101,9 @@ class Notice:
         attempt.signal_kind, signal_number = self._signal_kind, self._signal_number
         processes = self._processes.get(attempt.tag, [])
         if len(processes) > 1:
-            signalled_pids, awaited_pids = _select_processes(main_pid, processes, signal_number)
+            signalled_pids, awaited_pids = _select_processes(
+                main_pid, processes, signal_number, is_warning=self._signal_kind is None
+            )
         else:
             is_leader = bool(processes) and processes[0].group_id == main_pid
             signalled_pids, awaited_pids = [-main_pid if is_leader else main_pid], []
@@ -110,7 +117,7 @@ class Notice:
 
 
 def _select_processes(
-    main_pid: int, processes: list[Process], signal_number: int
+    main_pid: int, processes: list[Process], signal_number: int, *, is_warning: bool
 ) -> tuple[list[int], list[int]]:
     """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
     targets = {each.pid: _read_descriptor_targets(each) for each in processes}
@@ -118,6 +125,8 @@ def _select_processes(
     candidates = [each for each in processes if each.pid not in spared_pids]
     writers = [each for each in candidates if is_signal_handled(each.proc_pid, signal_number)]
     readers = [each for each in candidates if each.pid != main_pid and each not in writers]
+    if is_warning:
+        spared_pids |= _select_input_writers(writers, readers)
     for writer in writers:  # It grows, along a pipeline.
         pipes = _select_written_pipes(writer, targets[writer.pid]) if readers else set()
         helpers = [reader for reader in readers if targets[reader.pid].get("0") in pipes]
@@ -132,6 +141,29 @@ def _select_processes(
     else:
         signalled_pids = [main_pid, *other_pids]
     return signalled_pids, [each.pid for each in writers if each.pid != main_pid]
+
+
+def _select_input_writers(handlers: list[Process], others: list[Process]) -> set[int]:
+    """Return the pids of `others` whose death would look like the end of a handler's input.
+
+    A shell runs a trap only after its command has ended. So the pipe of a command substitution does not
+    count, and neither does a pipe that a handler writes to.
+    """
+    paths = {each.pid: list_descriptor_paths(each.proc_pid) for each in (*handlers, *others)}
+    pipes = set()
+    for handler in handlers:
+        numbers = _DESCRIPTOR_PATH_PATTERN.findall(read_proc_file(f"{handler.proc_pid}/cmdline"))
+        argument_paths = [f"/proc/{handler.proc_pid}/fd/{number.decode()}" for number in numbers]
+        pipes |= find_input_pipes(paths[handler.pid]) | find_input_pipes(
+            argument_paths, is_any_descriptor=True
+        )
+    handled_pipes = find_written_targets([path for each in handlers for path in paths[each.pid]])
+    targets = {each.pid: find_written_targets(paths[each.pid]) - handled_pipes for each in others}
+    writer_pids: set[int] = set()
+    while new_pids := {pid for pid in targets.keys() - writer_pids if targets[pid] & pipes}:
+        writer_pids |= new_pids
+        pipes = find_input_pipes([path for pid in new_pids for path in paths[pid]], is_any_descriptor=True)
+    return writer_pids
 
 
 def _read_descriptor_targets(process: Process) -> dict[str, str]:
