@@ -18,8 +18,9 @@ release 0.4.0 has published it; the user moves it away and resubmits. Two unit t
 another queue's files now expect that failure.
 
 **Open.** A foreign result is still moved to `.attempts-PILOT/before-restore-ID.EPOCH` if its pilot has left no trace
-(a deleted staging directory, or a namesake under release 0.4.0) and it has changed since this queue's first attempt. An
-extended attribute would name a result's queue, but NFSv3 has none.
+(a deleted staging directory, or a namesake under release 0.4.0) and it has changed since this queue's first attempt,
+unless its extended attribute names another queue. That now always fails the task, also one that has copied the attribute
+into its own result with `cp -a`. A missing attribute proves nothing: NFSv3 has none, and a task may create its directory anew.
 
 **Tests.** `tests/reproductions/operations/restore_replaces_result_of_other_pilot.py` and
 `restore_replaces_result_after_chmod.py`, `tests/agent/test_attempt_directory.py`.

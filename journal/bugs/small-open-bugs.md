@@ -6,7 +6,5 @@ Each was found by a reading of the code, and has a test that is expected to fail
 | --- | --- | --- |
 | An urgent Slurm script starts late | Unless the bridge refuses the start in time, only a comparison of two wall clocks does | `tests/slurm/test_script_faults.py` |
 | A [suspension](slurm-suspension.md) counts against a walltime | Only the time limits of tasks pause | `tests/agent/test_kill_times.py` |
-| An [unpublished success of 0.4.0](success-precedes-publication.md) needs `task publish` | A staging directory without its mount is listed as empty | `tests/pilot/test_publisher.py` |
 | A purge leaves the output of a lost attempt of 0.4.0 | Its outcome names no files | `tests/pilot/test_publisher.py` |
-| A deleted pilot's files stay | After `MOUNT_TIMEOUT_S`, only the leader's memory lists them | `tests/cluster/test_deletion_without_mount.py` |
 | The [check of a program](program-check-trusts-client.md) misses a shared library | It does not run the loader | `tests/agent/test_program_lookup.py` |

@@ -11,7 +11,7 @@ from nodelease.agent.containment.attempt_directory import create_attempt_directo
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.message import Command
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.result_directories import QUEUE_ATTRIBUTE, STAGING_VARIABLE
 
 
 def create_directory(path, *, umask=0o022, is_restored=False, is_abandoned=False, queue_id="q"):
@@ -80,6 +80,15 @@ def test_restored_task_keeps_a_result_from_before_the_first_attempt_of_its_queue
     (queue_path := tmp_path / ".attempts-p/.queue-q").parent.mkdir()
     queue_path.touch()
     os.utime(queue_path, (0, (tmp_path / "4").stat().st_ctime + 1))
+    assert_result_is_kept(tmp_path)
+
+
+def test_restored_task_keeps_a_result_that_names_another_queue(tmp_path):
+    create_directory(tmp_path / "other", queue_id="other").rename(tmp_path / "4")
+    if QUEUE_ATTRIBUTE not in os.listxattr(tmp_path / "4"):
+        pytest.skip("tmp_path has no extended attributes")
+    create_directory(tmp_path / "own").parent.rename(tmp_path / ".attempts-p")
+    os.utime(tmp_path / ".attempts-p/.queue-q", (0, 0))
     assert_result_is_kept(tmp_path)
 
 

@@ -6,7 +6,6 @@ import pytest
 
 from nodelease import Client
 from nodelease.config import load_site_config
-from nodelease.scheduler.service.cleanup import MOUNT_RETRY_INTERVAL_S
 from nodelease.verify.waiting import wait_until
 
 
@@ -14,13 +13,7 @@ def is_forgotten(client):
     return any(event.kind == "deleted" for event in client.list_events(after=0))
 
 
-IN_MEMORY_ONLY = pytest.mark.xfail(strict=True, reason="only the leader's memory lists the files that remain")
-
-
-@pytest.mark.parametrize(
-    ("exceeds_timeout", "has_failover"),
-    [(False, False), (True, False), pytest.param(True, True, marks=IN_MEMORY_ONLY)],
-)
+@pytest.mark.parametrize(("exceeds_timeout", "has_failover"), [(False, False), (True, False), (True, True)])
 def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(
     start_cluster, patch_daemons, exceeds_timeout, has_failover
 ):
@@ -53,5 +46,4 @@ def test_files_of_a_deleted_pilot_go_once_the_mount_is_back(
         if has_failover:
             cluster.start_processes([scheduler.name])
             client.list_pilots()
-        timeout_s = MOUNT_RETRY_INTERVAL_S + 1 if has_failover else 60
-        wait_until(lambda: not list(directory.glob("tasks/*")), timeout_s, "the deletion of the output")
+        wait_until(lambda: not list(directory.glob("tasks/*")), 60, "the deletion of the output")

@@ -31,7 +31,8 @@ UPGRADE_PATHS = [path for path in ARCHIVE_PATHS if path.name >= "0.4.0"]
 def stored_directory(archive_path, tmp_path):
     with open(archive_path, "rb") as file, tarfile.open(fileobj=file) as archive:
         fcntl.flock(file, fcntl.LOCK_EX)  # The clusters of one archive have the same addresses.
-        archive.extractall(tmp_path / "stored", filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # It needs Python 3.11.4.
+        archive.extractall(tmp_path / "stored")
         yield tmp_path / "stored"
 
 

@@ -172,10 +172,7 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
     assert sorted(os.listdir(tmp_path / ".attempts-p")) == ["1.1", "before-restore-1.7"]
 
 
-@pytest.mark.parametrize(
-    "is_mounted",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no mount reads as no attempts"))],
-)
+@pytest.mark.parametrize("is_mounted", [True, False])
 def test_unpublished_success_of_version_3_is_published_once_the_mount_is_present(tmp_path, is_mounted):
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
     append_success(queue, staging_directory, is_version_3=True)
@@ -183,9 +180,12 @@ def test_unpublished_success_of_version_3_is_published_once_the_mount_is_present
     publisher = Publisher(store, store, queue, InProcessPublisher())
     directory = (tmp_path / "out").rename(tmp_path / ("out" if is_mounted else "unmounted"))
     asyncio.run(publisher.recover())
+    asyncio.run(publisher.retry_publications(None))
+    assert queue.find_unpublished_task([(1, 1)]) is None  # The user may have deleted the directory.
+    assert (asyncio.run(store.read_value(LIST_NAME)) is None) == is_mounted
     directory.rename(tmp_path / "out")
     asyncio.run(publisher.retry_publications(None))
-    assert (tmp_path / "out/1").is_dir()
+    assert (tmp_path / "out/1").is_dir() and asyncio.run(store.read_value(LIST_NAME)) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no files for a lost attempt")

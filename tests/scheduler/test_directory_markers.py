@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from nodelease import directory_markers
+from nodelease import directory_markers, mounts
 from nodelease.deployment import doctor
 from nodelease.directory_markers import MARKER_DIRECTORY_NAME, create_marker, write_archive_file
 from nodelease.mounts import find_mount_point
@@ -88,6 +88,33 @@ def test_single_replica_that_restarts_without_the_mount_does_not_mark_it(tmp_pat
     marker_directory.mkdir()
     run_writer("/")
     assert (marker_directory / "s1").exists()
+
+
+@pytest.mark.parametrize(
+    ("line", "has_data", "is_marked"),
+    [
+        ("server:/a {} nfs defaults 0 0", False, False),
+        ("  server:/a\t{}/ nfs", False, False),
+        ("server:/a {} nfs defaults 0 0", True, True),
+        ("server:/a {} nfs rw,noauto 0 0", False, True),
+        ("# {} nfs defaults 0 0", False, True),
+        ("server:/a {}2 nfs defaults 0 0", False, True),
+        ("/dev/sda1 / ext4 defaults 0 1\n\n/dev/sda2 none swap sw\nmalformed", False, True),
+    ],
+)
+def test_single_replica_waits_for_a_mount_that_fstab_lists(tmp_path, monkeypatch, line, has_data, is_marked):
+    (directory := tmp_path.resolve() / "shared archive").mkdir()
+    if has_data:
+        (directory / "segment").touch()
+    (tmp_path / "fstab").write_text(line.format(str(directory).replace(" ", r"\040")))
+    monkeypatch.setattr(mounts, "FSTAB_PATH", tmp_path / "fstab")
+    writer = MarkerWriter(str(directory), "s1", ["s1"])
+    with contextlib.nullcontext() if is_marked else pytest.raises(OSError, match="is not mounted"):
+        writer.update_marker()
+    assert (directory / MARKER_DIRECTORY_NAME).exists() == is_marked
+    monkeypatch.setattr(directory_marking, "find_mount_point", lambda _: str(directory))
+    writer.update_marker()
+    assert (directory / MARKER_DIRECTORY_NAME / "s1").exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no setting says that a directory is a mount")

@@ -88,6 +88,8 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
         with contextlib.suppress(OSError):
             os.unlink(path)
     for staging_directory in request.listed_directories:
+        if not os.path.isdir(staging_directory):
+            reply.absent_directories.append(staging_directory)
         try:
             reply.staged_task_ids[staging_directory] = list_staged_task_ids(staging_directory)
         except NodeleaseError as error:

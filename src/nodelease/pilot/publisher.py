@@ -82,6 +82,8 @@ class Publisher:
         self._stored_directories: set[str] = set()  # Under `RECENT_LIST_NAME`.
         self._has_former_list = False  # Whether `LIST_NAME` is stored.
         self._unlisted_directories: list[str] = []  # Of that list, until their listing succeeds.
+        # Also of that list, until they exist. They delay no dependent: the user may have deleted them.
+        self._absent_directories: list[str] = []
         # By staging directory. Their `Staged` is committed, and no rename was tried.
         self._new_attempts: dict[str, list[StagedAttempt]] = {}
         self._has_new_attempts = asyncio.Event()
@@ -178,12 +180,14 @@ class Publisher:
         attempts = [_describe_attempt(queue.tasks[task_id], queue.generation_base) for task_id in task_ids]
         attempts += itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)
         await self._publish_attempts(attempts)
-        if self._unlisted_directories:
+        if self._unlisted_directories or self._absent_directories:
             await self._publish_staged_attempts(wait_for_commit)
             with contextlib.suppress(NodeleaseError):  # The archive may be unreadable.
                 await self._scan_unlisted_tasks()
         queue.restore_deferred_tasks()
-        if self._has_former_list and not (self._unlisted_directories or unpublished):
+        if self._has_former_list and not (
+            self._unlisted_directories or self._absent_directories or unpublished
+        ):
             await store_value(self._storage, LIST_NAME, None)
             self._has_former_list = False
 
@@ -224,12 +228,14 @@ class Publisher:
     async def _publish_staged_attempts(self, wait_for_commit: CommitWaiter | None) -> None:
         """Publish what earlier incarnations left. Without `wait_for_commit`, every success is committed."""
         reply = PublicationReply()
-        for directory in self._unlisted_directories:
+        for directory in (*self._unlisted_directories, *self._absent_directories):
             listing = await self._process.send_request(
                 directory, PublicationRequest(listed_directories=[directory])
             )
             reply.staged_task_ids |= listing.staged_task_ids
             reply.errors += listing.errors
+            if listing.staged_task_ids:
+                reply.absent_directories += listing.absent_directories
         attempts = []
         for directory, task_ids in reply.staged_task_ids.items():
             for task_id in task_ids:
@@ -246,6 +252,8 @@ class Publisher:
         for task_id in unpublished.keys() - listed_ids:
             if unpublished[task_id].staging_directory in reply.staged_task_ids:
                 del unpublished[task_id]  # `_scan_unlisted_tasks` has added it.
+        self._absent_directories = [d for d in self._absent_directories if d not in reply.staged_task_ids]
+        self._absent_directories += reply.absent_directories
         self._unlisted_directories = [d for d in self._unlisted_directories if d not in reply.staged_task_ids]
         if self._unlisted_directories:
             self._queue.publication_error = reply.errors[0]

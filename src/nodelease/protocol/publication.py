@@ -33,6 +33,7 @@ class PublicationReply(Struct):
     inodes: dict[str, int] = {}  # Of the `inspected_paths` that an attempt of `queue_id` has created.
     generation_bases: dict[str, int] = {}  # Of the attempts that have created the paths of `inodes`.
     staged_task_ids: dict[str, list[int]] = {}  # By listed directory.
+    absent_directories: list[str] = []  # Of those: deleted, or below a missing mount.
     errors: list[str] = []
     settled_task_ids: set[int] = set()  # Of `attempts`: published and synced.
     rename_errors: dict[int, str] = {}  # By task id. They are in `errors` too.

@@ -31,9 +31,8 @@ def create_attempt_directory(
     if result_path.exists():
         if not target.is_restored:
             raise ValueError(f"result_directory already has {target.result_id}; use another one")
-        if _read_attribute(result_path, QUEUE_ATTRIBUTE) != queue_id.encode() and _may_be_foreign(
-            result_path, queue_path
-        ):
+        origin = _read_attribute(result_path, QUEUE_ATTRIBUTE)
+        if origin != queue_id.encode() and (origin or _may_be_foreign(result_path, queue_path)):
             raise ValueError(
                 f"result_directory already has {target.result_id}, which may be another pilot's result or "
                 "one that the restore of a backup has undone; move it away and resubmit, or use another one"

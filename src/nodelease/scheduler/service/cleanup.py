@@ -34,6 +34,7 @@ MOUNT_TIMEOUT_S = 60.0  # After it, a missing mount no longer keeps the name of 
 FILE_TIMEOUT_S = 10.0  # After it, the files of a deleted pilot no longer keep its name in use.
 EXPIRY_INTERVAL_S = 3600.0
 FIRST_EXPIRY_DELAY_S = 60.0  # A new leader has other work first.
+PENDING_PREFIX = "pending-file-deletions/"  # The queue id of a forgotten pilot whose files remain follows.
 
 _logger = logging.getLogger(__name__)
 
@@ -41,14 +42,17 @@ _logger = logging.getLogger(__name__)
 async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteConfig) -> None:
     """Complete each deletion of a pilot. Every step can be repeated, also by the next leader."""
     ledger = leader.scheduler.ledger
-    deadlines_s: dict[str, float] = {}  # By id of a queue whose files wait for a mount.
+    # By id of a queue whose files wait for a mount.
+    deadlines_s = dict.fromkeys(await _load_pending_queue_ids(client), 0.0)
     while True:
         timeout_s = MOUNT_RETRY_INTERVAL_S if deadlines_s else EXPIRY_INTERVAL_S
         await leader.wait_until(DELETION_TOPIC, lambda: bool(list_deletable_pilots(ledger)), timeout_s)
         for queue_id in list(deadlines_s):
             if not await _try_file_deletion(config, queue_id):
                 break
-            del deadlines_s[queue_id]
+            with contextlib.suppress(UnavailableError):
+                await client.delete(PENDING_PREFIX + queue_id)
+                del deadlines_s[queue_id]
         for pilot in list_deletable_pilots(ledger):
             await leader.wait_for_commit()  # The decision is durable before any data is gone.
             try:
@@ -62,8 +66,21 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
                 if now_s < deadlines_s.setdefault(pilot.record.queue_id, now_s + MOUNT_TIMEOUT_S):
                     await asyncio.sleep(MOUNT_RETRY_INTERVAL_S)
                     continue
+                try:
+                    await client.put(PENDING_PREFIX + pilot.record.queue_id, b"")
+                except UnavailableError:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                    continue
             remove_pilot(ledger, pilot)
             leader.request_step()
+
+
+async def _load_pending_queue_ids(client: StoreClient) -> list[str]:
+    while True:
+        try:
+            return [key.removeprefix(PENDING_PREFIX) for key in await client.get_prefix(PENDING_PREFIX)]
+        except UnavailableError:
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
 
 async def _try_file_deletion(config: SiteConfig, queue_id: str) -> bool:

@@ -9,10 +9,11 @@ from nodelease.directory_markers import (
     MARKED_SITE_KEY,
     MARKER_DIRECTORY_NAME,
     create_marker,
+    has_stored_data,
     require_marker_majority,
 )
 from nodelease.file_calls import start_file_call
-from nodelease.mounts import find_mount_point
+from nodelease.mounts import find_configured_mount_point, find_mount_point
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient
 
@@ -65,6 +66,8 @@ class MarkerWriter:
             is_lost = len(mount_point) < len(self._mount_point) and Path(real_path).is_relative_to(
                 self._mount_point
             )
+            if len(self._scheduler_names) == 1 and not has_stored_data(self._directory):
+                is_lost |= len(mount_point) < len(find_configured_mount_point(real_path))
             if is_lost or not self._accept_directory(directory_id):
                 raise OSError(
                     f"{self._directory} is not mounted; if it has replaced the former directory, "
