@@ -139,6 +139,14 @@ async def is_connection_refused(address: str, timeout_s: float) -> bool:
     return False
 
 
+async def is_connection_accepted(address: str, timeout_s: float) -> bool:
+    try:
+        (await _connect_socket(address, timeout_s)).close()
+    except OSError:
+        return False
+    return True
+
+
 async def _connect_socket(address: str, timeout_s: float) -> socket.socket:
     host, port = split_address(address)
     with contextlib.suppress(socket.gaierror):  # A host name means its IPv4 address, if it has one.

@@ -44,11 +44,13 @@ class LeaderRelay:
         """Only the configured address of the present leader is ever dialled."""
         replica, address = self._replica, request.query.get("relay_to", "")
         name = self._names.get(address)
+        replica.reachability.call_count += 1
         try:
             return await handler(request)
         except web.HTTPTemporaryRedirect:
-            if name in (None, replica.name) or name != replica.election.leader_name:
+            if name is None or name == replica.name or name != replica.election.leader_name:
                 raise
+        replica.reachability.record_relay(name)
         body = await request.read()
         async with asyncio.TaskGroup() as group:
             exchange = group.create_task(self._forward_request(request, address, body))

@@ -13,6 +13,7 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.service.agent_counts import answer_comparisons, resign_for_better_replica
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
+from nodelease.scheduler.service.client_reachability import ClientReachability
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import PartitionedError
 from nodelease.scheduler.service.follower import Follower
@@ -62,6 +63,7 @@ class Replica:
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.quorum_check = QuorumCheck(lambda: client.get_entry(LEADER_KEY))
+        self.reachability = ClientReachability(config, name, client)
         self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
         self._started_at_s = read_clock_s()
@@ -119,7 +121,9 @@ class Replica:
                     answering = group.create_task(
                         answer_comparisons(self.name, self.peers, self.store_client)
                     )
+                    probing = group.create_task(self.reachability.report_unreachable_leader())
                     leadership = await self.election.campaign()
+                    probing.cancel()
                     answering.cancel()
                     tracking.cancel()
                     await self._lead(leadership, follower)
@@ -152,6 +156,7 @@ class Replica:
             group.create_task(apply_retention(leader, self.config))
             if len(self.config.scheduler) > 1:
                 group.create_task(resign_for_better_replica(leader, self.peers, self.store_client))
+                group.create_task(self.reachability.resign_if_unreachable(leader))
             await leader.run(self.peers.deliver)
 
 
