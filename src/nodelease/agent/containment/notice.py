@@ -9,7 +9,6 @@ import contextlib
 import os
 import re
 import signal
-import stat
 
 from nodelease.agent.containment.process_table import (
     Process,
@@ -128,8 +127,8 @@ def _select_processes(
     if is_warning:
         spared_pids |= _select_input_writers(writers, readers)
     for writer in writers:  # It grows, along a pipeline.
-        pipes = _select_written_pipes(writer, targets[writer.pid]) if readers else set()
-        helpers = [reader for reader in readers if targets[reader.pid].get("0") in pipes]
+        outputs = find_written_targets(list_descriptor_paths(writer.proc_pid)) if readers else set()
+        helpers = [reader for reader in readers if _is_pipe_reader(reader, targets[reader.pid], outputs)]
         readers = [reader for reader in readers if reader not in helpers]
         spared_pids.update(helper.pid for helper in helpers)
         writers += helpers
@@ -175,13 +174,7 @@ def _read_descriptor_targets(process: Process) -> dict[str, str]:
     return targets
 
 
-def _select_written_pipes(process: Process, targets: dict[str, str]) -> set[str]:
-    pipes = set()
-    for name, target in targets.items():
-        with contextlib.suppress(OSError):
-            if (
-                target.startswith("pipe:")
-                and os.lstat(f"/proc/{process.proc_pid}/fd/{name}").st_mode & stat.S_IWUSR
-            ):
-                pipes.add(target)
-    return pipes
+def _is_pipe_reader(process: Process, targets: dict[str, str], outputs: set[str]) -> bool:
+    """Return whether one of `outputs` is an anonymous or named pipe that `process` reads."""
+    paths = [f"/proc/{process.proc_pid}/fd/{name}" for name, target in targets.items() if target in outputs]
+    return bool(find_input_pipes(paths))
