@@ -9,9 +9,12 @@ from pathlib import Path
 import pytest
 
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
+from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.node import NodeReport
 from tests.agent.harness import list_children, open_patched_site, wait_until
 from tests.agent.test_containment import WAIT_FOR, find_containment
+from tests.agent.test_rank_exits import grant_command, list_inits
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 
 # It exits with 0, but a busy child takes the core that its threads need to end. The child creates `exiting`.
@@ -51,6 +54,10 @@ def end_late(self, attempt):
         pass
     end_main_process(self, attempt)
 Supervisor.end_main_process = end_late
+"""
+RESUME_LEAD_SCRIPT = """
+from nodelease.agent.containment import init_handle
+init_handle.RESUME_LEAD_S = {}
 """
 # The thread that has started a command does not run again.
 STALLED_SPAWN_SCRIPT = """
@@ -163,17 +170,42 @@ def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
     assert (outcome.kind, outcome.exit_code) == ("exited", exit_code)
 
 
+async def finish_task_under_paused_init(site, pilot):
+    pilot.launch(1, "touch started; " + WAIT_FOR.format("finish"))
+    await site.wait_for_files("started")
+    os.kill(init_pid := find_containment(site)["init"], signal.SIGSTOP)
+    await wait_until(lambda: ") T " in Path(f"/proc/{init_pid}/stat").read_text())
+    (site.work_directory / "finish").touch()
+    await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
+
+
+def test_paused_init_is_resumed_before_the_lease_ends():
+    async def run_task():
+        async with open_patched_site(RESUME_LEAD_SCRIPT.format(1199)) as site:
+            pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + 600)
+            await finish_task_under_paused_init(site, pilot)
+            pilot.send(RenewLease(pilot.create_authority(), read_clock_s() + 1200))
+            return await pilot.receive_outcome(1)
+
+    assert asyncio.run(run_task()).kind == "exited"
+
+
+def test_paused_init_starts_its_command_before_the_walltime_ends():
+    async def run_command():
+        async with open_patched_site(RESUME_LEAD_SCRIPT.format(599)) as site:
+            os.kill(list_inits(site)[0], signal.SIGSTOP)
+            grant_command(site, "exit 3")  # With a walltime of 600 s.
+            await site.scheduler.receive(NodeReport, exit_code=3)
+
+    asyncio.run(run_command())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the init reads exit codes")
 def test_task_that_ends_under_a_paused_init_has_exited_after_the_lease():
     async def run_task():
         async with open_patched_site("") as site:
             pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + 600)
-            pilot.launch(1, "touch started; " + WAIT_FOR.format("finish"))
-            await site.wait_for_files("started")
-            os.kill(init_pid := find_containment(site)["init"], signal.SIGSTOP)
-            await wait_until(lambda: ") T " in Path(f"/proc/{init_pid}/stat").read_text())
-            (site.work_directory / "finish").touch()
-            await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
+            await finish_task_under_paused_init(site, pilot)
             os.kill(find_containment(site)["keeper"], signal.SIGKILL)  # As its timer does at the lease's end.
             return await pilot.receive_outcome(1)
 

@@ -28,6 +28,9 @@ from nodelease.agent.effects import (
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 from nodelease.linux import list_children
+from nodelease.protocol.clock import read_clock_s
+
+RESUME_LEAD_S = 1.5  # A stopped init gets this long to record exits before its kernel timer kills it.
 
 
 class Containment:
@@ -56,6 +59,7 @@ class Containment:
         self._channel: Channel | None = None  # Set while the init is ready.
         self._early_commands: list[AgentToInit] = []
         self._kill_times_s: tuple[float, float] | None = None
+        self._resume_timer: asyncio.TimerHandle | None = None
         self._settings = settings
         self._is_empty = asyncio.Event()
         self._is_closing = False
@@ -126,6 +130,13 @@ class Containment:
         self._kill_times_s = (kill_at_s, max(kill_at_s, extension_end_s))
         if self._channel is not None and self._keeper is not None:
             self._keeper.set_deadline(*self._kill_times_s)
+            self._cancel_resume_timer()
+            delay_s = max(0.0, kill_at_s - RESUME_LEAD_S - read_clock_s())
+            self._resume_timer = self._loop.call_later(delay_s, self._keeper.resume_init)
+
+    def _cancel_resume_timer(self) -> None:
+        if self._resume_timer is not None:
+            self._resume_timer.cancel()
 
     def kill(self) -> None:
         """Destroy the containment and its keeper without the init's cooperation."""
@@ -196,6 +207,7 @@ class Containment:
             self.receive_messages()
         finally:
             self._channel = None
+            self._cancel_resume_timer()
             self._loop.remove_reader(keeper.fileno())
             self._loop.remove_reader(init_pidfd)
             self._loop.remove_reader(init_socket.fileno())
