@@ -8,7 +8,8 @@ succeeded with an empty result.
 **Cause.** When the main process exits, the program holds no pipe, so it is killed like any other leftover.
 
 **Fix.** The kill is no longer silent for a task: the `reason` of a success names the programs that were killed. The note
-travels in the outcome's existing `kill_reason`, so no format changes, and the output and the exit code stay as they are.
+travels in the outcome's existing `kill_reason`, so no format changes, and the output and the exit code stay as they are. The
+note also names harmless helpers that have yet to exit.
 
 **Open.** The program is still killed, and a run has no note: a rank's report has no field for one, and a line in the log
 would change the output of each run that leaves a daemon. At that time /proc shows no difference between it and a daemon. A wait for every leftover would delay each task

@@ -124,7 +124,7 @@ def _select_processes(
     candidates = [each for each in processes if each.pid not in spared_pids]
     writers = [each for each in candidates if is_signal_handled(each.proc_pid, signal_number)]
     readers = [each for each in candidates if each.pid != main_pid and each not in writers]
-    if is_warning:
+    if is_warning and readers:
         spared_pids |= _select_input_writers(writers, readers)
     for writer in writers:  # It grows, along a pipeline.
         outputs = find_written_targets(list_descriptor_paths(writer.proc_pid)) if readers else set()
@@ -156,6 +156,8 @@ def _select_input_writers(handlers: list[Process], others: list[Process]) -> set
         pipes |= find_input_pipes(paths[handler.pid]) | find_input_pipes(
             argument_paths, is_any_descriptor=True
         )
+    if not pipes:  # The rest reads every descriptor of every process.
+        return set()
     handled_pipes = find_written_targets([path for each in handlers for path in paths[each.pid]])
     targets = {each.pid: find_written_targets(paths[each.pid]) - handled_pipes for each in others}
     writer_pids: set[int] = set()
