@@ -32,7 +32,7 @@ def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monk
     monkeypatch.setattr(commands, "_read_job_rows", lambda *_: [])
     monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and [])
     with ThreadPoolExecutor() as executor:
-        listing = executor.submit(system.list_jobs)
+        listing = executor.submit(system.list_jobs, {})
         has_returned = bool(wait([listing], timeout=2).done)
         has_recovered.set()
     listing.result()

@@ -193,3 +193,11 @@ def test_script_is_refused_if_its_user_cannot_run_the_python_of_the_bridge(
     monkeypatch.setattr("nodelease.integrations.slurm.scripts._PYTHON_PATH", str(python_path))
     with pytest.raises(InvalidInputError, match=f"or run {python_path}"):
         directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
+
+
+@pytest.mark.parametrize(
+    "line", ["#SBATCH --begin=now+60", "#SBATCH -b 12:00", "#PBS -a 1200", "#PBS -J 1-3"]
+)
+def test_script_with_a_start_time_or_a_pbs_array_is_rejected(line):
+    with pytest.raises(InvalidInputError, match=line.split()[0]):
+        BatchScript("scan.sh", f"#!/bin/sh\n{line}\ntrue\n".encode())

@@ -7,12 +7,14 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Protocol
+from typing import Literal, Protocol
 
 from nodelease.integrations.slurm.command_line import run_command, show_records
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import expand_host_list
+
+JobPhase = Literal["active", "completing", "ended"]
 
 JOB_STATE_COMMAND = (sys.executable, "-P", "-m", "nodelease.integrations.slurm.job_state")
 
@@ -31,8 +33,8 @@ class BatchAllocation(Protocol):
     def read_remaining_time_s(self) -> float:
         """Return the time until the job's limit, which may be infinite."""
 
-    def is_job_active(self, job_id: str) -> bool:
-        """Return whether this user's job `job_id` may still have processes."""
+    def read_job_phase(self, job_id: str) -> JobPhase:
+        """Return it for this user's job `job_id`, which may have processes until it has ended."""
 
     def create_launch_commands(self, argv: Sequence[str]) -> list[list[str]]:
         """Return commands that run `argv` once on each node, and forward the end of their standard input.
@@ -52,7 +54,7 @@ class SlurmAllocation:
             ) from None
 
     def read_remaining_time_s(self) -> float:
-        for job_id, time_left in _list_jobs(f"--jobs={self.job_id}"):
+        for job_id, time_left, _ in _list_jobs(f"--jobs={self.job_id}"):
             if job_id == self.job_id:  # The id of a job array also selects its other elements.
                 return parse_time_left(time_left)
         raise UnavailableError(f"squeue does not list SLURM_JOB_ID={self.job_id}")
@@ -67,9 +69,10 @@ class SlurmAllocation:
         states = {state for job_id, state in map(str.split, output.splitlines()) if job_id == self.job_id}
         return states.isdisjoint(("RUNNING", "SUSPENDED", "CONFIGURING", "RESIZING", "SIGNALING", "STOPPED"))
 
-    def is_job_active(self, job_id: str) -> bool:
+    def read_job_phase(self, job_id: str) -> JobPhase:
         # With --jobs, a purged job would be an error like an unreachable controller.
-        return any(row[0] == job_id for row in _list_jobs(f"--user={os.getuid()}"))
+        states = {state for id, _, state in _list_jobs(f"--user={os.getuid()}") if id == job_id}
+        return "active" if states - {"COMPLETING"} else "completing" if states else "ended"
 
     def create_launch_commands(self, argv: Sequence[str]) -> list[list[str]]:
         """A step gets only a part of the GPUs of `--gpus` or `--gpus-per-task`, unless it asks by node."""
@@ -132,6 +135,6 @@ def parse_time_left(text: str) -> float:
 
 
 def _list_jobs(selection: str) -> list[list[str]]:
-    """Return the id and the remaining time of each selected job that has not finished completing."""
-    output = run_command(["squeue", "--noheader", "--all", "--format=%A %L", selection])
+    """Return the id, remaining time and state of each selected job that has not finished completing."""
+    output = run_command(["squeue", "--noheader", "--all", "--format=%A %L %T", selection])
     return [line.split() for line in output.splitlines()]

@@ -1,6 +1,6 @@
 """What the bridge needs from a batch system. Every `*_s` is a duration from the moment of the call."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -17,6 +17,10 @@ ScriptState = Literal["succeeded", "failed", "refused", "started", "pending"]
 
 class JobLimitError(UnavailableError):
     """Nothing was submitted, because the account would have too many jobs."""
+
+
+class ScriptPendingError(UnavailableError):
+    """Nothing was submitted, because the script's file system has not answered yet."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,10 +55,10 @@ class Window:
 class BatchSystem(Protocol):
     """A failure raises `NodeleaseError`. After a failed call that changes jobs, its outcome is unknown."""
 
-    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState] | None]:
+    def list_jobs(self, recorded_keys: Mapping[str, str]) -> tuple[list[Job], dict[str, ScriptState] | None]:
         """Return the bridge's jobs, with those that have recently ended, and the scripts' states by key.
 
-        The states are None if they cannot be read.
+        The states are None if they cannot be read. `recorded_keys` has the transfers' keys by job id.
         """
 
     def list_windows(self) -> list[Window]: ...

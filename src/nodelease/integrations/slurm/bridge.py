@@ -83,7 +83,7 @@ class Bridge:
             return call
         if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:
             return ListNodeTypes()
-        return ListJobs() if now_s >= listing_time_s else None
+        return ListJobs(self._transfers.recorded_keys) if now_s >= listing_time_s else None
 
     def handle_jobs(
         self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] | None = {}
@@ -102,6 +102,10 @@ class Bridge:
     def handle_requirements(self, requirements: ScriptRequirements, now_s: float) -> None:
         self._called_at_s = now_s
         self._transfers.update_requirements(requirements)
+
+    def handle_pending_script(self, now_s: float) -> None:
+        self._called_at_s = now_s
+        self._transfers.defer_submission(now_s + URGENT_POLL_INTERVAL_S)
 
     def handle_windows(self, windows: list[Window], now_s: float) -> None:
         self._called_at_s = now_s

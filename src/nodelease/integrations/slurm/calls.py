@@ -1,6 +1,6 @@
 """The bridge's decisions: each names one method of `BatchSystem` and holds its arguments."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from nodelease.integrations.slurm.batch_system import Window
 from nodelease.protocol.pool import Transfer
@@ -8,7 +8,7 @@ from nodelease.protocol.pool import Transfer
 
 @dataclass(frozen=True)
 class ListJobs:
-    pass
+    recorded_keys: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

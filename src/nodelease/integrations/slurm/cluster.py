@@ -28,6 +28,7 @@ _POLL_INTERVAL_S = 0.2
 _TIME_LIMIT_INTERVAL_S = 60.0
 _REQUEUE_DURATION_S = 2.0  # From the end of a notice until the pilot has released its nodes.
 _LAUNCHER_PREFIX = "agents"
+_PREDECESSOR_POLL_INTERVAL_S = 2.0
 # Kills its process group at the end of its standard input, so also after SIGKILL of this process.
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' TERM INT; read line; kill -KILL 0")
 
@@ -71,6 +72,8 @@ class JobCluster:
                 margin_s=self._margin_s,
             )
         try:
+            while self._state.is_predecessor_stopping(self._allocation):
+                self._wait_for_duration(_PREDECESSOR_POLL_INTERVAL_S)
             with (
                 self._state.claim(self._allocation, self._wait_for_predecessor),
                 contextlib.ExitStack() as cleanup,
@@ -104,8 +107,11 @@ class JobCluster:
         self._report(
             f"the former job may have processes left; waiting {duration_s:g} s for its leases to expire"
         )
+        self._wait_for_duration(duration_s)
+
+    def _wait_for_duration(self, duration_s: float) -> None:
         end_time_s = time.monotonic() + duration_s
-        self._wait_until(lambda: time.monotonic() >= end_time_s, "the former job's leases", math.inf)
+        self._wait_until(lambda: time.monotonic() >= end_time_s, "the former job", math.inf)
 
     def _read_time_limit(self) -> float:
         now_s = time.monotonic()

@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 from ClusterShell.NodeSet import NodeSet
@@ -37,8 +37,13 @@ from nodelease.integrations.slurm.command_line import (
     show_records,
 )
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
-from nodelease.integrations.slurm.requirements import TASKS_PER_NODE_KEY, compute_requirements, parse_count
-from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories, read_script
+from nodelease.integrations.slurm.requirements import (
+    TASKS_PER_NODE_KEY,
+    compute_requirements,
+    list_reserved_nodes,
+    parse_count,
+)
+from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories, ScriptReader
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
@@ -78,6 +83,8 @@ class SlurmSystem:
         self._site_config_path = site_config_path.absolute()
         self._log_directory = output_directory / "holders"
         self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
+        self._script_reader = ScriptReader()
+        self._relabeled_keys: dict[str, str] = {}  # By job id, so that each job is identified once.
         self._script_error = ""  # Of the latest read, so that it is logged once.
         self._names = {kind: f"{pool.job_name}-{kind}" for kind in JOB_KINDS}
         self._is_root = os.geteuid() == 0
@@ -110,11 +117,11 @@ class SlurmSystem:
                         f"above that of {name!r}; raise it, or waiting holders take the released nodes"
                     )
 
-    def list_jobs(self) -> tuple[list[Job], dict[str, ScriptState] | None]:
+    def list_jobs(self, recorded_keys: Mapping[str, str]) -> tuple[list[Job], dict[str, ScriptState] | None]:
         if self._pool.urgent_partition is None:
-            return self._read_jobs(), {}
+            return self._read_jobs({}), {}
         for _ in range(MAX_LISTING_COUNT):  # Until both parts are of one moment.
-            script_states, jobs = self._read_script_states(), self._read_jobs()
+            script_states, jobs = self._read_script_states(), self._read_jobs(recorded_keys)
             if script_states == self._read_script_states():
                 break
         return jobs, script_states
@@ -128,13 +135,32 @@ class SlurmSystem:
             states, self._script_error = None, str(error)
         return states
 
-    def _read_jobs(self) -> list[Job]:
+    def _read_jobs(self, recorded_keys: Mapping[str, str]) -> list[Job]:
         options = ["--array", "--states=all", f"--name={','.join(self._names.values())}"]
         if not self._is_root or self._pool.urgent_partition is None:
             options.append(f"--user={os.geteuid()}")  # slurmctld applies this filter itself.
         rows = _read_job_rows(JOB_FIELDS, *options)
+        labels = {(job_id, name, comment) for job_id, name, *_, comment in rows}
+        name = self._names["transfer"]
+        if missing_keys := {id: key for id, key in recorded_keys.items() if (id, name, key) not in labels}:
+            relabeled_rows = self._read_relabeled_rows(missing_keys)
+            rows = [row for row in rows if row[0] not in relabeled_rows] + list(relabeled_rows.values())
         own_user = pwd.getpwuid(os.geteuid()).pw_name
         return parse_jobs(rows, self._pool.job_name, own_user, has_other_users=self._is_root)
+
+    def _read_relabeled_rows(self, keys: Mapping[str, str]) -> dict[str, list[str]]:
+        """Return, as they were submitted, the jobs whose user has changed their name or comment.
+
+        A controller that has lost its state reuses ids, so only its script identifies such a job.
+        """
+        rows = {}
+        # With --jobs, a purged job would be an error like an unreachable controller.
+        for job_id, _, *values, _ in _read_job_rows(JOB_FIELDS, "--states=all"):
+            key = keys.get(job_id)
+            if key and (self._relabeled_keys.get(job_id) == key or _is_job_of_key(job_id, key)):
+                rows[job_id] = [job_id, self._names["transfer"], *values, key]
+        self._relabeled_keys = {job_id: keys[job_id] for job_id in rows}
+        return rows
 
     def list_windows(self) -> list[Window]:
         idle_nodes = {name for name, state in self._list_loan_nodes().items() if state in ("idle", "planned")}
@@ -168,7 +194,8 @@ class SlurmSystem:
             raise InvalidInputError(alias_error)
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
         latest_start_time = time.time() + start_within_s
-        script = read_script(os.path.join(command.working_directory, command.argv[0]), account)
+        script_path = os.path.join(command.working_directory, command.argv[0])
+        script = self._script_reader.fetch_script(transfer.key, script_path, account)
         has_export_line, has_chdir_line = script.has_option("--export"), script.has_option("--chdir", "-D")
         variables = command.environment if has_export_line else {}  # That line may discard the file below.
         wrapper = script.create_wrapper(
@@ -217,7 +244,9 @@ class SlurmSystem:
 
     def read_requirements(self, job_id: str) -> ScriptRequirements:
         nodes = parse_records(show_records("nodes"), "NodeName")
-        return compute_requirements(_read_job(job_id), nodes, has_task_count=_has_task_count(job_id))
+        job, reservations = _read_job(job_id), parse_records(show_records("reservations"), "ReservationName")
+        reserved_nodes = list_reserved_nodes(job, reservations, time.time())
+        return compute_requirements(job, nodes, reserved_nodes, has_task_count=_has_task_count(job_id))
 
     def refuse_script(self, key: str) -> None:
         self._scripts.refuse_start(key)
@@ -306,8 +335,19 @@ def _read_job(job_id: str) -> dict[str, str]:
 
 def _has_task_count(job_id: str) -> bool:
     """`scontrol show job` prints the same for the default as for an `--ntasks` that equals the node count."""
-    content = run_binary_command(["scontrol", "write", "batch_script", job_id, "-"])
-    return BatchScript(f"of job {job_id}", content).has_option("--ntasks", "-n")
+    return BatchScript(f"of job {job_id}", _read_batch_script(job_id)).has_option("--ntasks", "-n")
+
+
+def _read_batch_script(job_id: str) -> bytes:
+    return run_binary_command(["scontrol", "write", "batch_script", job_id, "-"])
+
+
+def _is_job_of_key(job_id: str, key: str) -> bool:
+    """The wrapper names the directory of `key`."""
+    try:
+        return re.search(rf"/scripts/{re.escape(key)}['\"]".encode(), _read_batch_script(job_id)) is not None
+    except UnavailableError:  # As for a job of srun.
+        return False
 
 
 def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:

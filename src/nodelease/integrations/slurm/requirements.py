@@ -3,8 +3,9 @@
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
+from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.node_types import count_cpus
 from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.pool import ScriptRequirements
@@ -15,15 +16,22 @@ TASKS_PER_NODE_KEY = "NtasksPerN:B:S:C"
 # A running holder stays on such a node, but Slurm starts no job there.
 _UNAVAILABLE_STATE_PATTERN = re.compile(r"DOWN|DRAIN|FAIL|INVALID|NOT_RESPONDING|REBOOT")
 _RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
+MAX_START_DELAY_S = 60.0  # Assumed, from the choice of the nodes until the start of the job.
 _UNITS = {"": 1, "K": 2**10, "M": 2**20, "G": 2**30, "T": 2**40, "P": 2**50}
 
 
 def compute_requirements(
-    job: Fields, nodes: Iterable[Fields], *, has_task_count: bool = False
+    job: Fields,
+    nodes: Iterable[Fields],
+    reserved_nodes: Collection[str] = (),
+    *,
+    has_task_count: bool = False,
 ) -> ScriptRequirements:
     """A requirement that is not understood excludes no node. `has_task_count` is for `--ntasks`."""
     exclusion = _get_field(job, "ExcNodeList")
-    excluded_names = set(expand_host_list("ExcNodeList", exclusion) if exclusion else ())
+    excluded_names = set(expand_host_list("ExcNodeList", exclusion) if exclusion else ()).union(
+        reserved_nodes
+    )
     max_cpu_count, max_gres_counts = 1, Counter[str]()
     for node in nodes:
         if node["NodeName"] in excluded_names or not _is_suitable(job, node):
@@ -39,6 +47,21 @@ def compute_requirements(
     return ScriptRequirements(
         excluded_nodes=sorted(excluded_names), min_node_count=math.ceil(max(ratios, default=0))
     )
+
+
+def list_reserved_nodes(job: Fields, reservations: Iterable[Fields], now: float) -> set[str]:
+    """Return the nodes of the reservations into which the job's time limit reaches. `now` is Unix time."""
+    if _get_field(job, "Reservation"):
+        return set()
+    end_time = now + MAX_START_DELAY_S + parse_time_left(job["TimeLimit"])
+    end_time = min(end_time, parse_count(job, "Deadline") or end_time)
+    return {
+        name
+        for reservation in reservations
+        if parse_count(reservation, "StartTime") < end_time and now < parse_count(reservation, "EndTime")
+        if (node_list := _get_field(reservation, "Nodes"))
+        for name in expand_host_list("Nodes", node_list)
+    }
 
 
 def parse_count(fields: Fields, key: str) -> int:

@@ -5,7 +5,6 @@ import itertools
 import os
 import pwd
 import shlex
-import shutil
 import sys
 from collections.abc import Callable, Collection
 from concurrent.futures import Future, wait
@@ -14,17 +13,25 @@ from pathlib import Path
 from typing import Any, TypeVar, get_args
 
 from nodelease.file_calls import start_file_thread
-from nodelease.integrations.slurm.batch_system import ScriptState
+from nodelease.integrations.slurm.batch_system import ScriptPendingError, ScriptState
 from nodelease.integrations.slurm.command_line import COMMAND_TIMEOUT_S, run_binary_command, run_command
+from nodelease.output_files import delete_output_directory
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 
 MAX_SCRIPT_BYTES = 2**26  # Slurm's own limit is 4 MiB by default.
 MIN_READ_TIMEOUT_S = 1.0
+SCRIPT_WAIT_S = 0.5  # A longer read of a script continues while the bridge serves other requests.
 _ValueT = TypeVar("_ValueT")
 _PYTHON_PATH = os.path.realpath(sys.executable)
 # With these, Slurm may not start the job on the nodes, or at the time, that the scheduler has chosen.
-_SCHEDULING_OPTIONS = {"--nodelist": "-w", "--nodefile": "-F", "--contiguous": None, "--dependency": "-d"}
+_SCHEDULING_OPTIONS = {
+    "--nodelist": "-w",
+    "--nodefile": "-F",
+    "--contiguous": None,
+    "--dependency": "-d",
+    "--begin": "-b",
+}
 
 
 class BatchScript:
@@ -33,13 +40,18 @@ class BatchScript:
         self.content = content
         lines = content.split(b"\n")
         self._header = list(itertools.takewhile(lambda line: line.lstrip()[:1] in (b"", b"#"), lines))
-        self._words = [word for line in self._header for word in _split_directive(line)]
+        self._words = [
+            word for line in self._header for word in _split_directive(line, ("#SBATCH", "#SLURM"))
+        ]
+        pbs_options = {word[:2] for line in self._header for word in _split_directive(line, ("#PBS",))}
         for is_invalid, cause in (
             (not content.startswith(b"#!") or not lines[0][2:].strip(), "does not start with #!INTERPRETER"),
             (b"\0" in content, "contains a NUL character"),
             (b"\r\n" in content, "has DOS line breaks; convert it with dos2unix"),
             (len(content) > MAX_SCRIPT_BYTES, f"exceeds {MAX_SCRIPT_BYTES=}"),
             (self.has_option("--array", "-a"), "has #SBATCH --array, but a request is one job"),
+            (not pbs_options.isdisjoint(("-t", "-J")), "has #PBS -t or -J, but a request is one job"),
+            ("-a" in pbs_options, "has #PBS -a, but nodelease selects the start time; remove it"),
             (
                 not {"hetjob", "packjob"}.isdisjoint(self._words),
                 "has #SBATCH hetjob, but a request is one job",
@@ -93,10 +105,9 @@ class BatchScript:
         )
 
 
-def _split_directive(line: bytes) -> list[str]:
-    if not line.startswith((b"#SBATCH", b"#SLURM")):
-        return []
-    text = os.fsdecode(line).removeprefix("#SBATCH").removeprefix("#SLURM")
+def _split_directive(line: bytes, prefixes: Collection[str]) -> list[str]:
+    text = os.fsdecode(line)
+    text = next((text.removeprefix(prefix) for prefix in prefixes if text.startswith(prefix)), "")
     try:
         return shlex.split(text, comments=True)
     except ValueError:  # sbatch reports an unmatched quote.
@@ -109,6 +120,24 @@ def read_script(path: str, account: pwd.struct_passwd) -> BatchScript:
         return BatchScript(path, run_binary_command(argv, account=account, cwd="/"))
     except UnavailableError as error:
         raise InvalidInputError(f"Unable to open the script as user {account.pw_name!r}: {error}") from None
+
+
+class ScriptReader:
+    """Reads users' scripts, whose file systems may hang."""
+
+    def __init__(self) -> None:
+        self._reads: dict[str, tuple[float, Future[BatchScript]]] = {}  # By key, with the start time.
+
+    def fetch_script(self, key: str, path: str, account: pwd.struct_passwd) -> BatchScript:
+        """Raise ScriptPendingError until the read has ended. Only the first call waits for it."""
+        oldest_time_s = read_clock_s() - 3 * COMMAND_TIMEOUT_S
+        self._reads = {name: read for name, read in self._reads.items() if read[0] > oldest_time_s}
+        if key not in self._reads:
+            self._reads[key] = read_clock_s(), start_file_thread(partial(read_script, path, account))
+            wait([self._reads[key][1]], SCRIPT_WAIT_S)
+        if not self._reads[key][1].done():
+            raise ScriptPendingError(f"the script {path} is being read")
+        return self._reads.pop(key)[1].result()
 
 
 class ScriptDirectories:
@@ -129,7 +158,7 @@ class ScriptDirectories:
                 self._path.mkdir()
                 self._path.chmod(0o755)
             if not directory.exists():
-                shutil.rmtree(partial_directory, ignore_errors=True)
+                _delete_directory(partial_directory)
                 partial_directory.mkdir(mode=0o700)
                 (partial_directory / "pending").touch()
                 os.chown(partial_directory, account.pw_uid, -1)
@@ -160,7 +189,7 @@ class ScriptDirectories:
 
     def delete_directories(self, keys: Collection[str]) -> None:
         for key in keys:
-            self._run_call(partial(shutil.rmtree, self._path / key, ignore_errors=True))
+            self._run_call(partial(_delete_directory, self._path / key))
 
     def _list_states(self) -> dict[str, ScriptState]:
         """Unlike a lookup, a listing makes a network file system check its cache."""
@@ -183,6 +212,12 @@ class ScriptDirectories:
             raise TimeoutError("the file system does not answer")
         except OSError as error:
             raise UnavailableError(f"cannot use the scripts' directory {self._path}: {error}") from None
+
+
+def _delete_directory(path: Path) -> None:
+    """It stays if its user has put a subdirectory there, which can hold other users' files."""
+    with contextlib.suppress(OSError):
+        delete_output_directory(path)
 
 
 def _list_names(directory: Path) -> list[str]:

@@ -8,7 +8,7 @@ from typing import NoReturn, assert_never
 from nodelease import Client
 from nodelease.config import Pool
 from nodelease.integrations.slurm import calls
-from nodelease.integrations.slurm.batch_system import BatchSystem, JobLimitError
+from nodelease.integrations.slurm.batch_system import BatchSystem, JobLimitError, ScriptPendingError
 from nodelease.integrations.slurm.bridge import SYNC_INTERVAL_S, Bridge
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
@@ -37,6 +37,8 @@ def run_bridge(
         if (call := bridge.plan_call(read_clock_s())) is not None:
             try:
                 _execute_call(system, bridge, call)
+            except ScriptPendingError:
+                bridge.handle_pending_script(read_clock_s())
             except NodeleaseError as error:
                 is_limit = isinstance(error, JobLimitError)
                 bridge.handle_result(call, str(error), read_clock_s(), is_job_limit=is_limit)
@@ -47,7 +49,7 @@ def run_bridge(
 def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None:
     match call:
         case calls.ListJobs():
-            jobs, script_states = system.list_jobs()
+            jobs, script_states = system.list_jobs(call.recorded_keys)
             bridge.handle_jobs(jobs, read_clock_s(), script_states)
             return
         case calls.ListWindows():

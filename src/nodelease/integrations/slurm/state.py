@@ -56,16 +56,12 @@ class JobStateDirectory(StateDirectory):
         for directory in (self.path, self.claim_directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with (self.claim_directory / "lock").open("a") as lock_file:
-            last_number = max(
-                (int(name) for name in os.listdir(self.claim_directory) if name.isdecimal()), default=0
-            )
-            if last_number:
-                job_id = os.readlink(self.claim_directory / str(last_number))
-                if job_id != allocation.job_id and allocation.is_job_active(job_id):
-                    raise ConflictError(
-                        f"state directory {self.path} is in use by job {job_id}; "
-                        f"submit with --dependency=afterany:{job_id}"
-                    )
+            last_number, job_id = self._read_last_claim()
+            if job_id not in ("", allocation.job_id) and allocation.read_job_phase(job_id) == "active":
+                raise ConflictError(
+                    f"state directory {self.path} is in use by job {job_id}; "
+                    f"submit with --dependency=afterany:{job_id}"
+                )
             self.lease_path.touch()  # Before the link, so that every later job finds it.
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -81,6 +77,18 @@ class JobStateDirectory(StateDirectory):
                 yield
             finally:
                 self.lease_path.unlink(missing_ok=True)
+
+    def is_predecessor_stopping(self, allocation: BatchAllocation) -> bool:
+        """Slurm's `--dependency=singleton` does not wait for a job that is completing."""
+        if not any(self.claim_directory.glob(f"{_RUNNING_PREFIX}*")):
+            return False
+        _, job_id = self._read_last_claim()
+        return job_id not in ("", allocation.job_id) and allocation.read_job_phase(job_id) == "completing"
+
+    def _read_last_claim(self) -> tuple[int, str]:
+        """Return its number and its job's id, or 0 and "" if there is none."""
+        number = max((int(name) for name in os.listdir(self.claim_directory) if name.isdecimal()), default=0)
+        return number, os.readlink(self.claim_directory / str(number)) if number else ""
 
     def _revoke_other_leases(self) -> bool:
         """Return whether processes of another job may be running."""

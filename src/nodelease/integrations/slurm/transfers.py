@@ -25,6 +25,7 @@ MAX_SUBMISSION_COUNT = 2  # Each followed by a listing that lacks the job.
 @dataclass(slots=True)
 class _Progress:
     submission_count: int = 0
+    submission_due_s: float = -math.inf
     released_at_s: float = math.inf
     cancelled_holder_ids: frozenset[str] = frozenset()
     error: str = ""
@@ -55,6 +56,11 @@ class TransferPlanner:
             t.is_cancelled or (not t.is_started and (t.nodes or not t.job_id)) for t in self._transfers
         )
 
+    @property
+    def recorded_keys(self) -> dict[str, str]:
+        """By job id."""
+        return {transfer.job_id: transfer.key for transfer in self._transfers if transfer.job_id}
+
     def update_state(self, state: PoolState, now_s: float) -> None:
         self._transfers = sorted(state.transfers, key=lambda transfer: transfer.remaining_s)
         self._holder_ids = {node.name: node.holder_id for node in state.nodes}
@@ -70,6 +76,13 @@ class TransferPlanner:
         progress, self._called = self._called, None
         assert progress is not None
         progress.requirements = requirements
+
+    def defer_submission(self, due_s: float) -> None:
+        """The latest call has submitted nothing, and does not count."""
+        progress, self._called = self._called, None
+        assert progress is not None
+        progress.submission_count -= 1
+        progress.submission_due_s = due_s
 
     def handle_result(self, call: Call, error: str | None, now_s: float) -> None:
         progress, self._called = self._called, None
@@ -173,6 +186,8 @@ class TransferPlanner:
             return RefuseScript(transfer.key)
         if job is None:
             if transfer.job_id is not None or progress.submission_count >= MAX_SUBMISSION_COUNT:
+                return None
+            if now_s < progress.submission_due_s:
                 return None
             progress.submission_count += 1
             return SubmitTransfer(transfer, max(0.0, start_within_s))
