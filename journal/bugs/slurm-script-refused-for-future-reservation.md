@@ -9,4 +9,5 @@
 **Fix.** The requirements exclude the nodes of each reservation that starts within the time limit and 60 s, or before the job's
 deadline if that is earlier. Cost: one more call of `scontrol` for each read.
 
-**Tests.** `tests/reproductions/slurm/script_refused_for_future_slurm_reservation.py`.
+**Tests.** `tests/slurm/test_scripts.py`, and `tests/reproductions/slurm/script_refused_for_future_slurm_reservation.py`, which can miss
+the bug on a busy machine.

@@ -247,7 +247,7 @@ def test_comment_of_another_job_stays_text(start_site):
     job_id = run_slurm_command("sbatch", "--parsable", "--hold", *options, script="#!/bin/sh")
     site.kill_bridge()
     system = SlurmSystem(load_site_config(site.cluster.site_config_path).pool, Path(), Path())
-    assert [job.id for job in system.list_jobs()[0]] == [job_id]
+    assert [job.id for job in system.list_jobs({})[0]] == [job_id]
 
 
 def test_probe_in_a_slurm_job_detects_an_overlap(start_site):

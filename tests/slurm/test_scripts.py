@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from nodelease.integrations.slurm.requirements import compute_requirements
+from nodelease.integrations.slurm.requirements import compute_requirements, list_reserved_nodes
 from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.verify.waiting import wait_until
@@ -201,3 +201,21 @@ def test_script_is_refused_if_its_user_cannot_run_the_python_of_the_bridge(
 def test_script_with_a_start_time_or_a_pbs_array_is_rejected(line):
     with pytest.raises(InvalidInputError, match=line.split()[0]):
         BatchScript("scan.sh", f"#!/bin/sh\n{line}\ntrue\n".encode())
+
+
+@pytest.mark.parametrize(
+    ("job_fields", "expected_nodes"),
+    [
+        ({"TimeLimit": "00:05:00"}, set()),
+        ({"TimeLimit": "00:30:00"}, {"n2", "n3"}),
+        ({"TimeLimit": "00:20:00", "Deadline": "2190"}, set()),
+        ({"TimeLimit": "00:30:00", "Reservation": "beamtime"}, set()),
+    ],
+)
+def test_time_limit_that_reaches_into_a_reservation_excludes_its_nodes(job_fields, expected_nodes):
+    reservations = [
+        {"StartTime": "2200", "EndTime": "5800", "Nodes": "n[2-3]"},
+        {"StartTime": "100", "EndTime": "900", "Nodes": "n1"},
+        {"StartTime": "100", "EndTime": "5800", "Nodes": "(null)"},
+    ]
+    assert list_reserved_nodes(job_fields, reservations, 1000) == expected_nodes
