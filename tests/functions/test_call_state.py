@@ -15,7 +15,6 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client, Executor, InvalidInputError
-from nodelease.functions.module_path import add_program_directories
 
 TIMEOUT_S = 120
 
@@ -233,12 +232,6 @@ def module_below_colon(tmp_path, monkeypatch):
 
 def test_module_directory_may_have_a_colon(executor, module_below_colon):
     assert executor.submit(lambda: importlib.import_module(module_below_colon).GAIN).result(TIMEOUT_S) == 3
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="PYTHONPATH has no escape")
-def test_module_directory_of_parsl_provider_may_have_a_colon(module_below_colon):
-    command = [sys.executable, "-c", f"import {module_below_colon}"]
-    subprocess.run(command, env=os.environ | add_program_directories(None), check=True)
 
 
 def test_name_that_is_not_utf8_joins_no_batch(executor):

@@ -163,3 +163,10 @@ def test_memory_handler_is_flushed_before_the_result(executor, tmp_path):
 
     executor.submit(log_row, tmp_path / "rows").result(TIMEOUT_S)
     assert (tmp_path / "rows").read_text() == "row\n"
+
+
+def test_call_reads_a_writable_file_of_the_caller(executor, tmp_path):
+    with open(tmp_path / "rows", "w+") as file:
+        file.write("first\nsecond\n")
+        file.seek(len("first\n"))
+        assert executor.submit(lambda: (file.name, file.read())).result(TIMEOUT_S) == (file.name, "second\n")

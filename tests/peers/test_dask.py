@@ -4,6 +4,7 @@ import signal
 import subprocess
 import tempfile
 import threading
+from concurrent.futures import CancelledError
 from pathlib import Path
 
 import dask.array
@@ -273,6 +274,36 @@ def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
         else:
             future.result(TIMEOUT_S)
     assert path.read_text().split() == list("012" if has_appended else "0132")
+
+
+def test_call_may_read_but_not_change_a_memmap(client, tmp_path):
+    volume = numpy.memmap(tmp_path / "volume", dtype="float32", mode="w+", shape=(4, 4))
+    volume[:] = 2
+    with Executor("peers") as executor:
+        with pytest.raises(InvalidInputError, match="copy of the caller's open file"):
+            executor.submit(lambda rows: rows.fill(3), volume[::2].T).result(TIMEOUT_S)
+        for rows in (volume, volume[::2].T, volume[:0]):
+            assert executor.submit(numpy.sum, rows).result(TIMEOUT_S) == 2 * rows.size
+        assert executor.submit(lambda rows: rows.fill(3), volume.copy()).exception(TIMEOUT_S) is None
+
+
+def test_calls_do_not_copy_the_global_generator_of_numpy(client):
+    draw_number = numpy.random.rand
+    with Executor("peers") as executor:
+        assert len(set(executor.map(lambda _: draw_number(), range(4), timeout=TIMEOUT_S))) == 4
+
+
+def test_futures_raise_after_the_end_of_the_allocation(client):
+    with (
+        NodeleaseCluster("peers", host="127.0.0.1", worker_count=0) as cluster,
+        distributed.Client(cluster) as dask_client,
+    ):
+        future = dask_client.submit(abs, -1)
+        client.stop_pilot("peers")
+        client.wait_for_pilot_end("peers")
+        client.delete_pilot("peers", force=True)
+        with pytest.raises(CancelledError):
+            future.result(TIMEOUT_S)
 
 
 def test_scale_and_adapt_take_the_options_of_dask(client, monkeypatch):

@@ -1,5 +1,7 @@
 import os
+import shutil
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -105,6 +107,21 @@ def test_reclaimed_managers_use_no_retry(client, reclaimer):
         assert sum(future.task_record["fail_count"] for future in squares) >= 8
 
 
+def test_module_directory_of_provider_may_have_a_colon(client, tmp_path, monkeypatch):
+    @parsl.python_app
+    def get_gain():
+        import scan_settings
+
+        return scan_settings.GAIN
+
+    for name, gain in (("plain", 2), ("it's 14:30", 3)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "scan_settings.py").write_text(f"GAIN = {gain}")
+        monkeypatch.syspath_prepend(tmp_path / name)
+    with parsl.load(create_provider_config(max_blocks=1)):
+        assert get_gain().result() == 3
+
+
 def test_crashed_manager_uses_a_retry(client):
     @parsl.python_app
     def kill_manager():
@@ -197,11 +214,37 @@ def test_end_of_the_workflow_cancels_only_its_apps(client, signal_number):
     assert client.get_task("peers", 1).state != "cancelled"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the workflow's host cancels its apps")
-def test_apps_are_cancelled_if_the_watchdog_is_killed_too(client):
+@pytest.mark.parametrize(
+    "is_same_host",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock may be per host"),
+        ),
+    ],
+)
+def test_apps_are_cancelled_if_the_watchdog_is_killed_too(client, monkeypatch, is_same_host):
     with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW]) as workflow:
         wait_until(lambda: len(client.list_tasks("peers")) == 20, 120, "the submission")
         for process in [*psutil.Process(workflow.pid).children(), workflow]:
             process.kill()
+    if not is_same_host:
+        monkeypatch.setattr(socket, "gethostname", lambda: "other")
     with parsl.load(create_executor_config()):
         assert len(client.list_tasks("peers", state="cancelled")) == 20
+    assert not list(Path("runinfo").glob(".nodelease*"))
+
+
+def test_apps_of_a_live_workflow_are_not_cancelled(client, tmp_path, monkeypatch):
+    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW]) as workflow:
+        try:
+            wait_until(lambda: len(client.list_tasks("peers")) == 20, 120, "the submission")
+            shutil.copytree("runinfo", "copy/runinfo")
+            for directory in (tmp_path, tmp_path / "copy"):
+                monkeypatch.chdir(directory)
+                with parsl.load(create_executor_config()):
+                    assert not client.list_tasks("peers", state="cancelled")
+        finally:
+            workflow.kill()
+    wait_until(lambda: len(client.list_tasks("peers", state="cancelled")) == 20, 60, "the cancellation")

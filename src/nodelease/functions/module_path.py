@@ -3,6 +3,7 @@
 import json
 import os
 import pkgutil
+import shlex
 import site
 import sys
 from collections.abc import Mapping
@@ -50,8 +51,8 @@ def restore_path_order(original_path: list[str]) -> None:
             return
 
 
-def add_program_directories(environment: Mapping[str, str] | None) -> dict[str, str]:
-    """Return the environment of another system's worker: `sys.path` without the interpreter's libraries.
+def list_program_directories() -> list[str]:
+    """Return the PYTHONPATH of another system's worker: `sys.path` without the interpreter's libraries.
 
     PYTHONPATH precedes the libraries, so it keeps them if a later directory has one of their modules.
     """
@@ -66,4 +67,12 @@ def add_program_directories(environment: Mapping[str, str] | None) -> dict[str, 
         for module in pkgutil.iter_modules([directory])
     ):
         directories = [path for path in directories if path not in libraries]
-    return {"PYTHONPATH": os.pathsep.join(filter(os.path.exists, directories)), **(environment or {})}
+    return list(filter(os.path.exists, directories))
+
+
+def create_link_script(directories: list[str]) -> str:
+    """Return a script's prefix that puts a link in PYTHONPATH for each of `directories` with a colon."""
+    links = {path: f'"$links"/{index}' for index, path in enumerate(directories) if os.pathsep in path}
+    commands = "".join(f"ln -s {shlex.quote(path)} {link} && " for path, link in links.items())
+    value = os.pathsep.join(links.get(path, shlex.quote(path)) for path in directories)
+    return commands and f"links=$(mktemp -d) && {commands}PYTHONPATH={value} || exit; "

@@ -11,6 +11,7 @@ from typing import Any
 
 import cloudpickle
 
+from nodelease.functions.file_copies import reduce_memmap, reduce_text_file
 from nodelease.protocol.errors import InvalidInputError
 
 MAX_EXCERPT_BYTES = 48 * 2**10  # With the path of the call's file, it fits a worker's request.
@@ -38,11 +39,13 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the state of the process by reference, and a path as one string rather than as its parts."""
 
     dispatch_table = ChainMap(
-        dict.fromkeys((PosixPath, PurePosixPath), _reduce_path), cloudpickle.Pickler.dispatch_table
+        {PosixPath: _reduce_path, PurePosixPath: _reduce_path, io.TextIOWrapper: reduce_text_file},
+        cloudpickle.Pickler.dispatch_table,
     )
 
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
+        self._memmap_type = getattr(sys.modules.get("numpy"), "memmap", None)
         self._names_by_id = {
             id(value): f"{module_name}:{name}"
             for module_name, name in _PROCESS_STATE_NAMES
@@ -52,6 +55,8 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: Any) -> Any:
         if name := self._names_by_id.get(id(obj)):
             return pkgutil.resolve_name, (name,)
+        if type(obj) is self._memmap_type:
+            return reduce_memmap(obj)
         return super().reducer_override(obj)
 
 

@@ -13,6 +13,7 @@ import cloudpickle
 from nodelease.functions.dask_shuffles import refuse_disk_shuffle
 from nodelease.functions.dask_writes import pickle_call
 from nodelease.functions.exception_pickler import pickle_exception
+from nodelease.functions.file_copies import forget_memmaps, require_unchanged_memmaps
 from nodelease.functions.named_paths import create_path_excerpts
 from nodelease.functions.result_unpickler import unpickle_result
 
@@ -55,11 +56,14 @@ def run_call(request: bytes, load_call: Callable[[bytes], Any] = pickle.loads) -
         function, args, kwargs = load_call(data)
         try:
             value, exit_code = function(*args, **kwargs), 0
+            require_unchanged_memmaps()
         except FailureValue as failure:
             value, exit_code = failure.value, 1
         return _VALUE + cloudpickle.dumps(value), exit_code
     except BaseException as error:
         return encode_exception(error), 1
+    finally:
+        forget_memmaps()
 
 
 def encode_exception(error: BaseException) -> bytes:

@@ -6,6 +6,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any
@@ -27,6 +28,7 @@ from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABL
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
 ALLOWED_WORKER_LOSSES = 20
 SCHEDULER_TIMEOUT_S = 30.0
+ALLOCATION_CHECK_INTERVAL_S = 0.5
 
 
 @dataclass
@@ -54,6 +56,7 @@ class NodeleaseCluster(distributed.LocalCluster):
 
     allocation: Allocation | None = None
     _adaptive_scaling: _AdaptiveScaling | None = None
+    _allocation_watch: Future[None] | None = None
     _worker_limit = math.inf
     _last_retirement: object = None  # The limit and the workers at the latest attempt to meet that limit.
 
@@ -104,6 +107,7 @@ class NodeleaseCluster(distributed.LocalCluster):
         except BaseException:
             self.close()
             raise
+        self._allocation_watch = self._start_coroutine(self._watch_allocation(self.allocation))
 
     def scale(self, n: int = 0, memory: str | int | None = None, cores: int | None = None) -> None:
         """Keep `n` workers, as far as the pilot has nodes. Surplus workers are retired."""
@@ -139,6 +143,8 @@ class NodeleaseCluster(distributed.LocalCluster):
 
     def close(self, timeout: float | None = None) -> Any:
         allocation, self.allocation = self.allocation, None
+        if self._allocation_watch is not None:
+            self._allocation_watch.cancel()
         if allocation is not None:
             allocation.close()
         return super().close(timeout)
@@ -167,6 +173,12 @@ class NodeleaseCluster(distributed.LocalCluster):
 
     def _start_coroutine(self, coroutine: Any) -> Any:
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)
+
+    async def _watch_allocation(self, allocation: Allocation) -> None:
+        """Fail the futures once no worker can start again, as after a pause above `lease_s`."""
+        while allocation.error is None:
+            await asyncio.sleep(ALLOCATION_CHECK_INTERVAL_S)
+        await asyncio.shield(self.scheduler.close())
 
     def _retire_worker(self, worker: Worker) -> None:
         """A worker that has no time left has got the pilot's signal, and retires by itself."""

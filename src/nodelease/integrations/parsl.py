@@ -10,6 +10,7 @@ import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import parsl
@@ -22,10 +23,13 @@ from parsl.jobs.states import JobState, JobStatus
 from parsl.providers.base import ExecutionProvider
 
 from nodelease import Allocation, Client, Executor, NodeleaseError, NotFoundError, UnavailableError, Work
+from nodelease.client.client import QueueClient
+from nodelease.client.config import load_client_config
 from nodelease.client.specs import PathLike, resolve_directory
 from nodelease.functions.executor import TASK_OPTIONS, get_function_name
-from nodelease.functions.module_path import add_module_path, add_program_directories
+from nodelease.functions.module_path import add_module_path, create_link_script, list_program_directories
 from nodelease.functions.payloads import FailureValue
+from nodelease.integrations.parsl_keys import SubmissionKeys
 
 MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
 RECLAIM_REPORT_DELAY_S = 1.0  # Between the allocation's and Parsl's reports of one reclaim, in either order.
@@ -51,8 +55,15 @@ def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[s
 class _WatchedExecutor(Executor):
     """Its calls are cancelled when this process ends, like those of Parsl's own executors."""
 
-    def __init__(self, pilot: str, config_path: PathLike | None, **options: Any) -> None:
+    def __init__(
+        self, pilot: str, config_path: PathLike | None, state_directory: Path, /, **options: Any
+    ) -> None:
+        self._keys = SubmissionKeys(state_directory, pilot, str(load_client_config(config_path).endpoints))
+        with QueueClient(config_path) as client:
+            self._keys.cancel_abandoned_submissions(client)
         super().__init__(pilot, config_path, **options)
+        self._keys.create_file()
+        os.register_at_fork(after_in_child=self._keys.close_file)
         arguments = [pilot, *filter(None, [config_path])]
         read_descriptor, write_descriptor = os.pipe()
         self._key_pipe = os.fdopen(write_descriptor, "wb", buffering=0)
@@ -72,9 +83,10 @@ class _WatchedExecutor(Executor):
         self._watchdog.kill()
         self._watchdog.wait()
         self._key_pipe.close()
+        self._keys.delete_file()
 
     def _create_submission_key(self) -> str:
-        key = super()._create_submission_key()
+        key = self._keys.create_key()
         with contextlib.suppress(BrokenPipeError):  # The workflow continues if its watchdog was killed.
             self._key_pipe.write(f"{key}\n".encode())
         return key
@@ -99,7 +111,8 @@ class NodeleaseExecutor(ParslExecutor):
         working_directory = resolve_directory(self._options.get("working_directory"))
         self.working_dir = working_directory if self._options.get("working_directory") else None
         options = self._options | {"working_directory": working_directory}
-        self._executor = _WatchedExecutor(self.pilot, self._config_path, **options)
+        state_directory = Path(self.run_dir).parent  # `Config.run_dir`, which all runs share.
+        self._executor = _WatchedExecutor(self.pilot, self._config_path, state_directory, **options)
 
     def submit(
         self, func: Callable[..., Any], resource_specification: dict[str, Any], /, *args: Any, **kwargs: Any
@@ -157,7 +170,9 @@ class NodeleaseProvider(ExecutionProvider):
         self._min_manager_count, self._max_manager_count = min_blocks, max_blocks
         self._initial_manager_count = max_blocks if init_blocks is None else init_blocks
         self._config_path = config_path
-        self._environment = add_program_directories(environment)
+        directories = list_program_directories()
+        self._environment = {"PYTHONPATH": os.pathsep.join(directories), **(environment or {})}
+        self._link_script = "" if "PYTHONPATH" in (environment or {}) else create_link_script(directories)
         self._client = Client(config_path)
         self._allocations: dict[str, Allocation] = {}  # By Parsl's job id.
         self._executor: Any = None
@@ -178,7 +193,7 @@ class NodeleaseProvider(ExecutionProvider):
         )
         self._allocations[job_name] = Allocation(
             self.pilot,
-            ["sh", "-c", script],
+            ["sh", "-c", self._link_script + script],
             self._config_path,
             environment=self._environment,
             slots=self.cores_per_node,

@@ -87,8 +87,14 @@ def _refuse_repeated_update(job: Any, script: str, python_executable: str) -> st
         return script
     arguments = ("-m", UpdatedOutput.__module__, msgspec.json.encode(outputs).decode())
     index = script.index(f"{python_executable} -m snakemake --snakefile")  # After `--precommand`.
-    command = script[index:].replace("-m snakemake", "-m nodelease.integrations.snakemake_restore", 1)
-    return f"{script[:index]}{shlex.join((python_executable, *arguments))} && {command}"
+    script = f"{script[:index]}{shlex.join((python_executable, *arguments))} && {script[index:]}"
+    return _use_job_module(script, python_executable)
+
+
+def _use_job_module(script: str, python_executable: str) -> str:
+    modules = ("snakemake", "nodelease.integrations.snakemake_job")
+    old_command, new_command = (f"{python_executable} -m {module} --snakefile" for module in modules)
+    return script.replace(old_command, new_command, 1)
 
 
 class Executor(RemoteExecutor):
@@ -236,7 +242,7 @@ class Executor(RemoteExecutor):
         return has_checksum or bool(await self.workflow.persistence.incomplete(job))
 
     def _cancel_input_writers(self) -> None:
-        """A killed run's task can be queued though its output is complete, if it finished within a notice."""
+        """A killed run's task can be queued though its output is complete, as after the loss of a node."""
         inputs = (file for job in self.workflow.dag.jobs for file in job.input)
         try:
             self._markers.cancel_earlier_tasks(set(self._markers.list_marked_files(inputs)))
@@ -248,7 +254,7 @@ class Executor(RemoteExecutor):
             self._client.submit_tasks,
             self._pilot,
             list(map(self._create_task, jobs)),
-            key=os.urandom(16).hex(),
+            key=(key := os.urandom(16).hex()),
             working_directory=self.workflow.workdir_init,
             environment=self.envvars(),
         )
@@ -260,11 +266,13 @@ class Executor(RemoteExecutor):
                         self._preexisting_outputs.add(Path(output.name))
                     if output.backup_path.exists():
                         self._outputs_with_stale_backup.add(output)
+                queue_id = self._client.queue_ids.get(self._pilot, "")
+                for index, job in enumerate(jobs):  # A kill can precede the receipt.
+                    self._markers.write_markers(job, self._pilot, queue_id, 0, (key, index))
                 task_ids = [first for first, _ in retry_while_unavailable(submit_tasks).id_ranges]
             except NodeleaseError as error:
                 raise WorkflowError(f"nodelease: cannot submit {len(jobs)} jobs: {error}") from None
             self._unfinished_ids.update(task_ids)
-        queue_id = self._client.queue_ids.get(self._pilot, "")
         for job, task_id in zip(jobs, task_ids, strict=True):
             self._markers.write_markers(job, self._pilot, queue_id, task_id)
             self.report_job_submission(SubmittedJobInfo(job, external_jobid=str(task_id)))
@@ -295,7 +303,7 @@ class Executor(RemoteExecutor):
             or "&&" in words
             or len(request) > MAX_WORKER_REQUEST_BYTES
         ):
-            return {"command": ("sh", "-c", script)}
+            return {"command": ("sh", "-c", _use_job_module(script, sys.executable))}
         return {"command": self._worker_command, "worker_request": request}
 
     def _read_results(self) -> None:
