@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from nodelease.pilot.dispatch.retries import LAST_ATTEMPT_WAIT_S
 from nodelease.pilot.queue.attempt_limits import MAX_NODE_ERROR_COUNT
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from tests.pilot.calls import explain_task
@@ -94,6 +95,21 @@ def test_last_retry_waits_for_another_node_while_later_tasks_pass_it():
     assert [(node, each.task_id) for _, node, each in harness.starts[1:]] == [("n0", 2), ("n0", 3), ("n1", 2)]
 
 
+STREAK_WAITS = pytest.mark.xfail(strict=True, reason="A broken node would fail every waiting task for good.")
+
+
+@pytest.mark.parametrize("task_count", [1, 2, pytest.param(3, marks=STREAK_WAITS)])
+def test_last_retry_does_not_wait_forever_for_a_busy_node(task_count):
+    harness = Harness(node_count=2, slots=1)
+    harness.submit(create_task(10_000))
+    harness.grant("n1")
+    harness.run_for(1)
+    harness.submit(create_task(1, task_count, exit_code=1, retries=1))
+    harness.grant("n0")
+    harness.run_for(LAST_ATTEMPT_WAIT_S + 10)
+    assert harness.list_started_ids().count(2) == 2
+
+
 def test_retry_uses_the_same_node_at_once_if_there_is_no_other():
     harness = start_harness(create_task(0, exit_code=1, retries=3), node_count=1)
     harness.run_until(lambda: harness.queue.counts["failed"], timeout_s=5)
@@ -165,9 +181,13 @@ def test_one_retry_is_enough_with_several_broken_nodes():
     assert harness.queue.counts["succeeded"] == 200
 
 
-def test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed(is_restarted):
     harness = start_harness(create_task(0.1, working_directory="/mount"))
     harness.run_until_finished()
+    if is_restarted:
+        harness.commit_now()
+        harness.start_incarnation()
     harness.submit(create_task(0, 1, MISSING_DIRECTORY_EXIT_CODE, working_directory="/mount"))
     harness.submit(create_task(0, 1, MISSING_DIRECTORY_EXIT_CODE, working_directory="/misspelled"))
     harness.run_for(300)

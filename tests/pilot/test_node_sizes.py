@@ -1,3 +1,4 @@
+import math
 import re
 from functools import reduce
 
@@ -8,7 +9,7 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.node_sizes import add_node_size
 from tests.pilot.calls import submit_tasks
-from tests.pilot.harness import create_task
+from tests.pilot.harness import Harness, create_task
 
 MIXED_NODES = [(4, 1000, 0), (64, 8000, 0), (8, 4000, 2), (64, 8000, 0), (8, 4000, 1)]
 
@@ -46,3 +47,16 @@ def test_task_that_may_fit_is_accepted_and_its_retry_outlives_the_node(nodes):
     queue, task = TaskQueue(), create_task(1, slots=8, memory_mb=4000, gpus=2)
     assert not submit_tasks(queue, task, node_sizes=list_sizes(nodes)).is_duplicate
     assert submit_tasks(queue, task, node_sizes=[(1, 0, 0)]).is_duplicate
+
+
+@pytest.mark.parametrize("has_node_sizes", [True, False])
+def test_pilot_asks_for_another_node_only_while_no_waiting_task_fits_its_own(has_node_sizes):
+    harness = Harness(node_count=1, slots=4)
+    harness.grant()
+    harness.submit(create_task(100), create_task(1, gpus=1))
+    harness.run_for(5)
+    core = harness.pilot.core
+    core.negotiator.node_sizes = [(4, 0, 2)] if has_node_sizes else []
+    assert core.workload.get_node_demand(math.inf) == 2
+    core.negotiator.node_sizes = [(4, 0, 0)]
+    assert core.workload.get_node_demand(math.inf) == 1

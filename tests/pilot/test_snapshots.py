@@ -64,7 +64,7 @@ def read_queue_state(task_queue):
     tasks = calls.list_tasks(task_queue).tasks
     assert Counter(task.state for task in tasks) == +Counter(task_queue.counts)
     assert sorted(id for id, _ in finished) == [t.id for t in tasks if t.state not in ("queued", "running")]
-    return tasks, details, sorted(finished), cursor, task_queue.counts
+    return tasks, details, sorted(finished), cursor, task_queue.counts, task_queue.used_directories.hashes
 
 
 def list_ready_ranks(task_queue):

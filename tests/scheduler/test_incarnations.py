@@ -1,8 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from nodelease.protocol.allocation import PilotHello, Renew
+from nodelease.protocol.allocation import PilotHello, Release, Renew
 from nodelease.protocol.message import LeaseTimeouts
+from nodelease.protocol.service_host import ServiceHello, ServiceReport
 from tests.scheduler.harness import Cluster
 
 PILOT_LEASE_S = 10.0
@@ -64,3 +65,34 @@ def test_pilot_that_reconnects_late_has_a_whole_lease_for_its_renewal():
     cluster.send_as_pilot("a", PilotHello("a", 1, "https://pilot"))
     cluster.advance_time(0.9 * PILOT_LEASE_S)
     assert cluster.scheduler.get_pilot(pilot.name).record.incarnation_number == 1
+
+
+def start_pilot_with_spare_host():
+    cluster = Cluster(4)
+    pilot = cluster.start_pilot("a", 4)
+    for message in (ServiceHello("boot"), ServiceReport([], [])):
+        cluster.scheduler.handle_service_message("spare", message, cluster.now_s)
+    return cluster, pilot
+
+
+def release_as_unreachable(cluster, name):
+    cluster.send_as_pilot("a", Release({name: cluster.agents[name].epoch}, "unreachable"))
+
+
+def test_isolated_process_is_moved_before_any_of_its_releases_applies():
+    cluster, pilot = start_pilot_with_spare_host()
+    epochs = {name: node.state.epoch for name, node in pilot.nodes.items()}
+    for name in list(epochs)[:3]:
+        release_as_unreachable(cluster, name)
+        cluster.advance_time(cluster.config.timeouts.heartbeat_interval_s / 2)
+    assert pilot.record.incarnation.service_host == "spare"
+    assert {name: node.state.epoch for name, node in pilot.nodes.items()} == epochs
+
+
+def test_repeated_release_of_one_unreachable_node_applies():
+    cluster, pilot = start_pilot_with_spare_host()
+    release_as_unreachable(cluster, "n00")
+    for _ in range(2):
+        cluster.advance_time(cluster.config.timeouts.heartbeat_interval_s)
+        release_as_unreachable(cluster, "n00")
+    assert "n00" not in pilot.nodes and pilot.record.incarnation.service_host == "host"

@@ -54,6 +54,7 @@ class Negotiator:
         self.node_sizes: list[NodeSize] = []  # Of the latest `LeaseRenewed`.
         self.is_fenced = False
         self.is_idle = False
+        self.is_store_unreachable = False  # The lease then expires, so that the pilot moves to another host.
         self.open_submission_count = 0  # Of the calls that may still add tasks.
         self._timeouts = timeouts
         self._policy = policy
@@ -207,6 +208,8 @@ class Negotiator:
         return self.allocation.seal_id
 
     def _renew_lease(self, now_s: float) -> None:
+        if self.is_store_unreachable:
+            return
         progress = self._get_progress()
         self._reported_demand = self._get_demand(progress)
         desired_node_count = self._reported_demand[0]

@@ -33,7 +33,7 @@ from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, MAX_LAUNCH_USAGE_FRACTION
 from nodelease.store.client import StoreClient
-from nodelease.store.writer import FencedError
+from nodelease.store.writer import GENERATION_KEY, FencedError
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
 
@@ -80,6 +80,7 @@ class PilotService(PilotDriver):
                 self._start_task(self._leader.run(self._config.scheduler, self._context))
                 self._start_task(self._recover_and_serve_queue())
                 self._start_task(self._monitor_store_usage())
+                self._start_task(self._monitor_store_access())
                 while not self.core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self.core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
@@ -185,6 +186,28 @@ class PilotService(PilotDriver):
                     usage_fraction = await self._store_client.get_usage_fraction(LAUNCH_USAGE_INTERVAL_S)
                     dispatcher.window.is_store_full = usage_fraction > MAX_LAUNCH_USAGE_FRACTION
             await asyncio.sleep(LAUNCH_USAGE_INTERVAL_S)
+
+    async def _monitor_store_access(self) -> None:
+        """A leader that stays while a read times out has the store, so only this host is cut off from it."""
+        negotiator, timeouts = self.core.negotiator, self._config.timeouts
+        timeout_s = max(timeouts.pilot_lease_s, 2 * timeouts.authority_timeout_s)
+
+        def find_leader_term() -> int | None:
+            is_renewed = read_clock_s() - negotiator.lease_renewed_at_s < timeouts.pilot_lease_s / 2
+            return negotiator.allocation.version[0] if negotiator.allocation and is_renewed else None
+
+        while True:
+            await asyncio.sleep(timeouts.pilot_lease_s / 2)
+            term = find_leader_term()
+            try:
+                await self._store_client.get_entry(GENERATION_KEY, timeout_s)
+                negotiator.is_store_unreachable = False
+            except UnavailableError as error:
+                if term is not None and term == find_leader_term():
+                    _logger.warning(
+                        "not renewing the lease, because only the leader has the store: %s", error
+                    )
+                    negotiator.is_store_unreachable = True
 
     async def _recover_and_serve_queue(self) -> None:
         allocation = await self._wait_for_allocation()

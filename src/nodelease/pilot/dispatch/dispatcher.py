@@ -103,7 +103,7 @@ class Dispatcher:
         # By connected node: the time of the first question after the latest message from it.
         self._silent_since_active_s: dict[str, float] = {}
         self._free_slots = FreeSlots(queue, self.window, self.placement)
-        self._known_directories = KnownDirectories()
+        self._known_directories = KnownDirectories(queue)
         self._effects: list[Send | Connect] = []
         self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
         self._cancellations: deque[tuple[int, TaskStatus]] = deque()

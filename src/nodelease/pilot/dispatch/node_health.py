@@ -112,10 +112,10 @@ class NodeHealth:
         streak = series.find_improbable_streak(node) if series is not None and series.streaks else None
         return streak is None or now_s >= streak.next_start_s
 
-    def is_failing(self, node: str, program: Program) -> bool:
-        """Return whether the latest start on `node`, or the latest attempt of `program` there, has failed."""
-        series = self._programs.get(program)
-        return node in self._starts.streaks or (series is not None and node in series.streaks)
+    def count_consecutive_failures(self, node: str, program: Program) -> int:
+        """Return those of the starts on `node`, or of the attempts of `program` there if they are more."""
+        all_series = filter(None, (self._starts, self._programs.get(program)))
+        return max((each.streaks[node].length for each in all_series if node in each.streaks), default=0)
 
     def is_throttled(self, node: str, program: Program) -> bool:
         return node in self._starts.streaks or self._find_improbable_streak(node, program) is not None

@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping
 
-from nodelease.pilot.dispatch.node_health import NodeHealth
+from nodelease.pilot.dispatch.node_health import MIN_STREAK_LENGTH, NodeHealth
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.queue.entries import TaskStatus, is_failure
 
 OTHER_NODE_WAIT_S = 60.0  # A retry waits this long for a node on which the task has not failed.
+# The same for a last attempt if the node's latest one has failed. The other nodes' tasks may wait for it.
+LAST_ATTEMPT_WAIT_S = 300.0
 MIN_RESTART_DELAY_S = 0.125  # After a `node_error`. It doubles with each one of the task.
 MAX_RESTART_DELAY_S = 60.0
 
@@ -31,11 +33,14 @@ class RetryPolicy:
 
         if not any(rank := rank_node(node)):
             return True
-        is_last_attempt = task.count_own_failures() >= task.entry.spec.retries
-        if waited_s >= OTHER_NODE_WAIT_S and not (
-            is_last_attempt and self._health.is_failing(node, task.entry.program)
-        ):
-            return True
+        if waited_s >= OTHER_NODE_WAIT_S:
+            is_last_attempt = task.count_own_failures() >= task.entry.spec.retries
+            failure_count = self._health.count_consecutive_failures(node, task.entry.program)
+            if not (is_last_attempt and failure_count):
+                return True
+            # After a longer streak, the node would fail every waiting task for good.
+            if waited_s >= LAST_ATTEMPT_WAIT_S and failure_count < MIN_STREAK_LENGTH:
+                return True
         return not any(
             rank_node(name) < rank
             and name not in self._health.faults

@@ -42,7 +42,7 @@ class TaskWorkload:
     def get_node_demand(self, max_duration_s: float) -> int:
         queue = self._queue
         next_ranks = {shape: rank for rank, shape in self._dispatcher.window.list_candidates()}
-        node_count = 0.0
+        node_count = waiting_node_count = 0.0
         for shape, group in queue.groups.items():
             task_count = group.running_count
             if max_duration_s == math.inf:
@@ -52,8 +52,18 @@ class TaskWorkload:
                 task_count += group.waiting_count if fits else 0
             if tasks_per_node := self._count_per_node(partial(Capacity.count_tasks, shape=shape)):
                 node_count += task_count / tasks_per_node
+            if tasks_per_node or not self._negotiator.node_sizes:  # Without them, any task may fit a node.
+                waiting_node_count += (task_count - group.running_count) / (tasks_per_node or 1)
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
-        return math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
+        demand = math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
+        if waiting_node_count and not self._has_useful_node():
+            return max(demand, len(self._dispatcher.granted_sessions) + math.ceil(waiting_node_count))
+        return demand
+
+    def _has_useful_node(self) -> bool:
+        """Return whether a waiting task fits a present node. If none does, only larger nodes are offered."""
+        required_sizes = list_minimal_sizes(self._list_waiting_sizes())
+        return any(is_useful_size(each, required_sizes) for each in self._dispatcher.capacities)
 
     def _count_per_node(self, count_on_node: Callable[[Capacity], int]) -> int:
         """Return the highest count among the pilot's nodes, or else among the largest of the cluster."""

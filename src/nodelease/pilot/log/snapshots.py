@@ -26,6 +26,7 @@ from nodelease.pilot.queue.pages import ENCODER, ListPage, PageAddress, PageSour
 from nodelease.pilot.queue.records import SessionOpened
 from nodelease.pilot.queue.results import Buckets, get_bucket_ids
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.queue.used_directories import UsedDirectories
 from nodelease.protocol.tasks import TaskState
 
 ITEMS_PER_STEP = 1_000
@@ -54,6 +55,7 @@ class _State(Struct):
     may_have_unlogged_attempts: bool = False
     call_stop_ids: list[tuple[str, int]] = []  # Oldest first, as is the next.
     accepted_calls: list[AcceptedCall] = []
+    used_directories: list[int] = []  # `UsedDirectories.hashes`.
 
 
 class _SavedList(Struct, array_like=True):
@@ -122,6 +124,7 @@ class SnapshotWriter:
         state.may_have_unlogged_attempts = queue.may_have_unlogged_attempts
         state.call_stop_ids = list(queue.call_stop_ids.items())
         state.accepted_calls = list(queue.accepted_calls.by_call_id.values())
+        state.used_directories = list(queue.used_directories.hashes)
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -227,6 +230,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.call_stop_ids = dict(state.call_stop_ids)
     for call in state.accepted_calls:
         queue.accepted_calls.add_call(call)
+    queue.used_directories = UsedDirectories(state.used_directories)
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

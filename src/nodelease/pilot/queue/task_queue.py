@@ -46,6 +46,7 @@ from nodelease.pilot.queue.records import (
     Withdrawn,
 )
 from nodelease.pilot.queue.results import ResultTable
+from nodelease.pilot.queue.used_directories import UsedDirectories
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.publication import StagedAttempt
@@ -111,6 +112,7 @@ class TaskQueue:
         self.accepted_calls = AcceptedCalls()
         self.call_stop_ids: dict[str, int] = {}  # Of the latest `CallLimited` records, by call id.
         self.node_losses = NodeLosses()
+        self.used_directories = UsedDirectories()
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
         # From a restore to the next admission: attempts that the log lacks may still be running.
         self.may_have_unlogged_attempts = False
@@ -389,6 +391,9 @@ class TaskQueue:
             node, task.history = task.history[-1].node, task.history[:-1]
         task.history += (AttemptRecord(node, outcome, task.start_time, record.has_outlasted_holder),)
         self._record_duration(task.entry, outcome)
+        # After a power cut, lost attempts may be the only ones that have used a directory.
+        if not outcome.node_error and (outcome.exit_code is not None or outcome.kind == "lost"):
+            self.used_directories.add_entry(task.entry)
         if outcome.kind != "exited":
             self.node_losses.record_attempt(task.entry, task.history[-1])
         phase: TaskState

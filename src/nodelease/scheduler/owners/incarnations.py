@@ -79,9 +79,10 @@ def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool)
 
 
 def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> bool:
-    """Move a process that cannot reach most of its nodes although the leader can. Return whether it did.
+    """Move a process that cannot reach most of its nodes although the leader can. Each host is tried once.
 
-    Its successor adopts the nodes of `release` with their tasks. Each host is tried once.
+    Return whether to ignore `release`: a successor adopts its nodes with their tasks, or the releases of the
+    other nodes may still follow. The process repeats it with each renewal.
     """
     now_s, timeout_s, incarnation = ledger.now_s, ledger.timeouts.node_timeout_s, pilot.record.incarnation
     times_s = {
@@ -91,9 +92,9 @@ def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> 
         node = pilot.nodes.get(name)
         # The process has had no answer for `timeout_s`, so this report is from within that time.
         if node and node.state.epoch == epoch and node.last_report_time_s > now_s - timeout_s / 2:
-            times_s[name] = now_s
+            times_s.setdefault(name, now_s)
     pilot.unreachable_times_s = times_s
-    if incarnation is None or len(times_s) <= len(pilot.nodes.keys() - times_s.keys()):
+    if incarnation is None:
         return False
     name = incarnation.service_host
     if not any(
@@ -101,6 +102,11 @@ def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> 
         for host in list_live_hosts(ledger)
     ):
         return False
+    if len(times_s) <= len(pilot.nodes.keys() - times_s.keys()):
+        # The process probes each node once in a heartbeat interval, and reports with its next renewal.
+        spread_s = ledger.timeouts.heartbeat_interval_s + 2 * ledger.timeouts.pilot_renewal_interval_s
+        deferred_since_s = now_s - min(spread_s, timeout_s / 2)
+        return all(times_s.get(each, -math.inf) > deferred_since_s for each in release.nodes)
     pilot.host_failure_times_s[name], pilot.unreachable_times_s = now_s, {}
     end_incarnation(ledger, pilot, f"service host {name} does not reach {len(times_s)} nodes", is_dead=False)
     return True

@@ -1,0 +1,31 @@
+"""The working and result directories in which attempts have started."""
+
+import zlib
+from collections.abc import Iterable
+
+from nodelease.pilot.queue.entries import Entry
+from nodelease.result_directories import STAGING_VARIABLE
+
+MAX_DIRECTORY_COUNT = 10_000  # The least recently used one is forgotten.
+
+
+def hash_directories(entry: Entry) -> int:
+    """The hash is stored in snapshots. A collision only gives a task more attempts to start."""
+    spec = entry.spec
+    paths = (
+        entry.submission.working_directory,
+        spec.working_directory or "",
+        spec.environment.get(STAGING_VARIABLE, ""),
+    )
+    return zlib.crc32("\0".join(paths).encode(errors="surrogatepass"))
+
+
+class UsedDirectories:
+    def __init__(self, hashes: Iterable[int] = ()) -> None:
+        self.hashes = dict.fromkeys(hashes)  # The least recently used one is first.
+
+    def add_entry(self, entry: Entry) -> None:
+        key = hash_directories(entry)
+        self.hashes[key] = self.hashes.pop(key, None)
+        if len(self.hashes) > MAX_DIRECTORY_COUNT:
+            del self.hashes[next(iter(self.hashes))]
