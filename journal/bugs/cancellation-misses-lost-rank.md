@@ -15,3 +15,5 @@ that epoch again, with the usual 2 s of notice. The epoch tells the command from
 lost still runs until its walltime.
 
 **Tests.** `test_cancellation_kills_a_command_that_was_declared_lost` and the next in `tests/scheduler/test_supervision.py`.
+The planner's oracle ignored the cancellation of an ended run, and so reported this kill as `firm_revocation` with seed 1975. It
+now records that cancellation, which excuses only the revocation of that run's own nodes.

@@ -418,6 +418,8 @@ class Driver:
         if self.state.entries[owner].is_waiting or self.state.entries[owner].is_running:
             self.state.entries[owner].is_cancelled = True
             self._record_change("cancellation")
+        else:
+            self.state.entries[owner].is_cancelled_after_end = True
 
     def extend_run(self, owner, walltime_s):
         self._scheduler.extend_run(self._scheduler.get_run(*owner.split(":")), walltime_s, self.state.now_s)

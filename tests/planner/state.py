@@ -69,6 +69,7 @@ class Entry:
     run_time_s: float = math.inf  # Until the command exits by itself.
     resource: object = None  # The latest that a client saw.
     is_cancelled: bool = False
+    is_cancelled_after_end: bool = False  # That ends only the commands on the nodes that the run has lost.
 
     def __post_init__(self):
         self.kind, _, self.name = self.owner.partition(":")

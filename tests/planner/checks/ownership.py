@@ -70,7 +70,7 @@ class OwnershipCheck(Check):
         is_over = (
             entry.is_cancelled or agent.exit_code is not None or revoke.kill_at_s > agent.kill_time_s - 0.2
         )
-        if is_over or (node.name, agent.epoch) in self._released_grants:
+        if is_over or entry.is_cancelled_after_end or (node.name, agent.epoch) in self._released_grants:
             return
         if node.is_firmly_held:
             state.report_violation(
