@@ -1,8 +1,10 @@
-# A displaced request takes another user's reserved GPU nodes (open)
+# A displaced request took another user's reserved GPU nodes
 
 - **Found by** an independent test of the scheduler's fixes: a request inside the GPU reservation was then refused. 0.4.0 fails even the control run.
-- **Cause.** `_admit_peer` calls `charge_outlasting_runs` for any admitted request that no longer fits, also if a higher
-  priority has displaced it. A plain request on unreserved GPU nodes then counts against its user's GPU reservation.
-- **Not fixed, and no fix was tried.** A run does not record which reservation it was admitted on. Removing the call would bring
-  back [a bug that needs no priorities](outlasting-request-breaks-other-reservation.md).
-- **Test.** `tests/reproductions/scheduler/displaced_request_takes_reserved_nodes.py`.
+- **Cause.** Whether a request that outlasts its plain reservation counts against scarcer ones was a flag, which each plan guessed
+  again. If an admitted request no longer fitted, whatever had displaced it, all GPU nodes of such runs counted.
+- **Fix.** At the grant, the planner counts the nodes that the scarcer reservations lack, and stores that as `scarce_node_count`.
+  No later plan counts more against them. [The optional node](optional-node-uses-whole-gpu-reservation.md) had the same cause.
+- **Cost.** `UrgentRecord` has one more optional field, which older releases ignore. A run without it counts as before, and so does
+  one that is extended on a scarcer reservation.
+- **Tests.** `tests/reproductions/scheduler/displaced_request_takes_reserved_nodes.py`, `tests/scheduler/test_scarce_reservations.py`.

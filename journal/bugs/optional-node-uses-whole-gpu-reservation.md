@@ -1,7 +1,9 @@
-# One optional node opens a whole GPU reservation (open)
+# One optional node opened a whole GPU reservation
 
 - **Found by** an independent test of the scheduler's fixes: a plain request took all 3 reserved GPU nodes, and its user's GPU request was refused.
-- **Cause.** `_enlarge_booking` calls `allow_all_reservations`, which applies to all of the request's nodes. Idle ones are then preferred.
-- **Not fixed, and no fix was tried.** It needs a reservation that is lifted in part. Removing the call would bring back
-  [requests that get only their minimum](outlasting-request-gets-only-min-nodes.md).
-- **Test.** `tests/reproductions/scheduler/optional_node_uses_whole_gpu_reservation.py`.
+- **Cause.** `allow_all_reservations` applied to all of the request's nodes, and idle ones were then preferred. A request without
+  optional nodes did the same.
+- **Fix.** In the pools of the scarcer reservations, the request selects only as many nodes as it was booked on, plus substitutes
+  for late ones. Its booking takes the least contended pools first.
+- **Cost.** It kills tasks on plain nodes although reserved GPU nodes are idle.
+- **Tests.** `tests/reproductions/scheduler/optional_node_uses_whole_gpu_reservation.py`, `tests/scheduler/test_scarce_reservations.py`.

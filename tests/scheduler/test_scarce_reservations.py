@@ -285,3 +285,51 @@ def test_short_request_leaves_the_lasting_nodes_to_its_users_longer_reservation(
     run_id = cluster.request_urgent(2, deadline_s=5, walltime_s=900)
     cluster.advance_time(5)
     assert cluster.get_run(run_id).status == "granted"
+
+
+def list_gpu_nodes(cluster, run_id):
+    return [name for name in cluster.get_run(run_id).nodes if name in cluster.gpu_names]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("scarce_count", [0, 1])
+def test_displaced_request_leaves_another_users_gpu_reservation_whole(scarce_count, has_failover):
+    cluster = create_cluster(2, 6)
+    cluster.start_pilot("a", 2)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 4 + scarce_count, gpus=0, start_after_s=301, user="other")
+    assert len(list_gpu_nodes(cluster, cluster.request_urgent(2, walltime_s=600))) == 2
+    cluster.scheduler.delete_reservation("next", cluster.now_s)
+    if has_failover:
+        cluster.elect_leader()
+    low_id = cluster.request_urgent(2, "low", gpus=1, start_after_s=4, deadline_s=8, priority=-1)
+    assert get_status(cluster, 2, gpus=1, user="high") == "granted"
+    cluster.advance_time(8)
+    assert cluster.get_run(low_id).status == "refused"
+
+
+@pytest.mark.parametrize("min_nodes", [1, 3])
+def test_outlasting_request_takes_only_the_reserved_gpu_nodes_that_it_needs(min_nodes):
+    cluster = create_cluster(3, 3)
+    cluster.start_pilot("a", 3)
+    create_reservation(cluster, "gpu", 3, gpus=1)
+    create_reservation(cluster, "plain", 3, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 1, gpus=0, start_after_s=301, user="other")
+    run_id = cluster.request_urgent(3, min_nodes=min_nodes, walltime_s=600)
+    cluster.advance_time(1)
+    assert (len(cluster.get_run(run_id).nodes), len(list_gpu_nodes(cluster, run_id))) == (3, 1)
+    assert get_status(cluster, 2, gpus=1) == "granted"
+
+
+def test_request_on_one_gpu_reservation_is_not_extended_into_a_second():
+    cluster = create_cluster(2, 2)
+    create_reservation(cluster, "first", 2, gpus=1, duration_s=800)
+    create_reservation(cluster, "second", 2, gpus=1, start_after_s=2000)
+    create_reservation(cluster, "plain", 2, gpus=0, duration_s=300)
+    create_reservation(cluster, "next", 2, gpus=0, start_after_s=301, user="other")
+    run_id = cluster.request_urgent(2, walltime_s=600)
+    assert len(list_gpu_nodes(cluster, run_id)) == 2
+    with pytest.raises(ConflictError, match="reservation:second waits for the nodes"):
+        extend_run(cluster, run_id, 2500)
+    extend_run(cluster, run_id, 1500)

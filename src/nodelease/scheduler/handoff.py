@@ -232,6 +232,8 @@ def _commit_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
     nodes = sorted(
         list(handoff.ready.values())[: demand.node_count], key=lambda node: get_sort_key(node.name)
     )
+    if isinstance(recipient, Run) and recipient.record.urgent and handoff.assignment:
+        recipient.record.urgent.scarce_node_count = handoff.assignment.scarce_node_count
     close_handoff(ledger, handoff)
     epoch, event_kind = ledger.issue_epoch(), "granted"
     if isinstance(recipient, Pilot):

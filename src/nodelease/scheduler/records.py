@@ -154,6 +154,8 @@ class UrgentRecord(Struct, omit_defaults=True):
     lost_slot_s: dict[str, float] = {}  # By pilot.
     unmeasured_node_count: int = 0  # Fenced for this request, and not in `lost_slot_s` yet.
     unconfirmed_start_count: int = 0  # Of the `killed` ranks, those whose node never reported a start.
+    # The nodes that it was granted from reservations that are scarcer than its own. None means up to all.
+    scarce_node_count: int | None = None
 
 
 class RankFailure(Struct, frozen=True, omit_defaults=True):

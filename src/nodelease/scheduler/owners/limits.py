@@ -242,17 +242,15 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
             ):
                 yield reservation
 
-    if reservations.overlaps_scarcer_reservation(run.record.user, run.owner):
-        reservations.allow_all_reservations(run.record.user, run.owner)
-    # A job does not use the reservations of its user.
-    with reservations.lift_reservations(
-        run.record.user, math.inf if run.record.urgent else -math.inf, run.owner
-    ):
+    charged_reservations = reservations.list_charged_reservations(run.record.user, run.owner)
+    with reservations.lift_for_extension(run, charged_reservations):
         for pool, count in schedule.claims.count_by_pool(run.nodes.values()).items():
             if demand := next(iterate_waiting_demands(pool, count), None):
                 raise ConflictError(
                     f"$walltime_s cannot be granted: {demand.id} waits for the nodes", walltime_s=walltime_s
                 )
+    if charged_reservations and run.record.urgent:  # The added time can need more of their nodes.
+        run.record.urgent.scarce_node_count = None
 
 
 def select_releasable_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> list[Node]:

@@ -315,7 +315,8 @@ class UrgentSchedule:
             else:
                 high_count = count - 1
             count = (low_count + high_count + 1) // 2
-        if low_count < demand.node_count and self.reservations.allow_all_reservations(demand.user, demand.id):
+        is_short = low_count < demand.node_count
+        if is_short and self.reservations.allow_all_reservations(demand.user, demand.id):
             self._enlarge_booking(demand)
 
     def _book_substitutes(self, demand: Demand) -> None:

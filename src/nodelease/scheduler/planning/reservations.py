@@ -5,9 +5,10 @@ import functools
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
+from nodelease.scheduler.entities import Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.constraints import Constraints
@@ -39,6 +40,8 @@ class ReservationBookings:
         self._shortages: dict[Demand, list[tuple[float, float, int]]] = {}
         self._covering_constraints: dict[str, dict[str, Constraints]] = {}  # By user and by request.
         self._outlasting_owners: set[str] = set()  # Requests that may end after their covering reservation.
+        # By outlasting request: how many of its nodes can count against scarcer reservations.
+        self._max_scarce_counts: dict[str, float] = {}
 
     def _find_covering_constraints(self, user: str) -> dict[str, Constraints]:
         """Return, by request of `user`, the constraints of the broadest reservation for its start."""
@@ -97,19 +100,71 @@ class ReservationBookings:
             self._covering_constraints[user] = self._find_covering_constraints(user)
         return self._covering_constraints[user]
 
-    def allow_all_reservations(self, user: str, owner: str) -> bool:
-        """Let `owner` use scarcer reservations if it outlasts its covering one. True if that is new."""
-        covering_constraints = self._get_covering_constraints(user)
-        return owner in self._outlasting_owners and covering_constraints.pop(owner, None) is not None
+    def allow_all_reservations(self, user: str, owner: str, max_count: float = math.inf) -> bool:
+        """If `owner` outlasts its covering reservation, let `max_count` of its nodes use scarcer ones.
+
+        Return True if that is new.
+        """
+        self._get_covering_constraints(user)
+        if not max_count or owner not in self._outlasting_owners or owner in self._max_scarce_counts:
+            return False
+        self._max_scarce_counts[owner] = max_count
+        return True
 
     def charge_outlasting_runs(self, users: list[str]) -> bool:
-        """Apply `allow_all_reservations` to the running requests of `users`. Return whether any changed."""
+        """Count running requests of `users` against the scarcer reservations that they were granted on.
+
+        Return whether any changed.
+        """
         is_changed = False
         for user in users:
             with self.lift_reservations(user):
                 for use in self._running_uses[user]:
-                    is_changed |= self.allow_all_reservations(user, use.owner)
+                    count = self._get_granted_scarce_count(use.owner)
+                    is_changed |= self.allow_all_reservations(user, use.owner, count)
         return is_changed
+
+    def _get_granted_scarce_count(self, owner: str) -> float:
+        urgent = self._ledger.runs[owner].record.urgent
+        return math.inf if urgent is None or urgent.scarce_node_count is None else urgent.scarce_node_count
+
+    def _list_scarcer_reservations(self, user: str, owner: str) -> list[Demand]:
+        reservations = self._ledger.demands["reservation"].values()
+        return [r for r in reservations if r.user == user and self._is_scarcer(r, owner)]
+
+    def list_scarce_pools(self, request: Demand) -> set[Pool]:
+        """Return the pools of the scarcer reservations that the pending `request` is allowed to use."""
+        if request.id not in self._max_scarce_counts:
+            return set()
+        return {
+            pool
+            for reservation in self._list_scarcer_reservations(request.user, request.id)
+            if reservation.start_time_s < request.end_time_s and request.start_time_s < reservation.end_time_s
+            for pool in self._list_pools(reservation, self._ledger.now_s)
+        }
+
+    def minimize_scarce_count(self, booking: Booking) -> int | None:
+        """Count only the nodes that scarcer reservations would lack against those, and return their number.
+
+        Return None if no reservation of the user is scarcer than the one that covers the request.
+        """
+        user, owner = booking.demand.user, booking.demand.id
+        if not (self.has_user(user) and (reservations := self._list_scarcer_reservations(user, owner))):
+            return None
+        if owner not in self._max_scarce_counts:
+            return 0
+        with self.lift_reservations(user):
+            self._max_scarce_counts[owner] = 0
+        shortages = [
+            (start_s, end_s, count)
+            for reservation in reservations
+            for start_s, end_s, count in self._shortages.get(reservation, ())
+            if start_s < booking.end_time_s and booking.start_time_s < end_s
+        ]
+        counts = (sum(count for s, e, count in shortages if s <= time_s < e) for time_s, _, _ in shortages)
+        with self.lift_reservations(user):
+            scarce_count = self._max_scarce_counts[owner] = max(counts, default=0)
+        return scarce_count
 
     def list_deferred_users(self, reservations: list[Demand]) -> list[str]:
         """Return the users with a running request on nodes of a reservation that it does not count against.
@@ -120,30 +175,35 @@ class ReservationBookings:
             reservation.user
             for reservation in reservations
             for use in self._running_uses.get(reservation.user, ())
-            if self._has_uncounted_overlap(use, reservation)
+            if self._has_scarcer_overlap(use, reservation)
         )
         return list(dict.fromkeys(users))
 
-    def overlaps_scarcer_reservation(self, user: str, owner: str) -> bool:
-        """Return whether `owner` already runs on nodes of a reservation that it does not count against."""
-        return any(
-            self._has_uncounted_overlap(use, reservation)
+    def list_charged_reservations(self, user: str, owner: str) -> list[Demand]:
+        """Return the scarcer reservations whose nodes the running request `owner` may have taken."""
+        return [
+            reservation
             for use in self._running_uses.get(user, ())
-            if use.owner == owner
+            if use.owner == owner and self._get_granted_scarce_count(owner)
             for reservation in self._bookings.get(user, ())
-        )
+            if self._has_scarcer_overlap(use, reservation) and owner in self._outlasting_owners
+        ]
 
-    def _has_uncounted_overlap(self, use: _Use, reservation: Demand) -> bool:
+    def _has_scarcer_overlap(self, use: _Use, reservation: Demand) -> bool:
         return (
             reservation.start_time_s < use.end_time_s
-            and not self._may_use(use.owner, reservation)
+            and self._is_scarcer(reservation, use.owner)
             and any(map(use.counts.get, self._list_pools(reservation, use.start_time_s)))
         )
 
-    def _may_use(self, owner: str, reservation: Demand) -> bool:
-        """A request that one reservation covers leaves the user's reservations of scarcer nodes whole."""
+    def _is_scarcer(self, reservation: Demand, owner: str) -> bool:
+        """Return whether fewer nodes suit `reservation` than the one that covers the request `owner`."""
         constraints = self._get_covering_constraints(reservation.user).get(owner)
-        return constraints is None or constraints.is_subset(reservation.constraints)
+        return constraints is not None and not constraints.is_subset(reservation.constraints)
+
+    def _get_max_use_count(self, owner: str, reservation: Demand) -> float:
+        """A request that one reservation covers leaves the user's reservations of scarcer nodes whole."""
+        return self._max_scarce_counts.get(owner, 0) if self._is_scarcer(reservation, owner) else math.inf
 
     def list_users(self) -> list[str]:
         return list(self._bookings)
@@ -215,10 +275,11 @@ class ReservationBookings:
             for use in self._running_uses.get(user, []) + uses
             if use.start_time_s < reservation.end_time_s
             and start_time_s < use.end_time_s
-            and self._may_use(use.owner, reservation)
+            and self._get_max_use_count(use.owner, reservation)
         ]
-        for _, start_s, end_s, counts in uses:
-            yield start_s, end_s, sum(counts.get(pool, 0) for pool in pools)
+        for owner, start_s, end_s, counts in uses:
+            count = sum(counts.get(pool, 0) for pool in pools)
+            yield start_s, end_s, int(min(count, self._get_max_use_count(owner, reservation)))
         for other, bookings in self._bookings[user].items() if uses else ():
             is_concurrent = other.start_time_s < reservation.end_time_s and start_time_s < other.end_time_s
             if is_concurrent and not set(pools).isdisjoint(self._timeline.list_pools(other, start_time_s)):
@@ -236,14 +297,28 @@ class ReservationBookings:
                 uses.setdefault(ledger.owners[group.owner].record.user, []).append(use)
         return uses
 
-    @contextlib.contextmanager
-    def lift_reservations(self, user: str, end_time_s: float = math.inf, owner: str = "") -> Iterator[None]:
+    def lift_reservations(
+        self, user: str, end_time_s: float = math.inf, owner: str = ""
+    ) -> contextlib.AbstractContextManager[None]:
         """Meanwhile, free the nodes of those reservations of `user` that start before `end_time_s`.
 
         With `owner`, free only those that this request may use.
         """
+        return self._lift_matching(
+            user, lambda r: r.start_time_s < end_time_s and self._get_max_use_count(owner, r) > 0
+        )
+
+    def lift_for_extension(self, run: Run, charged: list[Demand]) -> contextlib.AbstractContextManager[None]:
+        """Of the scarcer reservations, free only `charged`. A job uses no reservation of its user."""
+        return self._lift_matching(
+            run.record.user,
+            lambda r: run.record.urgent is not None and (r in charged or not self._is_scarcer(r, run.owner)),
+        )
+
+    @contextlib.contextmanager
+    def _lift_matching(self, user: str, is_lifted: Callable[[Demand], bool]) -> Iterator[None]:
         bookings = self._bookings.get(user, {})
-        reservations = [r for r in bookings if r.start_time_s < end_time_s and self._may_use(owner, r)]
+        reservations = list(filter(is_lifted, bookings))
         for reservation in reservations:
             for booking in bookings.pop(reservation):
                 self._timeline.remove_booking(booking)

@@ -34,6 +34,7 @@ class Assignment:
     kill_times_s: dict[Node, float] = field(default_factory=dict)
     node_count: int = 0  # That an urgent request has booked.
     commit_node_count: int = 0  # The handoff commits when this many nodes are clean; with 0, it does not.
+    scarce_node_count: int | None = None  # For the `UrgentRecord`, if the handoff commits.
     is_deferred: bool = False  # It commits only after a later plan.
     ready_time_s: float = -math.inf  # The latest SIGKILL that was ever planned for it.
     waste_slot_s: float = 0.0  # Of the victims that the previous plan did not have.

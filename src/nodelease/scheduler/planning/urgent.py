@@ -120,6 +120,7 @@ class RequestPlanner:
             # A new leader does not settle for fewer nodes before it has heard from all.
             is_informed = not self._ledger.count_unreported_nodes()
             assignment.commit_node_count = count if is_informed else demand.node_count
+            assignment.scarce_node_count = self._schedule.reservations.minimize_scarce_count(booking)
         assignment.node_count, plan.assignments[demand.id] = count, assignment
         return counted_nodes
 
@@ -161,6 +162,11 @@ class RequestPlanner:
                         pool, start_time_s
                     )
                     free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
+        if scarce_pools := self._schedule.reservations.list_scarce_pools(booking.demand):
+            # The booking has only those that it needs, and an idle one is no reason to take more.
+            late_count = timeline.count_late_nodes(booking.demand).total()
+            for pool in scarce_pools & free_counts.keys():
+                free_counts[pool] = min(free_counts[pool], booking.counts.get(pool, 0) + late_count)
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
     def _fits_with_delay(self, booking: Booking, node_count: int, delay_s: float) -> bool:
