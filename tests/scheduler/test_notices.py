@@ -137,19 +137,32 @@ def test_grace_leaves_time_for_the_hooks_before_a_reservation(gap_s):
     assert cluster.now_s < node.state.kill_time_s <= last_start_time_s - 10
 
 
-LOST_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a leader starts the notice")
-
-
-@pytest.mark.parametrize("outage_s", [10, pytest.param(40, marks=LOST_NOTICE)])
-def test_drain_gives_its_notice_after_a_scheduler_outage(outage_s):
+def drain_across_outage(outage_s):
     cluster = Cluster(1)
     _, [node] = start_busy_pilot(cluster, 1, notice_s=5)
     cluster.scheduler.drain_nodes(NodeSelection(nodes=[node.name], grace_s=30), cluster.now_s)
     cluster.advance_time(1)
     cluster.now_s += outage_s
+    return cluster, node.name
+
+
+@pytest.mark.parametrize("outage_s", [10, 27, 40])
+def test_drain_gives_its_notice_after_a_scheduler_outage(outage_s):
+    cluster, _ = drain_across_outage(outage_s)
     cluster.elect_leader()
     cluster.advance_time(30)
     assert list_notices_s(cluster.scheduler.ledger.nodes.values()) == [5]
+
+
+@pytest.mark.parametrize("has_notice_begun", [False, True])
+@pytest.mark.parametrize(("grace_s", "expected_s"), [(30, 5), (2, 2), (0, 0)])
+def test_second_drain_limits_a_late_notice_to_its_own_grace(grace_s, expected_s, has_notice_begun):
+    cluster, name = drain_across_outage(40)
+    if has_notice_begun:
+        cluster.advance_time(0)
+    cluster.scheduler.drain_nodes(NodeSelection(nodes=[name], grace_s=grace_s), cluster.now_s)
+    cluster.advance_time(1)
+    assert list_notices_s(cluster.scheduler.ledger.nodes.values()) == [expected_s]
 
 
 @pytest.mark.parametrize("gap_s", [20, 60, 67])

@@ -20,7 +20,7 @@ from nodelease.scheduler.ownership.states import (
     Transfer,
     get_lasting_drain,
 )
-from nodelease.scheduler.ownership.transitions import AmendRevocation, apply_event
+from nodelease.scheduler.ownership.transitions import AmendRevocation, apply_event, compute_drain_kill_time
 
 # A pilot's tasks are its user's programs, so one user's reports exclude at most this fraction of the nodes.
 MAX_FAULTY_FRACTION_PER_USER = 0.05
@@ -38,7 +38,9 @@ def drain_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
     nodes = find_nodes(ledger, selection)
     grace_s = ledger.policy.reclaim_grace_s if selection.grace_s is None else selection.grace_s
     for node in nodes:
-        kill_time_s = min(ledger.now_s + grace_s, node.drain.kill_time_s if node.drain else math.inf)
+        kill_time_s = ledger.now_s + grace_s
+        if node.drain and compute_drain_kill_time(ledger, node, node.drain) <= kill_time_s:
+            kill_time_s = node.drain.kill_time_s
         drain = Drain(selection.reason or "drained by an administrator", kill_time_s)
         if isinstance(node.drain, Decommission):
             ledger.set_drain(node, Decommission(drain.reason, kill_time_s, drain))

@@ -21,6 +21,7 @@ from nodelease.scheduler.ownership.transitions import (
     ReclaimNode,
     WithdrawReclaim,
     apply_event,
+    compute_drain_kill_time,
 )
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import is_late
@@ -152,6 +153,8 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
         if demand.kind == "drain" and index >= MAX_CHANGED_NODE_COUNT and isinstance(node.state, Reclaiming):
             plan.limit_validity(None, now_s, now_s + CONTINUATION_DELAY_S)
         elif node not in deferred_nodes:
+            if demand.kind == "drain" and node.drain:
+                kill_time_s = compute_drain_kill_time(ledger, node, node.drain)
             fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
             handoff.fenced_count += 1
         elif not isinstance(node.state, Reclaiming) or node.state.cause != demand.id:

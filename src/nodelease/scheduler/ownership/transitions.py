@@ -11,6 +11,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import (
     Clean,
+    Drain,
     Fenced,
     Granted,
     Loan,
@@ -19,6 +20,7 @@ from nodelease.scheduler.ownership.states import (
     Reclaiming,
     Revoked,
 )
+from nodelease.scheduler.planning.demands import DRAIN
 
 SIGTERM = 15
 MIN_OVERDUE_S = 1.0  # A leader that runs ends an expired grant sooner.
@@ -181,6 +183,21 @@ def grant_node(
         ledger.set_preferred_pilot(node, None)
 
 
+def compute_drain_kill_time(ledger: Ledger, node: Node, drain: Drain) -> float:
+    """Return `drain.kill_time_s`, postponed if no leader has sent the signal of the notice in time.
+
+    A node is `Reclaiming` for a drain only if the grace was longer than its pilot's notice.
+    """
+    state, pilot = node.state, ledger.get_reclaimable_pilot(node)
+    if (
+        pilot
+        and isinstance(state, Reclaiming)
+        and (state.cause, state.kill_time_s) == (DRAIN.id, drain.kill_time_s)
+    ):
+        return max(drain.kill_time_s, min(ledger.now_s + pilot.record.spec.notice_s, node.leave_time_s))
+    return drain.kill_time_s
+
+
 def fence_node(
     ledger: Ledger, node: Node, kill_time_s: float, signal_number: int = SIGTERM, *, has_notice: bool = True
 ) -> None:
@@ -188,6 +205,7 @@ def fence_node(
     if isinstance(node.state, Granted):
         kill_time_s = min(kill_time_s, node.state.end_time_s)
     if node.drain is not None and ledger.get_reclaimable_pilot(node):
+        node.drain = replace(node.drain, kill_time_s=compute_drain_kill_time(ledger, node, node.drain))
         kill_time_s = min(kill_time_s, node.drain.kill_time_s)
     kill_time_s = max(kill_time_s, ledger.now_s)
     signal_time_s = ledger.now_s if has_notice else kill_time_s

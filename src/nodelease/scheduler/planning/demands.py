@@ -67,6 +67,9 @@ class Demand:
         return -self.priority, self.sequence
 
 
+DRAIN = Demand("drain", "drain")
+
+
 def create_constraints(spec: JobSpec | PilotSpec | ReservationSpec) -> Constraints:
     labels = frozenset(spec.labels.items())
     if isinstance(spec, PilotSpec):

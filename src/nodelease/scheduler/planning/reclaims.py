@@ -10,7 +10,7 @@ from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.claims import Claims, Source
-from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_growth_demand
+from nodelease.scheduler.planning.demands import ANY_NODE, DRAIN, Demand, create_growth_demand
 from nodelease.scheduler.planning.offers import OfferPlanner
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import (
@@ -23,7 +23,6 @@ from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch
 
 MIN_RECIPIENT_WALLTIME_S = 60.0  # From the end of the grace until the recipient's own notice period.
-DRAIN = Demand("drain", "drain")
 
 
 def plan_drains(ledger: Ledger, plan: Plan, claims: Claims) -> None:
