@@ -276,3 +276,13 @@ def test_a_stream_of_requests_reuses_its_nodes_and_returns_them_within_a_second(
     assert victim_counts[:3] == [2, 2, 2] and not any(victim_counts[10:])
     cluster.advance_time(0.92)
     assert len(cluster.list_nodes_of("pilot:tomo")) == 20
+
+
+def test_waiting_request_displaces_no_admitted_one_after_a_failover():
+    cluster = Cluster(4)
+    admitted_id = cluster.request_urgent(2, start_after_s=30, deadline_s=40)
+    waiting_id = cluster.request_urgent(3, walltime_s=600, deadline_s=10)
+    cluster.advance_time(1)
+    cluster.elect_leader()
+    cluster.advance_time(40)
+    assert [cluster.get_run(run_id).status for run_id in (admitted_id, waiting_id)] == ["granted", "refused"]

@@ -51,7 +51,8 @@ class UrgentSchedule:
 
     def _get_previous_start_time(self, demand: Demand) -> float:
         """In this order, a plan finds the previous one's arrangement again, so that two do not alternate."""
-        if (handoff := self._ledger.handoffs.get(demand.id)) is None:
+        handoff = self._ledger.handoffs.get(demand.id)
+        if handoff is None or (handoff.assignment and not handoff.assignment.is_admitted):
             return math.inf
         return max(handoff.assignment.start_time_s, self._now_s) if handoff.assignment else self._now_s
 

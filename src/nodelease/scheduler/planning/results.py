@@ -35,6 +35,7 @@ class Assignment:
     node_count: int = 0  # That an urgent request has booked.
     commit_node_count: int = 0  # The handoff commits when this many nodes are clean; with 0, it does not.
     scarce_node_count: int | None = None  # For the `UrgentRecord`, if the handoff commits.
+    is_admitted: bool = True  # False if it has no booking and no node, and only waits for nodes to report.
     is_deferred: bool = False  # It commits only after a later plan.
     ready_time_s: float = -math.inf  # The latest SIGKILL that was ever planned for it.
     waste_slot_s: float = 0.0  # Of the victims that the previous plan did not have.

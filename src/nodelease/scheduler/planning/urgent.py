@@ -78,6 +78,8 @@ class RequestPlanner:
                 self._keep_previous_nodes(
                     demand, booking.start_time_s if booking else demand.cutoff_time_s, with_victims=True
                 )
+                assignment = self._plan.assignments[demand.id]
+                assignment.is_admitted = bool(booking or assignment.kill_times_s)
 
     def assign_distant_requests(self) -> None:
         """Their victims are named now, so that the pilots start only tasks that end in time."""
