@@ -5,6 +5,7 @@
 - **Cause:** Dask keeps only the last exception.
 - **Fix:** The refusal names the first exception. Permitting the retry was rejected, because a task can raise after it
   has appended rows: on Dask's `LocalCluster`, such a `to_csv` with `retries=1` succeeded with the rows 0, 1, 2, 2, 3.
-- **Cost:** Unlike in 0.4.0, `retries` does not repeat a task that appends, even if it has written nothing. That is
+  A task of `to_csv` is repeated if it has raised and the size of its local file is unchanged.
+- **Cost:** Unlike in 0.4.0, `retries` does not repeat another task that appends, even if it has written nothing. That is
   open, and `tests/peers/test_dask.py` shows it.
 - **Tests:** `tests/reproductions/clients/dask_cluster_refuses_requested_retry.py`, `tests/peers/test_dask_writes.py`.

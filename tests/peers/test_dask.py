@@ -243,16 +243,7 @@ def test_append_is_repeated_only_after_the_file_is_truncated(client, tmp_path):
         future.result(TIMEOUT_S)
 
 
-@pytest.mark.parametrize(
-    "has_appended",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=NodeleaseError, reason="no append is retried"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_appended", [True, False])
 def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
     class FailingValue:
         def __str__(self):
@@ -274,6 +265,17 @@ def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
         else:
             future.result(TIMEOUT_S)
     assert path.read_text().split() == list("012" if has_appended else "0132")
+
+
+@pytest.mark.xfail(strict=True, raises=NodeleaseError, reason="nothing shows that a table is unchanged")
+def test_append_to_a_table_is_retried_if_it_has_written_nothing(client, tmp_path):
+    def _to_sql_chunk():  # The worker recognizes Dask's function by this name.
+        if not (tmp_path / "failed").exists():
+            (tmp_path / "failed").touch()
+            raise OSError("transient failure")
+
+    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
+        dask_client.submit(_to_sql_chunk, retries=1).result(TIMEOUT_S)
 
 
 def test_call_may_read_but_not_change_a_memmap(client, tmp_path):

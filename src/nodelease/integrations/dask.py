@@ -168,8 +168,8 @@ class NodeleaseCluster(distributed.LocalCluster):
     def _start_write(self, key: Any, mode: WriteMode) -> str | None:
         return start_write(self.scheduler, key, mode)
 
-    def _record_write_error(self, key: Any, error: str) -> None:
-        record_write_error(self.scheduler, key, error)
+    def _record_write_error(self, key: Any, error: str, may_repeat: bool) -> None:
+        record_write_error(self.scheduler, key, error, may_repeat=may_repeat)
 
     def _start_coroutine(self, coroutine: Any) -> Any:
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)

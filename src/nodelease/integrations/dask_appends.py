@@ -3,7 +3,9 @@
 A worker asks the scheduler before each such task, because a killed worker reports nothing.
 """
 
+import os
 from collections.abc import Iterator
+from types import FunctionType
 from typing import Any
 
 from dask._task_spec import DataNode, GraphNode, Task
@@ -13,11 +15,36 @@ from nodelease.functions.dask_writes import WriteMode, get_write_mode
 # In a task's metadata, which the scheduler forgets with the task.
 _MODE_KEY = "nodelease_started_write_mode"
 _ERROR_KEY = "nodelease_write_error"
+_CSV_WRITER = ("dask.dataframe.io.csv", "_write_csv")
 
 
 def find_write_mode(task: Any) -> WriteMode | None:
     modes = set(map(get_write_mode, _iterate_parts(task)))
     return "append" if "append" in modes else "truncate" if "truncate" in modes else None
+
+
+def read_csv_sizes(task: Any) -> list[int] | None:
+    """Return the size of each file that `task` writes, or None if the sizes could miss an append.
+
+    Dask's own writer closes its file, so no buffer is written after the task's end.
+    """
+    parts = list(_iterate_parts(task))
+    files = list(filter(get_write_mode, parts))
+    writer_count = sum(
+        isinstance(part, FunctionType) and (part.__module__, part.__name__) == _CSV_WRITER for part in parts
+    )
+    are_local = all(type(getattr(file, "fs", None)).__name__ == "LocalFileSystem" for file in files)
+    if writer_count != len(files) or not are_local or not all(os.path.isfile(file.path) for file in files):
+        return None
+    try:
+        return [_read_size(file.path) for file in files]
+    except OSError:
+        return None
+
+
+def _read_size(path: str) -> int:
+    with open(path, "rb") as file:  # Unlike `stat`, this bypasses NFS's cache of attributes.
+        return file.seek(0, os.SEEK_END)
 
 
 def _iterate_parts(task: Any) -> Iterator[Any]:
@@ -45,10 +72,12 @@ def start_write(scheduler: Any, key: Any, mode: WriteMode) -> str | None:
     return None
 
 
-def record_write_error(scheduler: Any, key: Any, error: str) -> None:
+def record_write_error(scheduler: Any, key: Any, error: str, *, may_repeat: bool = False) -> None:
     """Dask keeps only the exception of a task's last try, which would be the refusal."""
     if (task := scheduler.tasks.get(key)) is not None and task.metadata:
         task.metadata[_ERROR_KEY] = error
+        if may_repeat:
+            task.metadata.pop(_MODE_KEY, None)
 
 
 def _reset_dependent_appends(task: Any) -> bool:

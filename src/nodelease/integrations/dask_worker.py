@@ -14,7 +14,7 @@ from distributed.worker_state_machine import ExecuteFailureEvent, ExecuteSuccess
 from nodelease.agent.sentinel import Sentinel, fork_sentinel
 from nodelease.functions.dask_writes import create_append_error
 from nodelease.functions.module_path import restore_python_path
-from nodelease.integrations.dask_appends import find_write_mode
+from nodelease.integrations.dask_appends import find_write_mode, read_csv_sizes
 from nodelease.integrations.dask_hidden_entries import HiddenEntryCheck
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
@@ -38,13 +38,16 @@ class ReclaimableWorker(distributed.Worker):
 
     async def execute(self, key: Any, *, stimulus_id: str) -> Any:
         """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
-        if mode := find_write_mode(self.state.tasks[key].run_spec):
+        task, sizes = self.state.tasks[key].run_spec, None
+        if mode := find_write_mode(task):
             if self.is_signalled:  # Another worker can still run it for the first time.
                 return RescheduleEvent(key=key, stimulus_id=stimulus_id)
             run_id = self.state.tasks[key].run_id
             try:
                 if description := await self.scheduler.nodelease_start_write(key=key, mode=mode):
                     raise create_append_error(description)
+                if mode == "append":
+                    sizes = await asyncio.to_thread(read_csv_sizes, task)
             except Exception as error:  # An exception from `execute` would close the worker.
                 return ExecuteFailureEvent.from_exception(
                     error, key=key, run_id=run_id, stimulus_id=stimulus_id
@@ -57,8 +60,11 @@ class ReclaimableWorker(distributed.Worker):
                 conflict, key=key, run_id=event.run_id, stimulus_id=event.stimulus_id
             )
         if mode and isinstance(event, ExecuteFailureEvent):
+            may_repeat = sizes is not None and sizes == await asyncio.to_thread(read_csv_sizes, task)
             with contextlib.suppress(OSError):  # The scheduler has closed.
-                await self.scheduler.nodelease_record_write_error(key=key, error=event.exception_text)
+                await self.scheduler.nodelease_record_write_error(
+                    key=key, error=event.exception_text, may_repeat=may_repeat
+                )
         if self.sentinel is not None and self.sentinel.is_signalled():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.must_retire.wait(), SIGNAL_TIMEOUT_S)
