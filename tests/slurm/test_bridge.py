@@ -251,7 +251,7 @@ def test_transfer_releases_its_job_before_its_holders(error, expected_ids):
     assert driver.run_until_change() is None
     driver.set_transfer(job_id="9", nodes=["n1", "n2"])
     driver.error = error
-    assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"], ["n3"], ["1_1", "1_2"])
+    assert driver.run_until_change() == ReleaseJob("9", ["n1", "n2"], ["n3"], ["1_1", "1_2"], TRANSFER.key)
     assert driver.report.released_holder_ids == []
     driver.jobs[3] = replace(HELD_JOB, state="pending")
     driver.jobs[0] = replace(driver.jobs[0], state="ending")

@@ -18,6 +18,7 @@ from nodelease.protocol.errors import UnavailableError
 def test_script_does_not_start_late_if_the_clock_of_a_failed_bridge_was_ahead(tmp_path):
     directories = scripts.ScriptDirectories(tmp_path / "scripts")
     directory = directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
+    directories.permit_start("scan.5")
     deadline_time, bridge_clock_offset_s = time.time() - 10, 3600
     script, path = scripts.BatchScript("scan.sh", b"#!/bin/sh\necho started\n"), tmp_path / "slurm_script"
     path.write_bytes(script.create_wrapper(directory, deadline_time + bridge_clock_offset_s, [], {}))

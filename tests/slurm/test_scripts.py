@@ -45,6 +45,7 @@ def directories(tmp_path):
 def create_job(tmp_path, directories):
     def create(text, start_within_s=600):
         directory = directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
+        directories.permit_start("scan.5")
         script = BatchScript("scan.sh", text)
         wrapper = script.create_wrapper(directory, time.time() + start_within_s, ["ä 'b"], {"SAMPLE": "7"})
         (path := tmp_path / "slurm_script").write_bytes(wrapper)

@@ -77,6 +77,9 @@ class BatchSystem(Protocol):
 
     def read_requirements(self, job_id: str) -> ScriptRequirements: ...
 
+    def permit_script(self, key: str) -> None:
+        """Let the script start. A job that its user releases earlier ends without starting it."""
+
     def refuse_script(self, key: str) -> None:
         """Make the state of the script `refused` for good, if it is `pending`."""
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, ScriptState, Window
-from nodelease.integrations.slurm.calls import Call, ListJobs, ListNodeTypes, ListWindows
+from nodelease.integrations.slurm.calls import Call, ListJobs, ListNodeTypes, ListWindows, ReadRequirements
 from nodelease.integrations.slurm.holders import HolderPlanner
 from nodelease.integrations.slurm.transfers import TransferPlanner
 from nodelease.protocol.limits import truncate_text
@@ -38,6 +38,7 @@ class Bridge:
         self._is_listing_valid = False  # No call has changed a job since it began.
         self._ended_holder_ids: dict[str, str] = {}
         self._listed_at_s = self._called_at_s = self._failed_at_s = self._node_types_due_s = -math.inf
+        self._was_reading_requirements = False  # In the latest call.
         self._listing_errors: dict[type[Call], str] = {}
 
     def build_report(self, now_s: float) -> PoolReport:
@@ -73,7 +74,16 @@ class Bridge:
     def plan_call(self, now_s: float) -> Call | None:
         if now_s < self._get_next_call_time():
             return None
-        if self._is_listing_valid and (call := self._transfers.plan_call(self._jobs, now_s)):
+        # Each waiting script's requirements are read again and again, so that takes turns with other calls.
+        call = self._select_call(now_s, may_refresh=not self._was_reading_requirements)
+        if call is None and self._was_reading_requirements:
+            call = self._select_call(now_s, may_refresh=True)
+        if call is not None:
+            self._was_reading_requirements = isinstance(call, ReadRequirements)
+        return call
+
+    def _select_call(self, now_s: float, *, may_refresh: bool) -> Call | None:
+        if self._is_listing_valid and (call := self._transfers.plan_call(self._jobs, now_s, may_refresh)):
             return call
         listing_time_s = self._get_next_listing_time()
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S

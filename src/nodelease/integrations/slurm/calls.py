@@ -63,6 +63,7 @@ class ReleaseJob:
     other_nodes: list[str]
     # For `cancel_jobs`, directly afterwards. The batch system would otherwise preempt them one by one.
     holder_ids: list[str]
+    key: str
 
 
 @dataclass(frozen=True)

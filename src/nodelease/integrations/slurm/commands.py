@@ -1,5 +1,6 @@
 """The `BatchSystem` of Slurm. `make test-slurm` checks its commands and formats against a real one."""
 
+import itertools
 import logging
 import math
 import os
@@ -20,6 +21,7 @@ from ClusterShell.RangeSet import RangeSet
 
 from nodelease.agent.account import create_base_environment, describe_root_alias
 from nodelease.config import Pool
+from nodelease.directory_markers import require_mounted_directory
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import (
     Job,
@@ -73,16 +75,20 @@ MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 
 MAX_UNSPACED_NODE_COUNT = 400  # See journal/slurm-congestion.md, also for the next.
 MIN_PASS_INTERVAL_US = 200_000
 MAX_LISTING_COUNT = 5
+MOUNT_POLL_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
 
 class SlurmSystem:
-    def __init__(self, pool: Pool, site_config_path: Path, output_directory: Path) -> None:
+    def __init__(
+        self, pool: Pool, site_config_path: Path, output_directory: Path, scheduler_names: Sequence[str] = ()
+    ) -> None:
         self._pool = pool
         self._site_config_path = site_config_path.absolute()
         self._log_directory = output_directory / "holders"
-        self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
+        self._scripts = ScriptDirectories(output_directory.absolute() / "scripts", scheduler_names)
+        self._scheduler_names = scheduler_names
         self._script_reader = ScriptReader()
         self._relabeled_keys: dict[str, str] = {}  # By job id, so that each job is identified once.
         self._script_error = ""  # Of the latest read, so that it is logged once.
@@ -90,11 +96,26 @@ class SlurmSystem:
         self._is_root = os.geteuid() == 0
 
     def prepare_submissions(self) -> None:
-        """Create the holders' log directory, and check that the partitions suit the bridge."""
+        """Check that the partitions suit the bridge, and create the holders' log directory."""
+        self._check_partitions()
+        self._wait_for_mount()
         try:
-            self._log_directory.mkdir(parents=True, exist_ok=True)
+            self._log_directory.mkdir(exist_ok=True)
         except OSError as error:
             raise InvalidInputError(f"cannot create the holders' log directory: {error}") from None
+
+    def _wait_for_mount(self) -> None:
+        """An entry in the empty mount point would make each daemon of this machine take it for the mount."""
+        for attempt_index in itertools.count():
+            try:
+                require_mounted_directory(self._log_directory.parent, self._scheduler_names)
+                break
+            except OSError as error:
+                if attempt_index == 0:
+                    _logger.warning("waiting for output_directory: %s", error)
+            time.sleep(MOUNT_POLL_INTERVAL_S)
+
+    def _check_partitions(self) -> None:
         pool, settings = self._pool, _read_settings()
         for name in {pool.partition, pool.loan_partition or pool.partition}:
             partition = _read_partition(name)
@@ -247,6 +268,9 @@ class SlurmSystem:
         job, reservations = _read_job(job_id), parse_records(show_records("reservations"), "ReservationName")
         reserved_nodes = list_reserved_nodes(job, reservations, time.time())
         return compute_requirements(job, nodes, reserved_nodes, has_task_count=_has_task_count(job_id))
+
+    def permit_script(self, key: str) -> None:
+        self._scripts.permit_start(key)
 
     def refuse_script(self, key: str) -> None:
         self._scripts.refuse_start(key)

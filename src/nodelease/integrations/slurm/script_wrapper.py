@@ -5,6 +5,8 @@ The script's state is the name of a file in its directory. A rename succeeds onc
 
     pending -+-> started --> succeeded, failed
              +-> refused (by the bridge)
+
+The bridge adds the file `permitted` just before it releases the job.
 """
 
 import contextlib
@@ -72,6 +74,8 @@ def _claim_start(directory: Path, latest_start_time: float) -> None:
     message = "nodelease: the script is not started, because the request's deadline has passed"
     if time.time() > latest_start_time:
         sys.exit(message)
+    if "permitted" not in os.listdir(directory):
+        sys.exit("nodelease: the script is not started, because somebody else has released its job")
     try:
         (directory / "pending").rename(directory / "started")
     except FileNotFoundError:

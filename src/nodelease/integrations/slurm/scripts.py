@@ -6,12 +6,13 @@ import os
 import pwd
 import shlex
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future, wait
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar, get_args
 
+from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import start_file_thread
 from nodelease.integrations.slurm.batch_system import ScriptPendingError, ScriptState
 from nodelease.integrations.slurm.command_line import COMMAND_TIMEOUT_S, run_binary_command, run_command
@@ -143,8 +144,9 @@ class ScriptReader:
 class ScriptDirectories:
     """One directory for each request, which belongs to the account of its job. Its file system may hang."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, scheduler_names: Sequence[str] = ()) -> None:
         self._path = path
+        self._scheduler_names = scheduler_names
         self._call: Future[Any] | None = None  # The latest.
         self._called_at_s = 0.0
         self._read_duration_s = 0.0  # Of the latest read, even if it has ended after its timeout.
@@ -154,6 +156,7 @@ class ScriptDirectories:
         directory, partial_directory = self._path / key, self._path / f".{key}"
 
         def create_files() -> None:
+            require_mounted_directory(self._path.parent, self._scheduler_names)
             with contextlib.suppress(FileExistsError):
                 self._path.mkdir()
                 self._path.chmod(0o755)
@@ -178,6 +181,14 @@ class ScriptDirectories:
         timeout_s = min(MIN_READ_TIMEOUT_S + 2 * self._read_duration_s, COMMAND_TIMEOUT_S)
         return self._run_call(self._list_states, timeout_s)
 
+    def permit_start(self, key: str) -> None:
+        def create_file() -> None:
+            # A job of release 0.4.0 has no directory. An exclusive creation follows no link.
+            with contextlib.suppress(FileExistsError, FileNotFoundError):
+                (self._path / key / "permitted").touch(exist_ok=False)
+
+        self._run_call(create_file)
+
     def refuse_start(self, key: str) -> None:
         """It has no effect on a script that has started."""
 
@@ -193,6 +204,7 @@ class ScriptDirectories:
 
     def _list_states(self) -> dict[str, ScriptState]:
         """Unlike a lookup, a listing makes a network file system check its cache."""
+        require_mounted_directory(self._path.parent, self._scheduler_names)
         states: dict[str, ScriptState] = {}
         for key in _list_names(self._path):
             names = _list_names(self._path / key)

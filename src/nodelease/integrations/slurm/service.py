@@ -72,6 +72,7 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.SubmitTransfer():
             system.submit_transfer(call.transfer, call.start_within_s)
         case calls.ReleaseJob():
+            system.permit_script(call.key)
             system.release_job(call.job_id, call.nodes, call.other_nodes)
             if call.holder_ids:
                 system.cancel_jobs(call.holder_ids, is_waiting_only=False)

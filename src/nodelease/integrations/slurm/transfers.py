@@ -157,10 +157,10 @@ class TransferPlanner:
         cause = f"has lost the start of {name}" if job else f"no longer lists {name}"
         return "unknown", f"the batch system {cause}, so its outcome is unknown"
 
-    def plan_call(self, jobs: Mapping[str, Job], now_s: float) -> Call | None:
+    def plan_call(self, jobs: Mapping[str, Job], now_s: float, may_refresh: bool) -> Call | None:
         # A request whose calls fail must not keep the others waiting.
         for transfer in sorted(self._transfers, key=lambda t: bool(self._progress[t.key].error)):
-            if call := self._plan_transfer(transfer, jobs, now_s):
+            if call := self._plan_transfer(transfer, jobs, now_s, may_refresh):
                 self._called = self._progress[transfer.key]
                 return call
         current_jobs = {_find_job(transfer, jobs) for transfer in self._transfers}
@@ -176,7 +176,9 @@ class TransferPlanner:
         self._deleted_keys.update(keys)
         return DeleteScripts(keys)
 
-    def _plan_transfer(self, transfer: Transfer, jobs: Mapping[str, Job], now_s: float) -> Call | None:
+    def _plan_transfer(
+        self, transfer: Transfer, jobs: Mapping[str, Job], now_s: float, may_refresh: bool
+    ) -> Call | None:
         progress, job = self._progress[transfer.key], _find_job(transfer, jobs)
         start_within_s = self._received_at_s + transfer.remaining_s - REFUSAL_MARGIN_S - now_s
         is_late = bool(transfer.nodes) and start_within_s <= 0
@@ -196,7 +198,7 @@ class TransferPlanner:
         if not job.is_waiting or (transfer.job_id is not None and self._is_decided(transfer)):
             return None
         if not transfer.nodes:
-            if now_s < progress.requirements_due_s:
+            if now_s < progress.requirements_due_s or (progress.requirements is not None and not may_refresh):
                 return None
             progress.requirements_due_s = now_s + self._poll_interval_s  # The states of nodes change.
             return ReadRequirements(job.id)
@@ -211,7 +213,7 @@ class TransferPlanner:
             # A holder that has started on one of the nodes since the commit may run tasks.
             clean_ids = [holder.id for holder in holders if (holder.node, holder.id) in self._leaving_holders]
             other_nodes = [name for name in self._holder_ids if name not in nodes]
-            return ReleaseJob(job.id, transfer.nodes, other_nodes, clean_ids)
+            return ReleaseJob(job.id, transfer.nodes, other_nodes, clean_ids, transfer.key)
         progress.released_at_s = min(progress.released_at_s, now_s)
         if not holders or now_s < progress.released_at_s + HOLDER_EXIT_TIMEOUT_S:
             return None
