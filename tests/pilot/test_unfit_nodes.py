@@ -1,5 +1,7 @@
 """Nodes that are too small for the waiting tasks, or that leave too soon."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -54,6 +56,45 @@ def test_node_that_min_nodes_keeps_does_not_hide_the_demand_for_a_gpu_node():
     renewal = harness.list_messages(Renew)[-1]
     assert (renewal.desired_node_count, harness.list_messages(Release)) == (2, [])
     assert renewal.wait_reason == "no node of the pilot has slots=1, memory_mb=0 and gpus=1"
+
+
+def test_pilot_asks_for_one_more_node_only_while_its_partly_used_nodes_have_no_room():
+    harness = Harness(node_count=3, slots=4)
+    for name in ("n0", "n1"):
+        harness.grant(name)
+        harness.submit(create_task(1000), create_task(10, slots=3))
+        harness.run_for(2)
+    harness.run_for(10)
+    harness.submit(create_task(100, slots=4))
+    harness.run_for(5)
+    assert [len(each.attempts) for each in harness.dispatcher.granted_sessions.values()] == [1, 1]
+    assert harness.list_messages(Renew)[-1].desired_node_count == 3
+    harness.grant("n2")
+    harness.run_for(5)
+    assert harness.starts[-1][1] == "n2"
+    assert max(renewal.desired_node_count for renewal in harness.list_messages(Renew)) == 3
+    assert harness.list_messages(Renew)[-1].desired_node_count == 2
+
+
+def test_pilot_asks_for_another_gpu_node_beside_a_partly_used_plain_node():
+    harness = create_harness_with_gpu_node()
+    harness.grant("n0")
+    harness.submit(create_task(1000))
+    harness.run_for(2)
+    harness.grant("n2")
+    harness.submit(create_task(1000, 3, gpus=1))
+    harness.run_for(5)
+    assert harness.list_messages(Renew)[-1].desired_node_count == 3
+
+
+def test_pilot_that_has_released_its_only_node_asks_for_a_gpu_node():
+    harness = create_harness_with_gpu_node()
+    harness.submit(create_task(100, gpus=1))
+    harness.grant("n0")
+    harness.run_for(5)
+    harness.pilot.core.negotiator.node_sizes = []  # As with `refuses_oversized_tasks = false`.
+    assert not harness.grants
+    assert harness.pilot.core.workload.get_node_demand(math.inf) == 1
 
 
 def run_holder(harness, lifetime_s, duration_s=None):

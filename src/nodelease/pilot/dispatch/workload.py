@@ -10,7 +10,7 @@ from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
 from nodelease.pilot.dispatch.wait_reasons import explain_backlog
-from nodelease.pilot.queue.entries import Capacity
+from nodelease.pilot.queue.entries import Capacity, Shape
 from nodelease.pilot.queue.node_sizes import list_minimal_sizes
 from nodelease.protocol.allocation import NodeCost, NodeLoss
 from nodelease.protocol.node import NodeSize
@@ -35,6 +35,7 @@ class TaskWorkload:
         self._refill_s = 0.0
         self._wait_reason = (-math.inf, "")  # With the time at which it was found.
         self._unfit_since_s: dict[str, float] = {}  # By node.
+        self._full_node_count: int | None = None  # Counted once per renewal, because that reads every node.
         self._timeouts = timeouts
         self._unadopted_count = 0  # Of the nodes of an earlier incarnation that have not answered this one.
         self._adopted_at_s = -math.inf  # When that count last fell.
@@ -56,14 +57,19 @@ class TaskWorkload:
                 waiting_node_count += (task_count - group.running_count) / (tasks_per_node or 1)
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
         demand = math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
-        if waiting_node_count and not self._has_useful_node():
-            return max(demand, len(self._dispatcher.granted_sessions) + math.ceil(waiting_node_count))
+        if waiting_node_count and self._full_node_count is not None:
+            full_node_count = min(self._full_node_count, len(self._dispatcher.granted_sessions))
+            return max(demand, full_node_count + math.ceil(waiting_node_count))
         return demand
 
-    def _has_useful_node(self) -> bool:
-        """Return whether a waiting task fits a present node. If none does, only larger nodes are offered."""
-        required_sizes = list_minimal_sizes(self._list_waiting_sizes())
-        return any(is_useful_size(each, required_sizes) for each in self._dispatcher.capacities)
+    def _count_full_nodes(self) -> int | None:
+        """Return the number of the pilot's nodes if none has room for any waiting task, or else None."""
+        if not (sizes := self._list_waiting_sizes()):
+            return None
+        shapes = [Shape(*size, None) for size in list_minimal_sizes(sizes) or [(1, 0, 0)]]
+        sessions = self._dispatcher.granted_sessions.values()
+        has_room = any(session.has_capacity_for(shape) for shape in shapes for session in sessions)
+        return None if has_room else len(sessions)
 
     def _count_per_node(self, count_on_node: Callable[[Capacity], int]) -> int:
         """Return the highest count among the pilot's nodes, or else among the largest of the cluster."""
@@ -138,6 +144,7 @@ class TaskWorkload:
             each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
         }
         earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
+        self._full_node_count = self._count_full_nodes()
         is_adoption_progressing = self._is_adoption_progressing(now_s)
         for node, session in dispatcher.granted_sessions.items():
             if session.has_unknown_attempts and is_adoption_progressing:
