@@ -4,6 +4,5 @@
 - **Symptom:** After `from os import environ` in the main script, a call saw neither the executor's `environment` nor
   its task's variables.
 - **Cause:** `os.environ` was pickled by value with the function's globals.
-- **Fix:** It is pickled by reference.
-- **Cost:** As an argument, it is the worker's too. `dict(os.environ)` passes a copy.
+- **Fix:** Among a function's globals, it is pickled by reference.
 - **Tests:** `tests/reproductions/clients/imported_environ_is_callers_copy.py`.

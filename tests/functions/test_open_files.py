@@ -8,6 +8,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import zlib
 
 import pytest
@@ -140,8 +141,20 @@ def test_pipe_of_a_terminated_child_does_not_fail_the_call(executor):
     assert executor.submit(terminate_child).result(TIMEOUT_S) == -signal.SIGTERM
 
 
-def test_full_pipe_fails_only_its_call(executor):
+@pytest.mark.parametrize(
+    "has_daemon_thread",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be the writer"),
+        ),
+    ],
+)
+def test_full_pipe_fails_only_its_call(executor, has_daemon_thread):
     def fill_pipe():
+        if has_daemon_thread:
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
         importlib.import_module("nodelease.functions.open_files").PIPE_TIMEOUT_S = 0.1
         _, descriptor = os.pipe()
         os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))

@@ -26,18 +26,12 @@ from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.specs import PathLike, create_spec, encode_json, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
-from nodelease.functions.caller_state import (
-    ARGUMENTS_VARIABLE,
-    DIRECTORY_VARIABLE,
-    NAMES_VARIABLE,
-    encode_arguments,
-    encode_strings,
-)
+from nodelease.functions.caller_state import ARGUMENTS_VARIABLE, DIRECTORY_VARIABLE, encode_arguments
 from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
 from nodelease.functions.module_path import add_module_path
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
-from nodelease.protocol.inheritance import Inheritance, unpack_variables
+from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, TaskResult, TaskSpec
 
 TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s", "name")
@@ -269,15 +263,13 @@ class Executor(concurrent.futures.Executor):
 
     def _submit_calls(self, calls: list[_Call], failures: dict[_Call, Exception]) -> dict[int, _Call]:
         """Return the accepted calls by task id. A call that fits no node fails only those of its size."""
-        names = sorted(unpack_variables(calls[0].inheritance).keys() - self._environment.keys())
-        variables = {DIRECTORY_VARIABLE: calls[0].working_directory, NAMES_VARIABLE: encode_strings(names)}
         submit_tasks = partial(
             self._client.submit_tasks,
             self.pilot,
             [call.spec for call in calls],
             key=self._create_submission_key(),
             working_directory=calls[0].working_directory,
-            environment=calls[0].environment | variables,
+            environment=calls[0].environment | {DIRECTORY_VARIABLE: calls[0].working_directory},
             export=calls[0].inheritance,
         )
         try:

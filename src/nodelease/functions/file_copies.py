@@ -33,13 +33,15 @@ def reduce_memmap(memmap: Any) -> Any:
 
 
 def _load_memmap_copy(array: Any, path: object) -> Any:
-    _memmap_copies.append((array, path, _compute_checksum(array)))
-    return array.view(importlib.import_module("numpy").memmap)
+    copy = array.view(importlib.import_module("numpy").memmap)
+    _memmap_copies.append((copy, path, _compute_checksum(copy)))
+    return copy
 
 
-def require_unchanged_memmaps() -> None:
+def require_unchanged_memmaps(result: object) -> None:
+    """A copy that is the call's `result` may have changed, because the caller gets it."""
     for array, path, checksum in _memmap_copies:
-        if _compute_checksum(array) != checksum:
+        if array is not result and _compute_checksum(array) != checksum:
             raise _create_write_error(path)
 
 
@@ -54,5 +56,5 @@ def _compute_checksum(array: Any) -> int:
 def _create_write_error(path: object) -> InvalidInputError:
     return InvalidInputError(
         f"the call writes to its copy of the caller's open file {path}, so the data would be lost; "
-        "return the data, or pass the path and open the file in the call"
+        "pass the path and open the file in the call, or pass a copy and return the data"
     )

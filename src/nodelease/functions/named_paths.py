@@ -7,6 +7,7 @@ import re
 import sys
 from collections import ChainMap
 from pathlib import PosixPath, PurePosixPath
+from types import FunctionType
 from typing import Any
 
 import cloudpickle
@@ -22,13 +23,16 @@ _ENTRY_PATTERN = re.compile(
     rb"(?:[^/\0\x80-\xff]|[\xc2-\xdf][\x80-\xbf]|[\xe0-\xef][\x80-\xbf]{2}|[\xf0-\xf4][\x80-\xbf]{3}){1,255}"
 )
 _CONTEXT_BYTES = 2  # By the preceding bytes, the node tells a path from the suffix of another.
-# `from os import environ` and `from random import random` put them among a function's globals.
-_PROCESS_STATE_NAMES = (
-    ("os", "environ"),
-    ("os", "environb"),
-    ("random", "_inst"),
-    ("numpy.random.mtrand", "_rand"),
-)
+# After `from random import random`, each call would get a copy of one state, and draw the same numbers.
+_GENERATOR_NAMES = (("random", "_inst"), ("numpy.random.mtrand", "_rand"))
+
+
+class _EnvironmentReference:
+    def __init__(self, environment: object) -> None:
+        self._name = "os:environ" if environment is os.environ else "os:environb"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pkgutil.resolve_name, (self._name,)
 
 
 def _reduce_path(path: PurePosixPath) -> tuple[type, tuple[str]]:
@@ -48,7 +52,7 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._memmap_type = getattr(sys.modules.get("numpy"), "memmap", None)
         self._names_by_id = {
             id(value): f"{module_name}:{name}"
-            for module_name, name in _PROCESS_STATE_NAMES
+            for module_name, name in _GENERATOR_NAMES
             if (value := getattr(sys.modules.get(module_name), name, None)) is not None
         }
 
@@ -57,7 +61,13 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
             return pkgutil.resolve_name, (name,)
         if type(obj) is self._memmap_type:
             return reduce_memmap(obj)
-        return super().reducer_override(obj)
+        reduced = super().reducer_override(obj)
+        if type(obj) is FunctionType and reduced is not NotImplemented:
+            global_values = reduced[2][1]["__globals__"]  # cloudpickle's copy of those that `obj` uses.
+            for global_name, value in global_values.items():
+                if value is os.environ or value is os.environb:  # As an argument, it is a copy.
+                    global_values[global_name] = _EnvironmentReference(value)
+        return reduced
 
 
 def pickle_with_paths(value: Any) -> bytes:

@@ -14,6 +14,7 @@ from typing import Any
 from nodelease.functions.gzip_trailers import flush_with_trailer
 
 PIPE_TIMEOUT_S = 30.0
+DAEMON_PIPE_TIMEOUT_S = 2.0  # If a daemon thread may be the writer, whose data any program's exit drops.
 
 _BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _UNFLUSHABLE_TYPE_NAMES = ("bz2.BZ2File", "lzma.LZMAFile")  # Only `close` empties their compressors.
@@ -86,9 +87,10 @@ def _flush_pipe(descriptor: int, files: list[Any]) -> None:
         path = os.readlink(f"/proc/self/fd/{descriptor}")
     except FileNotFoundError:  # A daemon thread has closed it.
         return
+    has_daemon_thread = any(thread.daemon for thread in threading.enumerate())
     (thread := threading.Thread(target=flush_files, daemon=True)).start()
-    thread.join(PIPE_TIMEOUT_S)
-    if thread.is_alive():
+    thread.join(DAEMON_PIPE_TIMEOUT_S if has_daemon_thread else PIPE_TIMEOUT_S)
+    if thread.is_alive() and not has_daemon_thread:
         raise TimeoutError(f"the reader of {path} has not read the buffered data in {PIPE_TIMEOUT_S:g} s")
     # As `Popen.communicate` does, ignore that the call's own child has exited.
     is_expected = errors and isinstance(errors[0], BrokenPipeError) and path.startswith("pipe:")

@@ -22,12 +22,7 @@ import traceback
 from multiprocessing import active_children
 from typing import Any
 
-from nodelease.functions.caller_state import (
-    DIRECTORY_VARIABLE,
-    NAMES_VARIABLE,
-    decode_strings,
-    restore_arguments,
-)
+from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
 from nodelease.functions.module_path import restore_path_order, restore_python_path
 from nodelease.functions.open_files import OpenFiles
 from nodelease.functions.payloads import encode_exception, run_call
@@ -47,20 +42,20 @@ def serve_requests() -> None:
     restore_python_path()
     restore_arguments()
     working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
-    inherited_names = set(map(os.fsencode, decode_strings(os.environ.pop(NAMES_VARIABLE, ""))))
     worker_pid, environment, open_files = os.getpid(), dict(os.environb), OpenFiles()
     umask = os.umask(0o077)
     _track_import_variables(environment)
 
     def load_call(data: bytes) -> Any:
-        """The caller has imported the same modules before `submit`, so its state overrides their changes."""
-        module_count, original_environment, original_path = len(sys.modules), environment.copy(), sys.path[:]
+        """The caller has imported the same modules before `submit`, so its state overrides their changes.
+
+        A variable keeps the import's value, which may be specific to this process.
+        """
+        module_count, original_path = len(sys.modules), sys.path[:]
         try:
             return pickle.loads(data)
         finally:
             if len(sys.modules) != module_count:
-                for name in inherited_names & original_environment.keys():
-                    os.environb[name] = environment[name] = original_environment[name]
                 restore_path_order(original_path)
                 os.chdir(working_directory)
                 os.umask(umask)
