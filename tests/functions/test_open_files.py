@@ -131,8 +131,10 @@ def test_fifo_is_flushed(executor, tmp_path, is_compressed):
         executor.submit(write_row).result(TIMEOUT_S)
 
 
-def test_pipe_of_a_terminated_child_does_not_fail_the_call(executor):
+@pytest.mark.parametrize("handler", [signal.SIG_IGN, signal.SIG_DFL])
+def test_pipe_of_a_terminated_child_does_not_fail_the_call(executor, handler):
     def terminate_child():
+        signal.signal(signal.SIGPIPE, handler)
         sys.child = subprocess.Popen(["sleep", "1000"], stdin=subprocess.PIPE)
         sys.child.stdin.write(b"row")
         sys.child.terminate()

@@ -48,8 +48,10 @@ def flush_with_trailer(file: Any) -> None:
 
 
 def _can_overwrite(file: Any) -> bool:
+    if type(file).__name__ == "_TemporaryFileWrapper":
+        file = file.file
     return (
-        type(file) is io.BufferedWriter
+        type(file) in (io.BufferedWriter, io.BufferedRandom, io.FileIO)
         and stat.S_ISREG(os.fstat(file.fileno()).st_mode)
         and not fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND
     )

@@ -5,6 +5,7 @@ import fcntl
 import gc
 import io
 import os
+import select
 import stat
 import sys
 import threading
@@ -67,10 +68,15 @@ class OpenFiles:
             with contextlib.suppress(OSError):  # The listing's own descriptor is closed.
                 if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                     status = os.fstat(descriptor)
-                    is_file_or_pipe = stat.S_ISREG(status.st_mode) or stat.S_ISFIFO(status.st_mode)
-                    if is_file_or_pipe or os.path.samestat(status, self._log_status):
+                    is_pipe = stat.S_ISFIFO(status.st_mode) and not _is_broken_anonymous_pipe(descriptor)
+                    if is_pipe or stat.S_ISREG(status.st_mode) or os.path.samestat(status, self._log_status):
                         statuses[descriptor] = status
         return statuses
+
+
+def _is_broken_anonymous_pipe(descriptor: int) -> bool:
+    (poller := select.poll()).register(descriptor, select.POLLERR)
+    return bool(poller.poll(0)) and os.readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
 
 
 def _flush_pipe(descriptor: int, files: list[Any]) -> None:
